@@ -2,5 +2,11 @@
 
 **How it shows.** A Python opens a small file with `w+`, joins, and maps it for writing. That fails with `ENODEV`, and stderr says why. It worked, unprotected, before such a file became the job's ([S40](s40-early-file-voids-checkpoint.md)).
 
-**Open.** `tests/bugs/process/early-store-cannot-be-mapped.py`. No fix has been tried. Giving the file back to the machine would lose the stores in silence wherever that lacks the launcher's file.
-The fix of S40 stays, since without it such a file can be [updated twice](m132-early-store-updated-twice.md).
+**Fix.** Such a mapping gives the file back to the machine, and stderr says that it is unprotected (`intercept/src/files/shared_memory.rs`). A replay first puts back what the file had then, so that it does not find its own later stores.
+It stops the job if the file is gone, or if it goes on to open it for writing again, since the launcher would not repeat those writes.
+
+**Tests.** `early-store-cannot-be-mapped.py` and `changed-store-is-read-in-silence.py` in `tests/bugs/process`.
+
+**Cost.** The file is read once through the launcher. A replay undoes what other ranks have written to it since.
+
+**Open.** The mapping is still refused where the stores would be lost in silence: if the machine lacks the launcher's file in the job's directory, or that has been renamed (`tests/bugs/process/renamed-store-cannot-be-mapped.sh`).

@@ -11,5 +11,9 @@ Before, it replayed from the start until its first checkpoint, and so made the f
 
 **Cost.** Until its first checkpoint such a rank may repeat its early actions, as in R41.
 
-**Open.** After any checkpoint the update is still made twice (`tests/bugs/process/saved-store-is-updated-twice.sh`). Under `--protect global`, another late rank brings that about at once.
-Refusing all snapshots would leave a job with such a file without checkpoints, and would not help one that the rank has not made.
+**Second fix.** After a checkpoint the update was still made twice. Now a snapshot notes each such file's size and time. If a restore finds others, the job stops at the first call that would read the file
+or ask for its size (`intercept/src/files/machine_files.rs`). A rank that only writes it again goes on. The test is `changed-store-is-read-in-silence.py`.
+A snapshot waits 20 ms if such a file has changed since the last, and a rank is stopped even if what it would read is unchanged.
+
+**Open.** That job is lost (`tests/bugs/process/saved-store-is-updated-twice.sh`), and a rank that appends to the file, or opens it anew, is not stopped.
+Putting back saved contents would undo what other ranks have written to a common file. Refusing all snapshots would leave a job with such a file without checkpoints, and would not help one that the rank has not made.

@@ -4,5 +4,13 @@
 
 **Cause.** Since the second fix of [M40](m40-mapping-misses-writes.md) it asks the launcher after each message whether the file has changed, unless that is read-only.
 
-**Open.** `tests/bugs/process/mapped-input-needs-launcher.py`. No fix has been tried. That of M40 stays, since it mends a wrong answer.
-A writer could instead mark its messages, once the launcher has told it that another rank has the file mapped, and each receiver would pass the mark on. That changes every envelope, and the mark must replay among threads.
+**Fix.** It asks only while it knows of a writer, or once it has sent or received a marked message (`rank/src/marks.rs`). The launcher knows which files are mapped. A rank marks all its later messages
+once it has opened one of those for writing, has run a command or child while there was any, or has received a marked message. If a thread without MPI was the cause, the first marked message is a determinant.
+
+**Tests.** `mapped-input-needs-launcher.py` and `mapping-misses-relayed-writes.py` in `tests/bugs/process`.
+
+**Cost.** A bit in the envelope, a field in a view and in the launcher's records, and one more wait after each command. A mapping no longer follows a writer outside the job, nor a child that began before it was made.
+What a thread without MPI opens while its rank replays is marked only from the end of that replay.
+
+**Open.** The mark is never taken back, so after a command or child that changes nothing the job is as before (`tests/bugs/process/mapped-input-and-command-need-launcher.sh`).
+A count of changes could take its place, but would have to outlast launchers.

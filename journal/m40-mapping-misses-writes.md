@@ -6,13 +6,13 @@
 
 **Fix.** A shared mapping takes its rank's own writes at once, and is refreshed after each message and command until it is unmapped. That a mapping is gone is a determinant, and is looked for after 1, 2, 4 and so on refreshes.
 
-**Cost.** While a file that anybody may write is mapped, each message that is received waits for the launcher, a change has the whole mapping read again, and the mapping takes a descriptor. After 4096 such waits stderr
+**Cost.** While a mapped file has a writer, or once [messages are marked](m133-mapped-input-needs-launcher.md), each message that is received waits for the launcher, a change has the whole mapping read again, and the mapping takes a descriptor. After 4096 such waits stderr
 says so, and that `chmod a-w` avoids them. A new field in a view.
 On a host with twice as much load as cores, an `MPI_Allreduce` of two ranks then took 15 to 17 ms, against 0.07 to 0.12 ms with the file read-only.
 
 **Tests.** `mapping-misses-writes.py`, `mapping-misses-later-writer.py` and `restored-mapping-misses-writes.py` in `tests/bugs/process`.
 
-**Open.** Ranks that order themselves by files (`mapping-misses-unannounced-writer.py`). Only writers that have the file open already are followed if it is read-only, beyond 16 mappings, and for a thread without MPI,
+**Open.** Ranks that order themselves by files (`mapping-misses-unannounced-writer.py`), even for one step of the way, and writers outside the job. Only writers that have the file open already are followed if it is read-only, beyond 16 mappings, and for a thread without MPI,
 whose scheduling would decide the requests. The launcher cannot tell the rank instead: that might be computing, and the writer's next message would overtake the news.
 
-**Attacked** with a mapped input that never changes. That found the cost above, and that such a job [stands still without a launcher](m133-mapped-input-needs-launcher.md).
+**Attacked** with a mapped input that never changes. That found the cost above, which it then had too, and that such a job [stood still without a launcher](m133-mapped-input-needs-launcher.md).

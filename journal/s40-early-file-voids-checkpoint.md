@@ -8,7 +8,7 @@
 **Fix.** A file in the job's directory or a temporary folder that the process has opened only for writing, or has truncated or made, becomes the job's as it joins (`intercept/src/files/outputs.rs`). Its name, and unless it is
 appended to its contents, are recorded, since they may hold a time. So its later lines also reach the launcher, once.
 
-**Cost.** A determinant of up to 256 KiB for each such file. Like any job file, it cannot be mapped for writing afterwards.
+**Cost.** A determinant of up to 256 KiB for each such file.
 
 **Tests.** `early-log-voids-checkpoint.py` and `early-store-voids-checkpoint.py` in `tests/bugs/process`.
 
@@ -16,4 +16,4 @@ appended to its contents, are recorded, since they may hold a time. So its later
 Refusing the snapshot would leave such jobs without checkpoints also where all machines share the file.
 
 **Attacked** with a log that is named by the process id and a replay from the start, which works.
-So do new HDF5, zip and temporary files that are open across a restore. A later mapping does not: see [M131](m131-early-file-cannot-be-mapped.md).
+So do new HDF5, zip and temporary files that are open across a restore. A later mapping did not: see [M131](m131-early-file-cannot-be-mapped.md).

@@ -40,12 +40,14 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         when_attached: other_interfaces::refuse_unserved,
         before_snapshot: || {
             files::direct::close();
+            files::machine_files::before_snapshot();
             clocks::before_snapshot();
         },
         after_snapshot: |restored| {
             files::direct::after_snapshot(restored);
             files::children::after_snapshot(restored);
             files::strays::after_snapshot(restored);
+            files::machine_files::after_snapshot(restored);
             clocks::after_snapshot(restored);
         },
         before_send: files::settle,
@@ -130,6 +132,7 @@ fn after_attach(world: World) {
     FIRST_ENVIRONMENT.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
     files::early::appends::conclude(world.rank);
     let updates_machine_file = files::start(world.rank, SETTING.get().cloned(), FIRST_ENVIRONMENT.get().cloned());
+    updates_machine_file.then(files::machine_files::watch);
     let has_run_unjoined = wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));

@@ -87,7 +87,13 @@ impl Header {
     }
 
     pub fn envelope(&self) -> Envelope {
-        Envelope { context: self.context.0, tag: self.tag, token: self.token, length: self.bytes as u64 }
+        Envelope {
+            context: self.context.0,
+            tag: self.tag,
+            token: self.token,
+            length: self.bytes as u64,
+            is_marked: false,
+        }
     }
 
     pub fn of(peer: u32, envelope: Envelope) -> Header {

@@ -44,23 +44,36 @@ impl Runtime {
         }
         found
     }
+
+    fn seek_keyed(&mut self) -> &mut Keyed {
+        if self.keyed.ahead.is_none() {
+            self.keyed.ahead = Some(self.keyed_ahead());
+        }
+        &mut self.keyed
+    }
+
+    /// As [`earlier_record`], for a key that is above all others and is asked for again and again.
+    pub fn standing_record(&mut self, key: u64) -> Option<&[u8]> {
+        let Keyed { passed, ahead, .. } = self.seek_keyed();
+        ahead.as_ref()?.get(&key).or(passed.get(&key)).map(Vec::as_slice)
+    }
+
+    pub fn leave_record(&mut self, key: u64, bytes: &[u8]) {
+        if !self.has_more_to_replay() {
+            self.append(KEYED, &[&key.to_le_bytes(), bytes].concat());
+        }
+    }
 }
 
 /// Leaves `bytes` for [`earlier_record`], unless a replay is under way. Any thread may call this.
 pub fn leave_record(key: u64, bytes: &[u8]) {
-    let mut runtime = visit();
-    if !runtime.has_more_to_replay() {
-        runtime.append(KEYED, &[&key.to_le_bytes(), bytes].concat());
-    }
+    visit().leave_record(key, bytes);
 }
 
 /// What an earlier process of this rank has left since the checkpoint. Each key that is asked for must be above the last.
 pub fn earlier_record(key: u64) -> Option<Vec<u8>> {
     let mut runtime = visit();
-    if runtime.keyed.ahead.is_none() {
-        runtime.keyed.ahead = Some(runtime.keyed_ahead());
-    }
-    let Keyed { asked_for, passed, ahead } = &mut runtime.keyed;
+    let Keyed { asked_for, passed, ahead } = runtime.seek_keyed();
     *asked_for = key;
     ahead.as_mut()?.remove(&key).or(passed.remove(&key))
 }

@@ -16,6 +16,7 @@ mod keyed;
 mod link;
 mod lock_order;
 mod lull;
+mod marks;
 mod poll_runs;
 mod polling;
 mod readings;
@@ -44,6 +45,7 @@ pub use hooks::{
 pub use installed::note_installed;
 pub use keyed::{earlier_record, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
+pub use marks::{mark_messages, marks_messages};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
 pub use snapshot::{await_checkpoint, defer_snapshots};
 pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
@@ -81,6 +83,7 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
         runtime.await_room();
     }
     runtime.note_message();
+    let envelope = runtime.mark(envelope);
     runtime.send(port, envelope, payload);
 }
 
@@ -123,6 +126,7 @@ pub fn next(port: Port) -> Envelope {
     if !std::mem::take(&mut runtime.poll_runs.is_counted) {
         runtime.note_message();
     }
+    runtime.marks.is_on |= envelope.is_marked;
     hooks::count_message();
     drop(runtime);
     hooks::after_receive();

@@ -45,6 +45,7 @@ pub(crate) struct Runtime {
     /// The paths that [`crate::installed`] has recorded since the last snapshot.
     pub installed: BTreeSet<Vec<u8>>,
     pub keyed: Keyed,
+    pub marks: crate::marks::Marks,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
     pub poll_runs: PollRuns,
@@ -335,6 +336,7 @@ impl Runtime {
             file_order: FileOrder::default(),
             installed: BTreeSet::new(),
             keyed: Keyed::default(),
+            marks: Default::default(),
             rerun: Rerun::from_environment(link.ticket.rank),
             busy_wait: BusyWait::default(),
             poll_runs: PollRuns::default(),

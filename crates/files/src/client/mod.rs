@@ -34,6 +34,8 @@ pub trait Link {
     fn write_directly(&mut self, grant: &Grant, offset: u64, bytes: &[u8]) -> Direct;
     /// Closes what [`Link::write_directly`] has opened.
     fn end_grant(&mut self);
+    /// The rank may change a file that is mapped, which its later messages must tell.
+    fn mark_messages(&mut self) {}
 }
 
 /// How often an answer about a path is reused. A program that polls for a file must see it in the end; Python asks
@@ -90,6 +92,13 @@ impl<L: Link> Client<L> {
         let heard = self.link.heard();
         if std::mem::replace(&mut self.settled_at, heard) != heard || self.unanswered > 0 {
             self.request(&Request::Settle).ok();
+        }
+    }
+
+    /// Waits as for [`Request::Settle`], on behalf of a command or child, which may change any file that is mapped.
+    pub fn settle_for_command(&mut self) {
+        if let Ok(Answer::Mapped) = self.request(&Request::Settle) {
+            self.link.mark_messages();
         }
     }
 

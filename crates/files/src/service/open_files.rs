@@ -23,7 +23,7 @@ use super::reopening::Unrecorded;
 use super::undo::UndoLog;
 use super::unsynced::{Unsynced, is_outage};
 use crate::wire::script::Cue;
-use crate::wire::{Answer, FileId, Handle, Inode, OPEN_FILES, Request, Status, Target, Timestamp, View};
+use crate::wire::{Answer, FileId, Handle, Inode, MAPPED, OPEN_FILES, Request, Status, Target, Timestamp, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
@@ -83,6 +83,7 @@ pub(super) struct Usage {
 struct User {
     handles: u32,
     writable_handles: u32,
+    has_mapped: bool,
     /// The value of `changes` that its cache reflects.
     changes_seen: u64,
     /// Where the last append through each of its handles ended.
@@ -294,6 +295,7 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
+            Request::Settle if self.files.values().any(Usage::is_mapped) => Ok(Answer::Mapped),
             Request::Settle => Ok(Answer::Done),
             Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
             Request::Mask => disk::mask(),
@@ -365,6 +367,7 @@ impl OpenFiles {
 
     fn open(&mut self, rank: u32, handle: Handle, path: &[u8], flags: OFlags, mode: u32) -> Result<()> {
         let name = String::from_utf8_lossy(path).into_owned();
+        let (is_mapped, flags) = (flags.bits() & MAPPED != 0, flags - OFlags::from_bits_retain(MAPPED));
         // Direct and synchronous I/O would hold up the launcher. The rank asks for a sync after each such write.
         let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::NONBLOCK;
         let (file, changeable) = self.paths.open(path, flags, Mode::from_raw_mode(mode))?;
@@ -374,6 +377,7 @@ impl OpenFiles {
         let usage = self.files.entry(id).or_default();
         let user = usage.users.entry(rank).or_default();
         user.handles += 1;
+        user.has_mapped |= is_mapped;
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
         let opened = Opened { file: file.into(), id, real_id, name, linked_to: None, writable, changeable };
@@ -422,6 +426,7 @@ impl OpenFiles {
             changed,
             shared: usage.owner != Some(rank),
             has_other_writer,
+            is_mapped: usage.is_mapped(),
             appended_to,
             bytes,
         }))
@@ -457,6 +462,10 @@ impl OpenFiles {
 impl Usage {
     pub fn is_used_by(&self, rank: u32) -> bool {
         self.users.contains_key(&rank)
+    }
+
+    fn is_mapped(&self) -> bool {
+        self.users.values().any(|user| user.has_mapped)
     }
 
     /// A rank's cache follows its own changes, so they leave it as good as it was.

@@ -12,6 +12,9 @@ pub struct Handle(pub u64);
 /// How a path begins that stands for a handle.
 pub const OPEN_FILES: &str = "/proc/self/fd/";
 
+/// Among the flags of [`Request::Open`]: the rank has the file mapped. Linux has no flag there.
+pub const MAPPED: u32 = 1 << 30;
+
 /// A file's identity at the launcher, whatever its names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct FileId {
@@ -206,7 +209,7 @@ pub enum Request<'a> {
     },
     /// `sync` and `syncfs`, for all that the job has written.
     Sync,
-    /// Answered once all that ranks have written before it is in the files.
+    /// Answered once all that ranks have written before it is in the files: by [`Answer::Mapped`] if a rank has any mapped.
     Settle,
     /// Claims a scratch file's name, or a process's in `/proc`. Fails with `EEXIST` if it is another's own, and with `EBUSY`
     /// if it is shared.
@@ -316,6 +319,7 @@ pub enum Answer {
     Lock(Option<Lock>),
     Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
     Script(script::Progress),
+    Mapped,
 }
 
 /// An open file as it is now.
@@ -329,6 +333,8 @@ pub struct View {
     pub shared: bool,
     /// Another rank has it open for writing.
     pub has_other_writer: bool,
+    /// Some rank has opened it as [`MAPPED`].
+    pub is_mapped: bool,
     /// Where the last append through this handle ended.
     pub appended_to: u64,
     /// What was asked for, cut short only by the end of the file.

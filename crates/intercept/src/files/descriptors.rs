@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Files;
 use super::mapping::map_copy;
-use super::names::{NameOperation, shown};
+use super::names::NameOperation;
 use super::structures::{self, StatusInto};
 use crate::{Kind, kernel, random};
 
@@ -39,13 +39,15 @@ pub(super) struct Description {
     pub position: Option<u64>,
     /// Whether opening it made or emptied the file.
     is_new: bool,
+    /// It was opened on the machine, before the process joined.
+    pub is_adopted: bool,
 }
 
 impl Description {
     fn new(backing: Backing, flags: c_int) -> Rc<RefCell<Description>> {
         let is_new = flags & (libc::O_EXCL | libc::O_TRUNC) != 0;
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
-        Rc::new(Description { backing, flags, position: Some(0), is_new }.into())
+        Rc::new(Description { backing, flags, position: Some(0), is_new, is_adopted: false }.into())
     }
 
     fn handle(&self) -> Option<Handle> {
@@ -272,7 +274,9 @@ impl Files {
             }
             Operation::Map { address, length, access, flags, offset }
                 if is_shared_and_writable(access, flags)
-                    && self.path_of(descriptor).is_some_and(|path| self.places.is_in_memory(&path)) =>
+                    && self
+                        .path_of(descriptor)
+                        .is_some_and(|path| shared.borrow().is_adopted || self.places.is_in_memory(&path)) =>
             {
                 self.hand_to_kernel(shared)?;
                 let arguments = [address, length, access as _, flags as _, descriptor as _, offset as _];
@@ -283,14 +287,18 @@ impl Files {
         }
     }
 
-    /// Makes each descriptor of a file in `/dev/shm` the kernel's.
+    /// Makes each descriptor of a file in `/dev/shm`, or of an adopted one, the kernel's.
     fn hand_to_kernel(&mut self, shared: Rc<RefCell<Description>>) -> Result<()> {
         let position = self.position(&mut shared.borrow_mut())?;
         let file = match &*shared.borrow() {
-            Description { backing: Backing::Job { handle, path, .. }, flags, is_new, .. }
+            Description { backing: Backing::Job { handle, path, .. }, flags, is_new, is_adopted, .. }
                 if flags & libc::O_ACCMODE == libc::O_RDWR =>
             {
-                let file = self.move_to_machine(*handle, path, *is_new)?;
+                let file = if *is_adopted {
+                    self.give_back(*handle, path)
+                } else {
+                    self.move_to_machine(*handle, path, *is_new)
+                }?;
                 rustix::fs::fcntl_setfl(&file, OFlags::from_bits_retain((flags & libc::O_APPEND) as u32))?;
                 file
             }
@@ -373,8 +381,7 @@ impl Files {
                 return Ok(0);
             }
             Operation::Map { access, flags, .. } if is_shared_and_writable(access, flags) => {
-                self.report(format!("cannot map {} for writing; use read and write on it", shown(path)));
-                return Err(Errno::NODEV);
+                return Err(self.refuse_mapping(path));
             }
             Operation::Map { address, length, access, flags, offset } => {
                 self.note_read(path);

@@ -1,9 +1,9 @@
 //! A mapping of one of the job's files is of a copy. A shared one follows the writes to the file: the rank's own at once, and
-//! others' at the next message or command.
+//! others' at the next message or command. It asks the launcher only while it knows of a writer, or once messages are marked.
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
-use holdfast_files::wire::{FileId, Handle};
+use holdfast_files::wire::{FileId, Handle, MAPPED};
 use libc::c_int;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
@@ -17,10 +17,10 @@ const PAGE: usize = 4096;
 const PIECE: u64 = 1 << 20;
 /// Above the descriptors that the program gets.
 const COPIES_FROM: c_int = 1012;
-/// Each watched mapping costs a wait after every message. Beyond so many, only those are watched whose file has a writer.
+/// Each watched mapping may cost a wait after every message. Beyond so many, only those are watched whose file has a writer.
 const WATCHED_MAX: usize = 16;
 /// After so many such waits the user is told of them.
-const LOOKS_UNSAID: u64 = 4096;
+const WAITS_UNSAID: u64 = 4096;
 
 /// A shared mapping whose file may change.
 pub(super) struct Followed {
@@ -31,7 +31,10 @@ pub(super) struct Followed {
     watched: Option<(Handle, u64)>,
     /// It is watched even while no other rank has the file open for writing.
     expects_writers: bool,
+    /// The last view has found another writer, or a change that the copy lacks. That writer may not mark its messages.
+    is_due: bool,
     looks: u64,
+    waits: u64,
 }
 
 /// As `mmap`, of what `read` gives. Also gives the copy.
@@ -91,12 +94,13 @@ impl Files {
             return self.report("has mappings that miss later writes to their files; raise `ulimit -n`".into());
         };
         let path = (has_writer || expects_writers).then(|| self.launchers_name(path));
-        let mut watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32, 0).ok());
+        let mut watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32 | MAPPED, 0).ok());
         // The name may be another file's by now.
         watched.take_if(|it| self.client.id_of(*it) != id).into_iter().for_each(|other| self.client.close(other));
         watched.inspect(|_| holdfast_rank::arm_after_receive());
+        let is_due = !expects_writers || self.client.others_at(handle) != (changes, false);
         let watched = watched.map(|handle| (handle, changes));
-        self.mappings.push(Followed { id, range, copy, watched, expects_writers, looks: 0 });
+        self.mappings.push(Followed { id, range, copy, watched, expects_writers, is_due, looks: 0, waits: 0 });
     }
 
     /// That is recorded, since any thread may have unmapped them.
@@ -147,9 +151,10 @@ impl Files {
         }
     }
 
-    pub(super) fn refresh_mappings(&mut self) {
+    /// Unless any file `may_have_changed`, it asks only about those that have a writer.
+    pub(super) fn refresh_mappings(&mut self, may_have_changed: bool) {
         let watched = || self.mappings.iter().filter(|it| it.watched.is_some());
-        if watched().any(|it| it.expects_writers && it.looks == LOOKS_UNSAID) {
+        if watched().any(|it| it.expects_writers && it.waits == WAITS_UNSAID) {
             self.report(
                 "asks after each message whether a file that it has mapped has changed, which is slow. If it never does, \
                  make it read-only (chmod a-w)"
@@ -159,9 +164,14 @@ impl Files {
         if self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
             self.forget_unmapped();
         }
-        for Followed { range, copy, watched, expects_writers, looks, .. } in &mut self.mappings {
+        for Followed { range, copy, watched, expects_writers, is_due, looks, waits, .. } in &mut self.mappings {
             let Some((handle, seen)) = *watched else { continue };
             *looks += 1;
+            if !*is_due && !may_have_changed {
+                holdfast_rank::arm_after_receive();
+                continue;
+            }
+            *waits += 1;
             let end = self.client.status(handle).map_or(0, |it| it.size).min(range.end);
             let (changes, has_writer) = self.client.others_at(handle);
             for offset in (range.start..end).step_by(PIECE as usize).filter(|_| changes != seen) {
@@ -169,6 +179,7 @@ impl Files {
                 let length = self.client.read(handle, offset, &mut piece).unwrap_or(0);
                 rustix::io::pwrite(&*copy, &piece[..length], offset - range.start).ok();
             }
+            *is_due = has_writer;
             *watched = (has_writer || *expects_writers).then_some((handle, changes));
             if watched.is_some() { holdfast_rank::arm_after_receive() } else { self.client.close(handle) }
         }

@@ -14,6 +14,7 @@ pub(crate) mod filters;
 pub(crate) mod installed;
 pub(crate) mod libraries;
 mod locks;
+pub(crate) mod machine_files;
 mod mapping;
 mod masks;
 mod names;
@@ -87,6 +88,10 @@ impl Link for Launcher {
     fn end_grant(&mut self) {
         direct::close();
     }
+
+    fn mark_messages(&mut self) {
+        holdfast_rank::mark_messages();
+    }
 }
 
 fn is_other_thread() -> bool {
@@ -117,6 +122,8 @@ pub(crate) struct Files {
     /// The program's `umask` and the launcher's, once the program has set one.
     masks: Option<(u32, u32)>,
     mappings: Vec<mapping::Followed>,
+    /// The launcher's files that a replay has put back as they were when it first mapped them for writing.
+    rewound: BTreeSet<Vec<u8>>,
     script: Option<script::Awaiting>,
     /// The name of one of the [`strays`], if there was any when a child last ended.
     stray: Vec<u8>,
@@ -221,6 +228,7 @@ pub(crate) fn start(
         taken: BTreeSet::new(),
         masks: None,
         mappings: Vec::new(),
+        rewound: BTreeSet::new(),
         script: None,
         stray: Vec::new(),
     };
@@ -247,6 +255,7 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
         // SAFETY: the caller says so.
         return call.and_then(early::serve).unwrap_or_else(|| unsafe { kernel::call(number, arguments) });
     }
+    machine_files::check(number, arguments);
     if let Some(Call::OnDescriptor(descriptor, descriptors::Operation::Read { .. })) = call
         && holdfast_rank::has_started_threads()
     {
@@ -301,7 +310,7 @@ pub(crate) fn settle() {
 /// Brings the mappings of files that other ranks write up to date.
 pub(crate) fn refresh_mappings() {
     match enter() {
-        Some(mut files) => files.refresh_mappings(),
+        Some(mut files) => files.refresh_mappings(holdfast_rank::marks_messages()),
         None => holdfast_rank::arm_after_receive(),
     }
 }
@@ -362,7 +371,8 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
     let Files { client, folder, environment, .. } = &mut *files;
     let answer = client.request(&Request::Run { command, folder, variables: environment.changes() });
-    files.refresh_mappings();
+    client.settle_for_command();
+    files.refresh_mappings(true);
     drop(files);
     Some(answer.map(print_output))
 }

@@ -236,6 +236,9 @@ impl Files {
             Open { flags, mode } => {
                 // Without these flags the mode is whatever lay in a register, which a replay would not repeat.
                 let creates = flags & libc::O_CREAT != 0 || flags & libc::O_TMPFILE == libc::O_TMPFILE;
+                if flags & libc::O_ACCMODE != libc::O_RDONLY {
+                    self.check_not_rewound(path);
+                }
                 let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
                 self.note_opened(given, handle, flags, mode);
                 let backing = Backing::Job { handle, path: given.to_vec(), entries: None };

@@ -1,4 +1,5 @@
-//! Files that a process has opened only for writing, or made anew, before it joined, such as logs. Those that are still open then become the job's.
+//! Files that a process has opened only for writing, or made anew, before it joined, such as logs. Those that are still open then become the job's,
+//! until they are mapped for writing.
 
 use holdfast_files::wire::{frame, script};
 use libc::c_int;
@@ -99,6 +100,7 @@ impl Files {
             flags => flags,
         };
         let opened = self.at_launcher(&path, NameOperation::Open { flags, mode })? as c_int;
+        self.descriptors[&opened].borrow_mut().is_adopted = true;
         // In the agent's folder it would be taken for a lost file.
         let local = rustix::fs::readlink(format!("/proc/self/fd/{descriptor}"), []).unwrap_or_default();
         if local.as_bytes().starts_with(holdfast_rank::scratch_dir().join("").as_os_str().as_bytes()) {

@@ -1,6 +1,6 @@
-//! Files in `/dev/shm` that serve as shared memory.
+//! Files that move to the machine to be mapped: adopted ones, and those in `/dev/shm` that serve as shared memory.
 //!
-//! A file there is the job's, so that it follows its rank. But stores to a mapping cannot reach the launcher. So a file that
+//! A file in `/dev/shm` is the job's, so that it follows its rank. But stores to a mapping cannot reach the launcher. So a file that
 //! is mapped shared and writable moves to the machine, where `shm_open` and children make theirs. A name that the launcher
 //! lacks is sought there.
 
@@ -13,7 +13,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::names::Verdict;
+use super::names::{Verdict, shown};
 use super::{Files, SHARED_MEMORY_NOTICE};
 use crate::Kind;
 
@@ -35,13 +35,7 @@ impl Files {
         self.note_read(given);
         let path = self.launchers_name(given);
         let (named, status) = (self.client.status_at(&path, true), self.client.status(handle)?);
-        // Whatever is on this machine, since a replay must make the same requests.
-        let mut pieces = Vec::new();
-        for offset in (0..status.size).step_by(PIECE) {
-            let mut piece = vec![0; PIECE.min((status.size - offset) as usize)];
-            self.client.read(handle, offset, &mut piece)?;
-            pieces.extend(piece.iter().any(|&byte| byte != 0).then_some((offset, piece)));
-        }
+        let pieces = self.read_pieces(handle, status.size)?;
         let has_name = named.is_ok_and(|named| named.id == status.id);
         // Another rank may have moved it here.
         let (file, is_made) = if has_name || named.is_err() && is_on_machine(&path) {
@@ -63,6 +57,74 @@ impl Files {
             self.client.request(&Request::Remove { path: &path, folder: false }).ok();
         }
         Ok(file)
+    }
+
+    /// Whatever is on this machine, since a replay must make the same requests. Pieces of zeros are left out.
+    fn read_pieces(&mut self, handle: Handle, size: u64) -> Result<Vec<(u64, Vec<u8>)>> {
+        let mut pieces = Vec::new();
+        for offset in (0..size).step_by(PIECE) {
+            let mut piece = vec![0; PIECE.min((size - offset) as usize)];
+            self.client.read(handle, offset, &mut piece)?;
+            pieces.extend(piece.iter().any(|&byte| byte != 0).then_some((offset, piece)));
+        }
+        Ok(pieces)
+    }
+
+    pub(super) fn refuse_mapping(&mut self, path: &[u8]) -> Errno {
+        self.report(format!("cannot map {} for writing; use read and write on it", shown(path)));
+        Errno::NODEV
+    }
+
+    /// The machine's file for one that was adopted as the process joined. Stores to it must not be lost in silence: so that is
+    /// the launcher's own file, or has no name, or lies in a temporary folder.
+    pub(super) fn give_back(&mut self, handle: Handle, given: &[u8]) -> Result<File> {
+        self.note_read(given);
+        let path = self.launchers_name(given);
+        // The answer follows all that the rank has written.
+        self.client.request(&Request::Settle)?;
+        let (named, status) = (self.client.status_at(&path, true), self.client.status(handle)?);
+        let here = rustix::fs::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).map(File::from);
+        let own = here.as_ref().ok().and_then(|file| rustix::fs::fstat(file).ok());
+        let is_same = own.is_some_and(|own| own.st_ino == status.id.inode);
+        let is_usable = is_same || own.is_some() && !self.places.is_in_directory(&path);
+        if status.links > 0 && !(named.is_ok_and(|named| named.id == status.id) && recorded(is_usable)) {
+            return Err(self.refuse_mapping(given));
+        }
+        self.report(format!(
+            "has mapped {} for writing. That file is on the rank's machine and is not protected",
+            shown(given)
+        ));
+        super::machine_files::watch();
+        let pieces = self.read_pieces(handle, status.size)?;
+        let file = match here {
+            _ if status.links == 0 => rustix::fs::memfd_create(c"shared", MemfdFlags::CLOEXEC)?.into(),
+            Ok(file) if is_same && !holdfast_rank::may_be_repeating() => return Ok(file),
+            Ok(file) if is_usable => file,
+            _ if !self.places.is_in_directory(&path) => open_or_make(&path, Mode::from_bits_truncate(status.mode))?.0,
+            _ => holdfast_rank::abort(
+                1,
+                &format!("rank {} cannot replay: its machine lacks {}", self.rank, shown(given)),
+            ),
+        };
+        self.rewound.extend(is_same.then_some(path));
+        // A replay must not find the stores of an earlier process.
+        rustix::fs::ftruncate(&file, 0).and_then(|()| rustix::fs::ftruncate(&file, status.size))?;
+        pieces.iter().try_for_each(|(offset, piece)| file.write_all_at(piece, *offset)).or(Err(Errno::NOMEM))?;
+        Ok(file)
+    }
+
+    /// For a file that is about to be opened for writing. The launcher would not make again the writes that a replay has undone.
+    pub(super) fn check_not_rewound(&self, path: &[u8]) {
+        if self.rewound.contains(path) && holdfast_rank::may_be_repeating() {
+            holdfast_rank::abort(
+                1,
+                &format!(
+                    "rank {} cannot replay: it has mapped {} for writing, and then opened it again",
+                    self.rank,
+                    shown(path)
+                ),
+            );
+        }
     }
 
     /// For a call on a name in `/dev/shm` that the launcher does not have.

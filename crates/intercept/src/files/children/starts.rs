@@ -1,6 +1,6 @@
 //! What the determinant log has of each start of a child, and what a replay may conclude from that.
 
-use holdfast_files::wire::{Request, frame, script};
+use holdfast_files::wire::{frame, script};
 use holdfast_rank::{earlier_record, leave_record};
 use rustix::fs::{Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
@@ -47,7 +47,7 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         FIRST_START.store(key, Relaxed);
     }
     // A record is stable before the next request leaves.
-    files.client.request(&Request::Settle).ok();
+    files.client.settle_for_command();
     // Other threads may start theirs in another order.
     let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
     let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;

@@ -1,0 +1,100 @@
+//! Files of the machine's that the process has open for both reading and writing. A checkpoint has only their names, so a
+//! restored process may find its own later updates there. It may write them again, but the job stops before it reads one.
+
+use libc::{c_int, c_long};
+use rustix::fs::{FileType, OFlags, Stat};
+use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use super::borrowed;
+use super::names::shown;
+use crate::kernel::Arguments;
+
+/// Programs have few files open as they join, and the lowest numbers are given out first.
+const DESCRIPTORS: usize = 256;
+/// Longer than a step of the clock from which files get their times.
+const TICK: Duration = Duration::from_millis(20);
+
+/// Any thread may be stopped for a snapshot, so this has no lock.
+struct Watched {
+    /// A hash of the file's size and time at the last snapshot, or 0.
+    stamp: AtomicU64,
+    /// Its inode if a restore has found it changed, or 0.
+    changed: AtomicU64,
+}
+
+static ALL: [Watched; DESCRIPTORS] = [const { Watched { stamp: AtomicU64::new(0), changed: AtomicU64::new(0) } }; _];
+static IS_ON: AtomicBool = AtomicBool::new(false);
+static HAS_CHANGED: AtomicBool = AtomicBool::new(false);
+
+/// For a process that joins with such a file, or gets one back.
+pub(crate) fn watch() {
+    IS_ON.store(true, Relaxed);
+}
+
+fn examine(descriptor: usize) -> Option<Stat> {
+    let file = borrowed(descriptor as c_int).ok()?;
+    rustix::fs::fcntl_getfl(file).ok().filter(|flags| flags.contains(OFlags::RDWR))?;
+    rustix::fs::fstat(file).ok().filter(|it| FileType::from_raw_mode(it.st_mode).is_file() && it.st_nlink > 0)
+}
+
+fn stamp(status: &Stat) -> u64 {
+    crate::random::mix((status.st_size, status.st_mtime, status.st_mtime_nsec)) | 1
+}
+
+fn is_changed(status: &Stat) -> bool {
+    ALL.iter().any(|it| it.changed.load(Relaxed) == status.st_ino)
+}
+
+pub(crate) fn before_snapshot() {
+    if !IS_ON.load(Relaxed) {
+        return;
+    }
+    let mut is_any_new = false;
+    // The standard streams are not restored by name.
+    for (descriptor, watched) in ALL.iter().enumerate().skip(3) {
+        // One that has changed stays so, whatever a later restore finds.
+        let now = examine(descriptor).map_or(0, |status| if is_changed(&status) { 2 } else { stamp(&status) });
+        is_any_new |= watched.stamp.swap(now, Relaxed) != now;
+    }
+    // The next write must give it another time.
+    if is_any_new {
+        std::thread::sleep(TICK);
+    }
+}
+
+pub(crate) fn after_snapshot(restored: bool) {
+    for (descriptor, watched) in ALL.iter().enumerate().filter(|_| restored) {
+        let saved = watched.stamp.load(Relaxed);
+        let changed = (saved != 0).then(|| examine(descriptor)).flatten().filter(|status| stamp(status) != saved);
+        watched.changed.store(changed.map_or(0, |status| status.st_ino), Relaxed);
+        HAS_CHANGED.fetch_or(changed.is_some(), Relaxed);
+    }
+}
+
+/// Stops the job if this system call would tell the program what such a changed file has, or how much.
+#[inline]
+pub(super) fn check(number: c_long, arguments: Arguments) {
+    if !HAS_CHANGED.load(Relaxed) {
+        return;
+    }
+    let descriptor = match number {
+        libc::SYS_read | libc::SYS_pread64 | libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => arguments[0],
+        libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => arguments[0],
+        libc::SYS_copy_file_range | libc::SYS_splice => arguments[0],
+        libc::SYS_lseek if arguments[2] as c_int >= libc::SEEK_END => arguments[0],
+        libc::SYS_sendfile => arguments[1],
+        libc::SYS_mmap if arguments[3] as c_int & libc::MAP_ANONYMOUS == 0 => arguments[4],
+        _ => return,
+    };
+    if crate::from_program() && examine(descriptor).is_some_and(|status| is_changed(&status)) {
+        let path = std::fs::read_link(format!("/proc/self/fd/{}", descriptor as c_int)).unwrap_or_default();
+        let name = shown(path.as_os_str().as_bytes());
+        let problem = format!(
+            "a restored rank cannot read {name}, which has changed since its checkpoint. It was opened before the rank joined \
+             the job, and so is not protected. If it is Python, start it with `python -m mpi4py`"
+        );
+        holdfast_rank::abort(1, &problem);
+    }
+}
