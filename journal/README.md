@@ -267,6 +267,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M122: in unoptimised C++, a replay took every mutex for the one around MPI](m122-two-locks-at-one-place.md)
 - [M150: a replay stood still at a mutex that was no longer held across calls](m150-lock-without-call.md)
 - [M151: a replay may stand still for 30 s at a lock that is taken without a call](m151-unrecorded-passes.md)
+- [M160: a buffer that threads fill under a lock does not replay](m160-shared-buffer.md)
 
 **Hangs and needless halts**
 

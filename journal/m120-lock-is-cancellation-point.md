@@ -10,3 +10,5 @@ The job gave a wrong answer with code 0, or aborted where C++ allows no unwindin
 **Test.** `tests/bugs/process/lock-is-cancellation-point.py`.
 
 **Cost.** None.
+
+**Attacked** only with the programs that attacked [M150](m150-lock-without-call.md), which take locks across snapshots but cancel no thread. They held.

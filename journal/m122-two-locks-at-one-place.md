@@ -13,3 +13,5 @@ A program that needed no order stood still for 30 s in each replay, if its first
 (`heap-locks-at-one-place.py`, expected to fail).
 
 Where the very mutex of the calls is also taken without any, see [M150](m150-lock-without-call.md).
+
+**Attacked** with the programs that attacked M150, one of which sends in one `critical` and sums in another. They held.

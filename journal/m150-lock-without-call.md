@@ -13,3 +13,6 @@ So a thread waited for an end that could not come without it, and the timer hid 
 After 64 calls without a message, passes wait for the next message, lest a loop of polls fill the journal.
 
 **Rejected, by reasoning.** Letting such a thread go on freely. It could begin a call that the journal lacks, and wait for its turn with the lock that the others need. What remains is [M151](m151-unrecorded-passes.md).
+
+**Attacked** with five kills in each job, at both thread levels, with and without checkpoints: `critical` and mutexes that only sometimes cover a send, a progress thread that polls under the lock,
+wildcard receives beside the passes, and mpi4py with threads. No replay stood still. A buffer that is filled under the lock failed, as it had before: [M160](m160-shared-buffer.md).

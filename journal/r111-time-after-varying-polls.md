@@ -12,3 +12,5 @@ so it looked for the reading under a lower count, and made a new one.
 **Cost.** None.
 
 **What remains.** Until then a reading cannot be told from one inside the loop. Not counting what polls take would cure that, but widen [M79](m79-shared-timer.md) for programs that receive by polling, which replay today. That was built, let such a time replay in 17 of 17 runs, and was taken out for this reason.
+
+**Attacked** with five kills in each job, in C and with mpi4py: polls that take messages until a helper is done, then a barrier, then a reduced `MPI_Wtime`. It held.

@@ -10,4 +10,8 @@
 
 **Cost.** None.
 
-**What may remain**, by reading: the same wait if those polls had taken a message, or if another thread makes the call and the polling one waits for it. M9's line in the known issues has that too.
+**What remains.** The replay still hangs if those polls had taken a message, or if another thread makes the call and the polling one waits for it (`file-after-polls-hangs.py`, expected to fail).
+Both hung before this fix too, and both finish without a fault. No fix has been tried.
+
+**Attacked** with five kills in each job, one straight after another, with and without checkpoints: a thread that polls until a helper has computed or written, and a write before or after the last wait.
+All held, with each line once in the file. The two hangs showed only with a kill that was aimed at the loop.

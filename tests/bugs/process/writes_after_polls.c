@@ -1,8 +1,10 @@
-/* Rank 1 polls until `hold` is gone, which it learns in a way that does not replay, and then writes a file. */
+/* Rank 1 polls until `hold` is gone, which it learns in a way that does not replay, and then writes a file.
+ * With the argument "message" its polls take one meanwhile, and with "helper" another thread writes the file. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -17,9 +19,14 @@ static int is_held(void) {
 
 int main(int argc, char **argv) {
     int rank, provided, arrived;
+    const char *way = argc > 1 ? argv[1] : "";
     pthread_t thread;
     MPI_Init_thread(&argc, &argv, MPI_THREAD_FUNNELED, &provided);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    if (rank == 0 && !strcmp(way, "message")) {
+        while (access("send", F_OK) != 0) usleep(10000);
+        MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
+    }
     if (rank == 1) {
         pthread_create(&thread, NULL, beat, NULL);
         pthread_create(&thread, NULL, save, "first"), pthread_join(thread, NULL);
@@ -27,7 +34,9 @@ int main(int argc, char **argv) {
             MPI_Iprobe(0, 0, MPI_COMM_WORLD, &arrived, MPI_STATUS_IGNORE);
             if (polls == 9) puts("polling");
         }
-        save("second");
+        if (!strcmp(way, "helper")) pthread_create(&thread, NULL, save, "second"), pthread_join(thread, NULL);
+        else save("second");
+        if (!strcmp(way, "message")) MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     }
     MPI_Barrier(MPI_COMM_WORLD);
     MPI_Finalize();
