@@ -17,3 +17,5 @@ Excusing it in the call that makes a cover read-only left one failed start in 12
 
 **Second fix.** The remaining call was `move_mount`: a folder that was away at the plan passed for a file, and got a file's cover. Now the other kind is tried then, up to 8 times in turn. A folder that has no cover to make read-only gets a new one.
 Two unit tests with real mounts fail without that. 2,161 sandboxes, whose 20 folders were removed and made again every 0, 2 or 20 ms, all started. A folder that stays under another name is still not covered there.
+
+**Attacked again.** By reading, each new path ends with a cover, with a name that is gone, or with a failed start. The two tests are stricter than the one that they replace: any error fails them, and they look through the cover.

@@ -152,10 +152,21 @@ impl UndoFolder {
     /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing.
     /// Returns a command whose changes would stay, if there is any.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
-        let mut dry_run = DryRun::default();
-        self.back_to(set).try_for_each(|number| dry_run.roll_back(&self.log(number), policy))?;
+        let mut dry_run = self.dry_run(set, policy)?;
         let unseen = dry_run.unseen.pop();
         FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
+    }
+
+    /// Copies the files that [`Self::roll_back`] would remove and that others may have made, to a folder that outlasts
+    /// this one. Returns the path of each, and of its copy.
+    pub fn copy_later_files(&self, set: u64, policy: &Policy) -> io::Result<Vec<(PathBuf, PathBuf)>> {
+        let folder = self.0.with_added_extension(format!("removed-{:08x}", holdfast_wire::random_id() as u32));
+        self.dry_run(set, policy)?.copy_later_files(&folder)
+    }
+
+    fn dry_run(&self, set: u64, policy: &Policy) -> io::Result<DryRun> {
+        let mut dry_run = DryRun::default();
+        self.back_to(set).try_for_each(|number| dry_run.roll_back(&self.log(number), policy)).map(|()| dry_run)
     }
 
     fn back_to(&self, set: u64) -> impl Iterator<Item = u64> {

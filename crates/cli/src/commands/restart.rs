@@ -273,6 +273,11 @@ fn newest_sound_set(
 }
 
 fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
+    let copies = folder.copy_later_files(set, policy);
+    for (path, copy) in copies.context("cannot copy a file that is younger than the job's end; restart again")? {
+        let (path, copy) = (path.display(), copy.display());
+        say(format!("removing {path}, whose name the job has used; it may be yours, so a copy is kept as {copy}"));
+    }
     let commands = folder.roll_back(set, policy).context("put this right, and restart again")?;
     say(format!(
         "restarting from generation {set} of the archive; the job's files are returned to that moment, and stdout goes \

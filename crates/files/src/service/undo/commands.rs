@@ -308,6 +308,13 @@ impl UndoLog {
             Change::Make(name) | Change::Remove(name) | Change::Rename(name, ..) => (name, false),
         };
         let Some(path) = paths.writable(name, follow) else { return Ok(()) };
+        // A name that is taken now, and so gets no record, may be free by the time of the call.
+        match change {
+            Change::Open(_, flags) if flags.contains(OFlags::CREATE) => _ = command.named.insert(path.clone()),
+            Change::Make(_) => _ = command.named.insert(path.clone()),
+            Change::Rename(_, to, _) => command.named.extend(paths.writable(to, false)),
+            _ => {}
+        }
         match *change {
             Change::Open(_, flags) => self.before_commands_open(command, path, flags, is_open),
             Change::Make(_) if status(&path).is_none() => self.append(Record::Absent(path.into())),
@@ -323,7 +330,7 @@ impl UndoLog {
                 };
                 command.clear(&path);
                 command.clear(&to);
-                self.before_rename(path, to, flags, is_open)
+                self.before_rename(path, to, flags, false, is_open)
             }
             Change::Truncate(_, size) => self.before_change(&path, size..u64::MAX),
             Change::SetMode(_) => self.before_mode(&path),

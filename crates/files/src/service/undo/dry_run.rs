@@ -3,12 +3,13 @@
 //! A folder that is not mounted yet looks like one in which there is nothing to undo. So whatever is missing must have a
 //! reason: the job had made it after that moment, or a command of the job was seen to remove it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
@@ -17,7 +18,7 @@ use rustix::io::Errno;
 use super::notes::{Note, noted_records};
 use super::record::{self, DATA, Record};
 use super::rollback::{kept_at, permit};
-use super::{check_unnamed, commands, disk, gone};
+use super::{check_unnamed, commands, disk, gone, later};
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
 use crate::wire::FileId;
@@ -45,6 +46,9 @@ pub struct DryRun {
     /// The size to which each file would have been cut.
     cuts: HashMap<FileId, u64>,
     has_commands: bool,
+    /// Where the files are now that would be removed as the job's.
+    pub(super) removed: BTreeSet<PathBuf>,
+    pub(super) last_record: Option<SystemTime>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
 }
@@ -64,6 +68,7 @@ impl DryRun {
     /// Goes back through the log in `folder`. Later logs come first.
     pub fn roll_back(&mut self, folder: &Path, policy: &Policy) -> io::Result<()> {
         self.gone.extend(gone::read(folder));
+        self.last_record = self.last_record.max(later::last_record_time(folder));
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
         // A time alone is put back only where the file is still as the job left it.
@@ -147,7 +152,7 @@ impl DryRun {
         match record {
             Record::Absent(_) => {
                 self.file(path)?.inspect(|id| _ = self.sizes.remove(id));
-                self.set(path, Entry::Absent);
+                self.remove(path)?;
             }
             Record::File { kept, digest, .. } if found.is_none() => {
                 let kept = kept_at(folder, kept)?;
@@ -188,9 +193,17 @@ impl DryRun {
         let size = self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end);
         match from {
             Some(from) if size <= to => _ = self.cuts.insert(id, from.min(size)),
-            None if size <= to => self.set(path, Entry::Absent),
+            None if size <= to => self.remove(path)?,
             _ => {}
         }
+        Ok(())
+    }
+
+    fn remove(&mut self, path: &Path) -> io::Result<()> {
+        if let (Some(_), Entry::At(now)) = (self.file(path)?, self.entry(path)) {
+            self.removed.insert(now);
+        }
+        self.set(path, Entry::Absent);
         Ok(())
     }
 

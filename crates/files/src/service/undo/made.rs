@@ -73,3 +73,70 @@ impl UndoLog {
         notes::write(&self.folder, &Vec::from_iter(offsets.into_iter().rev().map(|offset| (offset, Note::Cancelled))))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+    use std::os::unix::ffi::OsStrExt;
+
+    use holdfast_sandbox::{Access, Policy};
+    use rustix::fs::OFlags;
+
+    use super::super::{DryRun, Unlogged, roll_back};
+    use super::*;
+    use crate::service::paths::Paths;
+    use crate::service::supervisor::Event;
+    use crate::service::system_calls::Change;
+
+    /// Gives `steps` a folder, and a way to tell the log of two commands' calls or ends. Then rolls that back.
+    fn rolled_back(steps: impl FnOnce(&Path, &mut dyn FnMut(u64, Option<Change>))) -> tempfile::TempDir {
+        let root = tempfile::tempdir().unwrap();
+        let (work, folder) = (root.path().canonicalize().unwrap(), root.path().join("log"));
+        let paths = Paths { policy: Policy::uniform(Access::Write), refusal: None };
+        let (mut log, mut unlogged) = (UndoLog::create(&folder, &[]).unwrap(), Unlogged::default());
+        log.inherit_commands(None, &mut unlogged).unwrap();
+        (0..2).for_each(|id| _ = unlogged.begin_command(Some(&mut log), id, b"", true));
+        steps(&work, &mut |id, call| {
+            let event = call.map_or(Event::Ended, |call| Event::Changes(call, std::sync::mpsc::channel().0));
+            log.follow_command(id, &event, &paths, |_| false).unwrap();
+        });
+        DryRun::default().roll_back(&folder, &paths.policy).unwrap();
+        roll_back(&folder, &paths.policy, |_| ()).unwrap();
+        root
+    }
+
+    fn name(path: &Path) -> Vec<u8> {
+        path.as_os_str().as_bytes().into()
+    }
+
+    #[test]
+    fn a_name_is_not_free_while_a_call_that_found_it_taken_may_be_yet_to_come() {
+        let root = rolled_back(|work, follow| {
+            let lock = work.join("lock");
+            follow(0, Some(Change::Make(name(&lock))));
+            fs::create_dir(&lock).unwrap();
+            follow(1, Some(Change::Make(name(&lock))));
+            follow(0, Some(Change::Remove(name(&lock))));
+            fs::remove_dir(&lock).unwrap();
+            follow(0, None);
+            fs::create_dir(&lock).unwrap();
+            follow(1, None);
+        });
+        assert!(!root.path().join("lock").exists());
+    }
+
+    #[test]
+    fn a_file_that_a_command_has_failed_to_replace_is_left_alone() {
+        let root = rolled_back(|work, follow| {
+            let (new, old) = (work.join("new"), work.join("old"));
+            fs::write(&old, "old").unwrap();
+            follow(0, Some(Change::Open(name(&new), OFlags::CREATE | OFlags::WRONLY)));
+            fs::write(&new, "new").unwrap();
+            follow(0, Some(Change::Rename(name(&new), name(&old), 0)));
+            follow(0, None);
+            fs::write(&old, "its owner's").unwrap();
+        });
+        assert_eq!(fs::read_to_string(root.path().join("old")).unwrap(), "its owner's");
+        assert!(!root.path().join("new").exists());
+    }
+}

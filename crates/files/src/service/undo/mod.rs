@@ -9,6 +9,7 @@
 mod commands;
 mod dry_run;
 mod gone;
+mod later;
 mod made;
 mod notes;
 mod record;
@@ -228,7 +229,7 @@ impl UndoLog {
                 named(path, false).map_or(Ok(()), |path| self.before_removal(&path, false, is_open))
             }
             (&Request::Rename { from, to, flags }, _) => match named(from, false).zip(named(to, false)) {
-                Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), is_open),
+                Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), true, is_open),
                 None => Ok(()),
             },
             (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
@@ -360,11 +361,13 @@ impl UndoLog {
         self.append(record)
     }
 
+    /// One that `is_retractable` has its records taken back if it fails.
     fn before_rename(
         &mut self,
         from: PathBuf,
         to: PathBuf,
         flags: RenameFlags,
+        is_retractable: bool,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
         let Some(moved) = status(&from) else { return Ok(()) };
@@ -380,7 +383,9 @@ impl UndoLog {
         self.before_removal(&to, false, is_open)?;
         // A new file need not go back only to be removed, and so its first name is left to others.
         let is_new = self.made.has(&from) && self.changed.get(&moved.id).is_some_and(|it| it.is_new);
-        if is_new && FileType::from_raw_mode(moved.mode).is_file() && status(&to).is_none_or(|it| it.id != moved.id) {
+        // After a failure, a rollback would remove the file that was to be replaced.
+        let is_safe = status(&to).is_none_or(|it| is_retractable && it.id != moved.id);
+        if is_new && is_safe && FileType::from_raw_mode(moved.mode).is_file() {
             self.append(Record::Absent(to.into()))?;
             self.disturb_appends(&from);
             self.unsynced.extend(from.parent().map(Path::to_owned));
