@@ -47,7 +47,8 @@ impl Note {
 pub(super) fn ends_with_appended(path: &Path, from: u64, note: Option<&Note>) -> bool {
     match (Note::of_end(path, from), note) {
         (Some(Note::Appended { to: size, start: found }), Some(Note::Appended { to, start })) => {
-            size <= *to && start.starts_with(&found)
+            // A power cut can leave a file its size, with zeros for what was not synced.
+            size <= *to && found.iter().zip(start).all(|(found, noted)| found == noted || *found == 0)
         }
         (found, _) => found.is_some(),
     }
@@ -94,4 +95,21 @@ pub(super) fn noted_records(folder: &Path) -> io::Result<Vec<(u64, Record, Optio
         }
     });
     Ok(records.collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn appended_bytes_that_a_power_cut_has_zeroed_are_still_the_commands() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().canonicalize().unwrap().join("log");
+        fs::write(&path, "old new").unwrap();
+        let note = Note::of_end(&path, 4);
+        for (now, is_its) in [("old \0\0\0", true), ("old n\0", true), ("old \0\0x", false), ("old \0\0\0x", false)] {
+            fs::write(&path, now).unwrap();
+            assert_eq!(ends_with_appended(&path, 4, note.as_ref()), is_its, "{now:?}");
+        }
+    }
 }

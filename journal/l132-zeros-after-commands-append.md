@@ -1,0 +1,11 @@
+# L132: after a power cut, `restart` left a command's appends and made them again
+
+**How it showed.** A job's commands ran `echo $i >>log`, and the launcher's disk lost power. In 4 of 36 runs `restart` ended with code 0 and a wrong log; the one that was looked at had zeros and doubled lines.
+
+**Cause.** The file had its new size, but zeros for the last append. Those differed from the bytes noted at the command's end, so the file passed for one that somebody had written anew, and was not cut back.
+
+**Fix.** A zero matches any noted byte (`files/src/service/undo/notes.rs`).
+
+**Test.** `appended_bytes_that_a_power_cut_has_zeroed_are_still_the_commands`, in that file.
+
+**Cost.** Zeros that others have put just where a command's append was are cut off with it.
