@@ -6,6 +6,6 @@
 
 **Fix.** A zero matches any noted byte (`files/src/service/undo/notes.rs`).
 
-**Test.** `appended_bytes_that_a_power_cut_has_zeroed_are_still_the_commands`, in that file.
+**Test.** `appended_bytes_that_a_power_cut_has_zeroed_are_still_the_commands`, in that file. In 61 more power cuts no log was wrong. One restart failed in a command, as did three of 12 with more sets: in the two looked at, the set had begun amid that command ([L40](l40-restart-repeats-commands.md)).
 
 **Cost.** Zeros that others have put just where a command's append was are cut off with it.
