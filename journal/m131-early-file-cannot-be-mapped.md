@@ -10,3 +10,5 @@ It stops the job if the file is gone, or if it goes on to open it for writing ag
 **Cost.** The file is read once through the launcher. A replay undoes what other ranks have written to it since.
 
 **Open.** The mapping is still refused where the stores would be lost in silence: if the machine lacks the launcher's file in the job's directory, or that has been renamed (`tests/bugs/process/renamed-store-cannot-be-mapped.sh`).
+
+**Attacked** with a plain file and temporary ones, with and without a name, that are mapped, updated and read again before a kill. Each was updated once.

@@ -17,3 +17,6 @@ A snapshot waits 20 ms if such a file has changed since the last, and a rank is 
 
 **Open.** That job is lost (`tests/bugs/process/saved-store-is-updated-twice.sh`), and a rank that appends to the file, or opens it anew, is not stopped.
 Putting back saved contents would undo what other ranks have written to a common file. Refusing all snapshots would leave a job with such a file without checkpoints, and would not help one that the rank has not made.
+
+**Attacked** with a log and an SQLite database that is only read, which go on, and with one that is written, which stopped the job before too.
+Some jobs that were right now stop, even at a drain: see [M170](m170-others-write-stops-moved-rank.md).

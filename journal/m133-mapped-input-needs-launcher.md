@@ -14,3 +14,6 @@ What a thread without MPI opens while its rank replays is marked only from the e
 
 **Open.** The mark is never taken back, so after a command or child that changes nothing the job is as before (`tests/bugs/process/mapped-input-and-command-need-launcher.sh`).
 A count of changes could take its place, but would have to outlast launchers.
+
+**Attacked** with writers on threads with and without MPI beside a stream of sends, one-sided calls and polled collectives, kills during the replay, `attach`, `restart` and `holdfast check`.
+The marks replayed, and each write was seen. `mapping-misses-relayed-writes.py` fails in all three ways if the middle rank does not pass the mark on.
