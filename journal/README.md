@@ -125,7 +125,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S61: full logs waited for a checkpoint that waited for a replay](s61-full-logs-and-a-replay.md)
 - [S62: own copies took more disk than is promised](s62-own-copies-beyond-the-total.md)
 - [S90: a rescue just after a rollback asks for outcomes that the rollback discarded](s90-halt-after-a-rollback.md)
-- [S110, S111: a stale hint passed for a copy, and a spare took too few](s110-stale-hints.md)
+- [S110: a stale hint passed for a copy](s110-stale-hints.md)
+- [S111: a spare took too few hints](s111-spare-takes-too-few.md)
 
 **The launcher and the archive lost output**
 
