@@ -149,6 +149,21 @@ These are all the runs that were made, up to four at a time on four cores of a b
 In that job a rank under a wrapper script was lost before its first checkpoint, replayed from its start, was saved, and was lost again. Each restore then
 panicked on reading its determinant log. Two kills at those moments show it without load. With no wrapper, or without the first kill, the job ends with 0.
 
+## 1d3c172
+
+It has the fix of [R73](r73-script-replayed-then-restored.md), the bug above. These runs shared four cores of a busy host, up to six at a time. The seeds were fresh, but for 507953.
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole, in two halves: 313723 and 199574 (97 faults, 299 restores) | Held. 51 of 51 forgeries were noticed. |
+| Consented 507953 | Held. A seed does not fix the timing, so R73's own script, which passed, is the better evidence. |
+| Random 496205, aimed 906693, archives 767796, zones 794638, without outcomes 679385, halts 917140, disks 896315 and 213413, ledgers with a site's etcd 422190, feigned loans 354043 | Held. 3 of 8 loans did not come. |
+| Consented 643526, ledgers 584793 | Both failed through a signal from outside, and held when run once more without it. |
+
+Those two had been started in the background, and each had processes frozen when the command that had started them returned. Stopped processes then get `SIGHUP` on that host,
+as a stopped `sleep` showed. In one run three frozen etcd died of it and were started again, so there was no outage and no pause. In the other a frozen agent died in silence and never
+rejoined; its signal was not recorded, but the moment fits. Run the checks in the foreground. Two attempts to repeat the agent's death (620183, 340884) were ended once the cause was known.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
