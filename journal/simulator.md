@@ -417,3 +417,8 @@ The planted `NoWriteNumbers` was caught by none of its 60 seeds with own copies.
 - Every change of layout breaks off a generation. When losses come faster than ranks catch up, ranks save alone, at a
   decree each: 256 machines with a loss every 15 s committed 19 generations, and made 21,932 such
   decrees, 29 a second.
+
+## With own copies and hinted handoff
+
+At 93699db, 100,000 seeds of `--blackout` pass, and six of seeds 0 to 999,999 fail: five as [H100](h100-third-image-on-a-lost-machine.md) and one as [H101](h101-halt-after-pauses-and-a-restart.md).
+None had lost a job or published a wrong byte.
