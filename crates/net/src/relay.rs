@@ -95,7 +95,9 @@ impl Routes {
         match greeted(target, soon()?) {
             // A firewall may refuse one machine. If it refuses a second, the agent has probably gone.
             Err(error) if error.kind() != ErrorKind::ConnectionRefused || relays == RELAYS_MAX => {
-                through(other, deadline).inspect(|_| self.note(target, Some(other)))
+                let relayed = through(other, deadline).inspect(|_| self.note(target, Some(other)));
+                // A relay reports only its own refusal: the next one may be the very machine that has asked.
+                relayed.map_err(|last| if relays == RELAYS_MAX { last } else { error })
             }
             result => result,
         }
@@ -155,5 +157,34 @@ fn forward(from: &TcpStream, mut to: &TcpStream) {
     match io::copy(&mut BufReader::with_capacity(BUFFER_LEN, from), &mut to) {
         Ok(_) => _ = to.shutdown(Shutdown::Write),
         Err(_) => _ = (from.shutdown(Shutdown::Both), to.shutdown(Shutdown::Both)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::TcpListener;
+
+    use super::*;
+    use crate::handshake::{NOTE_LEN, greeting};
+
+    #[test]
+    fn a_relay_with_a_dead_link_passes_on_no_refusal_of_another() {
+        let [silent, refused] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let (routes, key) = (Routes::default(), Key::new(b"secret"));
+        routes.set_relays(vec![refused.local_addr().unwrap()], true);
+        let its_key = key.clone();
+        let other = std::thread::spawn(move || {
+            let (mut near, mut greetings) =
+                (refused.accept()?.0, Greetings { dialer: greeting(), acceptor: greeting() });
+            near.write_all(&greetings.acceptor)?;
+            near.read_exact(&mut greetings.dialer)?;
+            near.read_exact(&mut [0; NOTE_LEN])?;
+            near.write_all(&its_key.seal(&greetings, Author::Acceptor, Note::bare(Kind::Elsewhere)))
+        });
+        let (target, deadline) = (silent.local_addr().unwrap(), Instant::now() + Duration::from_secs(60));
+        let error = routes.connect(target, &key, RELAYS_MAX - 1, deadline).unwrap_err();
+        other.join().unwrap().unwrap();
+        assert_ne!(error.kind(), ErrorKind::ConnectionRefused);
     }
 }
