@@ -1,6 +1,6 @@
 # H103: a healthy machine with three dead links is sometimes given up
 
-**How it shows.** `a_machine_is_lost_while_every_other_has_dead_links_of_each_kind` failed twice, each time beside other tests; 17 runs of it in eight lanes of an otherwise idle host passed.
+**How it shows.** `a_machine_is_lost_while_every_other_has_dead_links_of_each_kind` failed twice. 25 more runs, which were made to catch its logs, passed.
 The machine that was given up had a cut link, one that lost its packets, and a firewall that refused a third machine. The job ended with the right bytes. That breaks P14.
 
 **Tried.** [H102](h102-refusal-counted-twice.md) could have caused it, and is fixed, but the second failure came with that fix.
