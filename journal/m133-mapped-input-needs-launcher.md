@@ -4,15 +4,17 @@
 
 **Cause.** Since the second fix of [M40](m40-mapping-misses-writes.md) it asks the launcher after each message whether the file has changed, unless that is read-only.
 
-**Fix.** It asks only while it knows of a writer, or once it has sent or received a marked message (`rank/src/marks.rs`). The launcher knows which files are mapped. A rank marks all its later messages
-once it has opened one of those for writing, has run a command or child while there was any, or has received a marked message. If a thread without MPI was the cause, the first marked message is a determinant.
+**Fix.** It asks only while it knows of a writer, or once it has sent or received a marked message (`rank/src/marks.rs`). A rank marks all its later messages
+once it has received a marked message, or a reply has said that a mapped file may have changed (`files/src/service/mappings.rs`). That is so once a rank has opened one for writing, or has started a child while there was any.
+From the job's first command on, the launcher also has `inotify` watch them, so a command that only reads changes nothing. Times would not do: they are coarse, and stores through a mapping need not move them. If a thread without MPI was the cause, the first marked message is a determinant.
 
-**Tests.** `mapped-input-needs-launcher.py` and `mapping-misses-relayed-writes.py` in `tests/bugs/process`.
+**Tests.** `mapped-input-needs-launcher.py`, `mapped-input-and-command-need-launcher.sh` and `mapping-misses-relayed-writes.py` in `tests/bugs/process`.
 
-**Cost.** A bit in the envelope, a field in a view and in the launcher's records, and one more wait after each command. A mapping no longer follows a writer outside the job, nor a child that began before it was made.
+**Cost.** A bit in the envelope, a field in each reply and in the launcher's records, and an `inotify` instance, without which any command counts as a change. A message no longer brings the writes of a program outside the job, nor of a child that began before the mapping was made.
 What a thread without MPI opens while its rank replays is marked only from the end of that replay.
 
-**Open.** The mark is never taken back, so after a command or child that changes nothing the job is as before (`tests/bugs/process/mapped-input-and-command-need-launcher.sh`).
+**Open.** The mark is never taken back, so after a child that changes nothing the job is as before (`tests/bugs/process/mapped-input-and-child-need-launcher.sh`).
+A child may write on another computer, and tell its rank through a pipe, so the launcher sees neither.
 A count of changes could take its place, but would have to outlast launchers.
 
 **Attacked** with writers on threads with and without MPI beside a stream of sends, one-sided calls and polled collectives, kills during the replay, `attach`, `restart` and `holdfast check`.

@@ -12,7 +12,12 @@ On a host with twice as much load as cores, an `MPI_Allreduce` of two ranks then
 
 **Tests.** `mapping-misses-writes.py`, `mapping-misses-later-writer.py` and `restored-mapping-misses-writes.py` in `tests/bugs/process`.
 
-**Open.** Ranks that order themselves by files (`mapping-misses-unannounced-writer.py`), even for one step of the way, and writers outside the job. Only writers that have the file open already are followed if it is read-only, beyond 16 mappings, and for a thread without MPI,
+**Order by files and locks.** Any reply of the launcher may tell a program that a mapped file has changed. So mappings are also refreshed after each file call that has had one, and each reply says
+whether the rank must [mark its messages](m133-mapped-input-needs-launcher.md), which carries the news through any chain of files and messages. That costs a further wait for each mapping and such call, and a byte in each reply.
+The tests are `mapping-misses-unannounced-writer.py` and `mapping-misses-writes-ordered-by-files.py`.
+
+**Open.** A thread that only watches the memory, and a writer outside the job of which the rank hears only by a message. Only writers that have the file open already are followed if it is read-only (`mapping-of-read-only-file-misses-writes.sh`), beyond 16 mappings, and for a thread without MPI,
 whose scheduling would decide the requests. The launcher cannot tell the rank instead: that might be computing, and the writer's next message would overtake the news.
+Read-only files were followed at first, and left out because a job then has no way to avoid the cost above.
 
 **Attacked** with a mapped input that never changes. That found the cost above, which it then had too, and that such a job [stood still without a launcher](m133-mapped-input-needs-launcher.md).

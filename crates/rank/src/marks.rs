@@ -1,7 +1,8 @@
 //! The mark on messages that tells a rank to look at the files that it has mapped.
 //!
-//! A rank marks all its messages once it may have changed a mapped file, or has received a marked message. So a write that
-//! messages order before a point has left a mark there, and a rank that has seen none need not ask the launcher.
+//! A rank marks all its messages once the launcher has said that a mapped file may have changed, or it has received a marked
+//! message. So a write that messages and files order before a point has left a mark there, and a rank that has seen none need
+//! not ask the launcher.
 
 use holdfast_protocol::envelope::Envelope;
 

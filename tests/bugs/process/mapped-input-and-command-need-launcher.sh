@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M133. Expected to fail.
+# Bug M133.
 exec "$(dirname "$0")/mapped-input-needs-launcher.py" command

@@ -6,11 +6,12 @@ sys.dont_write_bytecode = True
 from harness import *
 
 PYTHON = "/usr/bin/python3" if Path("/usr/bin/python3").exists() else sys.executable
-PROGRAM = """import ctypes, mmap, os, sys, time
+PROGRAM = """import ctypes, mmap, os, subprocess, sys, time
 mpi = ctypes.CDLL("libmpich.so.12", ctypes.RTLD_GLOBAL)
 mpi.MPI_Init(None, None)
 with open("input", "rb") as file: table = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
-if "command" in sys.argv: os.system("true")
+if "command" in sys.argv: os.system("cat input > /dev/null")
+if "child" in sys.argv: subprocess.run("true")
 mpi.MPI_Barrier(0x44000000)
 print("mapped", flush=True)
 for step in range(100000):

@@ -63,9 +63,6 @@ impl<L: Link> Client<L> {
         let handle = Handle(self.handles_made);
         let prefetch = if readable { FETCH_MIN } else { 0 };
         let view = as_view(self.exchange(&Request::Open { handle, path, flags, mode, prefetch: prefetch as u32 })?);
-        if writable && view.is_mapped {
-            self.link.mark_messages();
-        }
         let id = view.status.id;
         self.handles.insert(handle, Opened { id, readable, writable, is_inherited: false });
         let cached = self.files.entry(id).or_default();

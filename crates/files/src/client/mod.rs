@@ -34,7 +34,7 @@ pub trait Link {
     fn write_directly(&mut self, grant: &Grant, offset: u64, bytes: &[u8]) -> Direct;
     /// Closes what [`Link::write_directly`] has opened.
     fn end_grant(&mut self);
-    /// The rank may change a file that is mapped, which its later messages must tell.
+    /// A file that is mapped may have changed, which the rank's later messages must tell.
     fn mark_messages(&mut self) {}
 }
 
@@ -57,6 +57,7 @@ pub struct Client<L> {
     unanswered: usize,
     /// The count of messages heard at the last [`Request::Settle`].
     settled_at: u64,
+    replies: u64,
     bursts: Bursts,
 }
 
@@ -72,6 +73,7 @@ impl<L: Link> Client<L> {
             lookups_heard: 0,
             unanswered: 0,
             settled_at: 0,
+            replies: 0,
             bursts: Bursts::new(),
         }
     }
@@ -95,11 +97,9 @@ impl<L: Link> Client<L> {
         }
     }
 
-    /// Waits as for [`Request::Settle`], on behalf of a command or child, which may change any file that is mapped.
-    pub fn settle_for_command(&mut self) {
-        if let Ok(Answer::Mapped) = self.request(&Request::Settle) {
-            self.link.mark_messages();
-        }
+    /// How many replies it has had.
+    pub fn replies(&self) -> u64 {
+        self.replies
     }
 
     /// Asks something of the rank's script.
@@ -145,8 +145,12 @@ impl<L: Link> Client<L> {
         self.link.receive(&mut header);
         let mut body = vec![0; u32::from_le_bytes(header) as usize];
         self.link.receive(&mut body);
-        self.unanswered = 0;
-        let reply: Reply = postcard::from_bytes(&body).expect("the launcher's replies are well formed");
+        (self.unanswered, self.replies) = (0, self.replies + 1);
+        let (reply, is_marked): (Reply, bool) =
+            postcard::from_bytes(&body).expect("the launcher's replies are well formed");
+        if is_marked {
+            self.link.mark_messages();
+        }
         reply.map_err(Errno::from_raw_os_error)
     }
 }

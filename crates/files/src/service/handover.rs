@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::input::Position;
+use super::mappings::Mapped;
 use super::reopening::Closed;
 use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
@@ -42,6 +43,7 @@ struct Snapshot {
     /// Requests that were fed but are not answered yet, if they will not be fed again.
     unanswered: Vec<(u32, ByteBuf)>,
     input: Position,
+    mapped: Mapped,
 }
 
 impl Snapshot {
@@ -50,7 +52,7 @@ impl Snapshot {
         for bytes in parts {
             let part: Snapshot = postcard::from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
             sum.files.extend(part.files);
-            (sum.unanswered, sum.input) = (part.unanswered, part.input);
+            (sum.unanswered, sum.input, sum.mapped) = (part.unanswered, part.input, part.mapped);
         }
         Ok(sum)
     }
@@ -103,6 +105,7 @@ impl FileService {
             files: if whole { self.files.closed() } else { changes },
             unanswered: Vec::new(),
             input: self.input.position.clone(),
+            mapped: self.files.mappings.state,
         };
         let doubts = self.lasting_doubts.values().cloned().collect();
         Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
@@ -162,6 +165,7 @@ impl FileService {
             files: self.files.closed_for_rollback()?,
             unanswered: unanswered.collect(),
             input: self.input.position.clone(),
+            mapped: self.files.mappings.state,
         };
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
     }
@@ -174,7 +178,7 @@ impl FileService {
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
     /// fed. The error is for the user.
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
-        let Snapshot { mut files, unanswered, input } = Snapshot::sum(snapshots)?;
+        let Snapshot { mut files, unanswered, input, mapped } = Snapshot::sum(snapshots)?;
         self.input.restore(input, &mut self.files.paths);
         for doubt in doubts {
             match doubt {
@@ -192,6 +196,10 @@ impl FileService {
         }
         for id in Vec::from_iter(self.files.files.keys().copied()) {
             self.actions.extend(self.files.take_locks_again(id).map(|text| Action::Notice(format!("a rank {text}"))));
+        }
+        self.files.mappings.state = mapped;
+        if mapped == Mapped::Watched {
+            self.files.watch_mapped_files();
         }
         self.files.doubt_paths();
         self.files.keep_all_nameless();

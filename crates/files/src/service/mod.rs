@@ -12,6 +12,7 @@ mod kernel_locks;
 mod locking;
 mod locks;
 mod making;
+mod mappings;
 mod nameless;
 mod open_files;
 mod paths;
@@ -356,6 +357,11 @@ impl FileService {
         if matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(Cue::Start)) {
             self.name_shortfalls();
         }
+        match request {
+            Request::Run { .. } | Request::OpenFilter { .. } => self.files.watch_mapped_files(),
+            Request::BeforeChild => self.files.doubt_mapped_files(),
+            _ => {}
+        }
         match *request {
             Request::Report { text } => self.notice(rank, text),
             Request::PollInput => self.reply(rank, &self.input.poll()),
@@ -439,7 +445,8 @@ impl FileService {
     }
 
     fn reply(&mut self, rank: u32, reply: &Reply) {
-        self.actions.push_back(Action::Reply { rank, bytes: wire::frame(reply) });
+        let is_marked = self.files.may_mapped_file_have_changed();
+        self.actions.push_back(Action::Reply { rank, bytes: wire::frame(&(reply, is_marked)) });
     }
 
     fn notice(&mut self, rank: u32, text: &str) {

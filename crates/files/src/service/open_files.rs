@@ -17,6 +17,7 @@ use super::claims::Claims;
 use super::disk;
 use super::locking::Locking;
 use super::locks::Locks;
+use super::mappings::{Mapped, Mappings};
 use super::nameless::Name;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
@@ -37,6 +38,7 @@ pub(super) struct OpenFiles {
     pub claims: Claims,
     pub aliases: Aliases,
     pub locking: Locking,
+    pub mappings: Mappings,
     pub undo_log: Option<UndoLog>,
     pub unlogged: super::undo::Unlogged,
     /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
@@ -106,6 +108,7 @@ impl OpenFiles {
             claims: Claims::default(),
             aliases: Aliases::default(),
             locking: Locking::default(),
+            mappings: Mappings::default(),
             undo_log: None,
             unlogged: Default::default(),
             records: None,
@@ -198,6 +201,7 @@ impl OpenFiles {
             | Request::CloseFilter { .. }
             | Request::Script(Cue::Exit { .. })
             | Request::Sync
+            | Request::BeforeChild
             | Request::Settle => {
                 return self.files.values().filter_map(|usage| usage.owner).filter(|&owner| owner != rank).collect();
             }
@@ -295,8 +299,7 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
-            Request::Settle if self.files.values().any(Usage::is_mapped) => Ok(Answer::Mapped),
-            Request::Settle => Ok(Answer::Done),
+            Request::Settle | Request::BeforeChild => Ok(Answer::Done),
             Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
             Request::Mask => disk::mask(),
             Request::Path { handle } => match self.name_of(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?) {
@@ -380,8 +383,12 @@ impl OpenFiles {
         user.has_mapped |= is_mapped;
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
+        if writable && usage.is_mapped() {
+            self.mappings.state = Mapped::Changed;
+        }
         let opened = Opened { file: file.into(), id, real_id, name, linked_to: None, writable, changeable };
         self.handles.insert((rank, handle), opened);
+        is_mapped.then(|| self.watch_mapped_file(id));
         if changeable && flags.intersects(OFlags::CREATE | OFlags::TRUNC) {
             self.unsynced.add_handle((rank, handle));
         }
@@ -421,15 +428,8 @@ impl OpenFiles {
             usage.owner = None;
         }
         let appended_to = user.appended_to.get(&handle).copied().unwrap_or(0);
-        Ok(Answer::View(View {
-            status,
-            changed,
-            shared: usage.owner != Some(rank),
-            has_other_writer,
-            is_mapped: usage.is_mapped(),
-            appended_to,
-            bytes,
-        }))
+        let shared = usage.owner != Some(rank);
+        Ok(Answer::View(View { status, changed, shared, has_other_writer, appended_to, bytes }))
     }
 
     fn close(&mut self, rank: u32, handle: Handle) {
@@ -464,7 +464,7 @@ impl Usage {
         self.users.contains_key(&rank)
     }
 
-    fn is_mapped(&self) -> bool {
+    pub fn is_mapped(&self) -> bool {
         self.users.values().any(|user| user.has_mapped)
     }
 

@@ -209,8 +209,10 @@ pub enum Request<'a> {
     },
     /// `sync` and `syncfs`, for all that the job has written.
     Sync,
-    /// Answered once all that ranks have written before it is in the files: by [`Answer::Mapped`] if a rank has any mapped.
+    /// Answered once all that ranks have written before it is in the files.
     Settle,
+    /// Likewise, for a child, which may change any file that is mapped.
+    BeforeChild,
     /// Claims a scratch file's name, or a process's in `/proc`. Fails with `EEXIST` if it is another's own, and with `EBUSY`
     /// if it is shared.
     Claim {
@@ -302,7 +304,7 @@ impl Request<'_> {
     }
 }
 
-/// An answer or an `errno`.
+/// An answer or an `errno`. In its frame a `bool` follows: whether a file that is [`MAPPED`] may have changed.
 pub type Reply = Result<Answer, i32>;
 
 /// What a request that succeeded gives.
@@ -319,7 +321,6 @@ pub enum Answer {
     Lock(Option<Lock>),
     Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
     Script(script::Progress),
-    Mapped,
 }
 
 /// An open file as it is now.
@@ -333,8 +334,6 @@ pub struct View {
     pub shared: bool,
     /// Another rank has it open for writing.
     pub has_other_writer: bool,
-    /// Some rank has opened it as [`MAPPED`].
-    pub is_mapped: bool,
     /// Where the last append through this handle ended.
     pub appended_to: u64,
     /// What was asked for, cut short only by the end of the file.

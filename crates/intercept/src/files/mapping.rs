@@ -1,5 +1,6 @@
 //! A mapping of one of the job's files is of a copy. A shared one follows the writes to the file: the rank's own at once, and
-//! others' at the next message or command. It asks the launcher only while it knows of a writer, or once messages are marked.
+//! others' at the next message, or reply to a file call or command. After a message it asks the launcher only while
+//! it knows of a writer, or once messages are marked.
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
@@ -151,27 +152,32 @@ impl Files {
         }
     }
 
-    /// Unless any file `may_have_changed`, it asks only about those that have a writer.
-    pub(super) fn refresh_mappings(&mut self, may_have_changed: bool) {
-        let watched = || self.mappings.iter().filter(|it| it.watched.is_some());
-        if watched().any(|it| it.expects_writers && it.waits == WAITS_UNSAID) {
+    pub(super) fn refresh_after_message(&mut self) {
+        let is_marked = holdfast_rank::marks_messages();
+        let asked = self.mappings.iter_mut().filter(|it| it.watched.is_some() && (it.is_due || is_marked));
+        asked.for_each(|it| it.waits += 1);
+        if self.mappings.iter().any(|it| it.expects_writers && it.waits == WAITS_UNSAID) {
             self.report(
                 "asks after each message whether a file that it has mapped has changed, which is slow. If it never does, \
                  make it read-only (chmod a-w)"
                     .into(),
             );
         }
+        self.refresh_mappings(is_marked);
+    }
+
+    /// Unless any file `may_have_changed`, it asks only about those that have a writer.
+    pub(super) fn refresh_mappings(&mut self, may_have_changed: bool) {
         if self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
             self.forget_unmapped();
         }
-        for Followed { range, copy, watched, expects_writers, is_due, looks, waits, .. } in &mut self.mappings {
+        for Followed { range, copy, watched, expects_writers, is_due, looks, .. } in &mut self.mappings {
             let Some((handle, seen)) = *watched else { continue };
             *looks += 1;
             if !*is_due && !may_have_changed {
                 holdfast_rank::arm_after_receive();
                 continue;
             }
-            *waits += 1;
             let end = self.client.status(handle).map_or(0, |it| it.size).min(range.end);
             let (changes, has_writer) = self.client.others_at(handle);
             for offset in (range.start..end).step_by(PIECE as usize).filter(|_| changes != seen) {

@@ -145,6 +145,8 @@ pub(crate) struct Entered {
     files: &'static mut Option<Files>,
     /// Whether the call has its place in the order that a replay repeats.
     is_in_order: bool,
+    /// For a file call of the program's, the count of replies before it.
+    replies: Option<u64>,
     /// It ends after the files are let go.
     turn: Option<holdfast_rank::Call>,
 }
@@ -169,7 +171,7 @@ fn lock() -> Option<Entered> {
     }
     // SAFETY: this thread has just become the user.
     let files = unsafe { &mut *SHARED.files.get() };
-    Some(Entered { files, is_in_order: false, turn: None })
+    Some(Entered { files, is_in_order: false, replies: None, turn: None })
 }
 
 impl Deref for Entered {
@@ -188,6 +190,12 @@ impl DerefMut for Entered {
 
 impl Drop for Entered {
     fn drop(&mut self) {
+        // Ranks may order themselves by files and locks, so any reply may tell the program that a mapped file has changed.
+        if self.replies.is_some_and(|before| before != self.client.replies() && !self.mappings.is_empty())
+            && holdfast_rank::recording()
+        {
+            self.refresh_mappings(true);
+        }
         match self.files.as_mut().filter(|files| self.is_in_order && files.client.is_unsettled()) {
             // Scheduling would decide which send finds this thread's writes.
             Some(files) if is_other_thread() => files.client.settle(),
@@ -310,7 +318,7 @@ pub(crate) fn settle() {
 /// Brings the mappings of files that other ranks write up to date.
 pub(crate) fn refresh_mappings() {
     match enter() {
-        Some(mut files) => files.refresh_mappings(holdfast_rank::marks_messages()),
+        Some(mut files) => files.refresh_after_message(),
         None => holdfast_rank::arm_after_receive(),
     }
 }
@@ -371,7 +379,6 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
     let Files { client, folder, environment, .. } = &mut *files;
     let answer = client.request(&Request::Run { command, folder, variables: environment.changes() });
-    client.settle_for_command();
     files.refresh_mappings(true);
     drop(files);
     Some(answer.map(print_output))

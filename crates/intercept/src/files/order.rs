@@ -44,10 +44,13 @@ pub(super) fn enter_out_of_turn() -> Option<Entered> {
 }
 
 pub(super) fn enter_for(call: &Call) -> Option<Entered> {
-    if !has_started_threads() {
-        return enter();
-    }
-    enter_out_of_turn().filter(|files| !files.must_order(call)).or_else(|| enter_to(|files| files.describe(call)))
+    let mut entered = if has_started_threads() {
+        enter_out_of_turn().filter(|files| !files.must_order(call)).or_else(|| enter_to(|files| files.describe(call)))
+    } else {
+        enter()
+    }?;
+    entered.replies = Some(entered.client.replies());
+    Some(entered)
 }
 
 fn hash(value: impl Hash) -> u64 {

@@ -47,7 +47,7 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         FIRST_START.store(key, Relaxed);
     }
     // A record is stable before the next request leaves.
-    files.client.settle_for_command();
+    files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
     // Other threads may start theirs in another order.
     let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
     let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;

@@ -1,0 +1,81 @@
+//! Finds out whether a file that a rank has mapped may have changed. From then on every reply says so.
+
+use std::collections::HashMap;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+use serde::{Deserialize, Serialize};
+
+use super::open_files::{OpenFiles, Usage};
+use crate::wire::FileId;
+
+/// What the launcher's records keep of that.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) enum Mapped {
+    /// Only a rank could have changed one, and none has opened one for writing.
+    #[default]
+    Untouched,
+    /// A command has been started, so the kernel watches them.
+    Watched,
+    Changed,
+}
+
+#[derive(Default)]
+pub(super) struct Mappings {
+    pub state: Mapped,
+    inotify: Option<OwnedFd>,
+    watches: HashMap<i32, FileId>,
+}
+
+impl OpenFiles {
+    /// For when a command starts, or a launcher goes on from one that has started any.
+    pub(super) fn watch_mapped_files(&mut self) {
+        if self.mappings.state != Mapped::Changed {
+            self.mappings.state = Mapped::Watched;
+            let mapped = self.files.iter().filter(|(_, usage)| usage.is_mapped()).map(|(id, _)| *id);
+            Vec::from_iter(mapped).into_iter().for_each(|id| self.watch_mapped_file(id));
+        }
+    }
+
+    pub(super) fn watch_mapped_file(&mut self, id: FileId) {
+        if self.mappings.state != Mapped::Watched {
+            return;
+        }
+        if self.mappings.inotify.is_none() {
+            self.mappings.inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
+        }
+        let path = self.handles_of(id).next().map(|opened| format!("/proc/self/fd/{}", opened.file.as_raw_fd()));
+        // Stores through a mapping show only when the file is closed.
+        let add =
+            |(inotify, path)| inotify::add_watch(inotify, path, WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE).ok();
+        match self.mappings.inotify.as_ref().zip(path).and_then(add) {
+            Some(watch) => _ = self.mappings.watches.insert(watch, id),
+            None => self.mappings.state = Mapped::Changed,
+        }
+    }
+
+    /// For a child, which may write on another computer.
+    pub(super) fn doubt_mapped_files(&mut self) {
+        if self.files.values().any(Usage::is_mapped) {
+            self.mappings.state = Mapped::Changed;
+        }
+    }
+
+    pub(super) fn may_mapped_file_have_changed(&mut self) -> bool {
+        let Mappings { state, inotify, watches } = &mut self.mappings;
+        if let Some(inotify) = inotify.as_ref().filter(|_| *state == Mapped::Watched) {
+            let mut buffer = [MaybeUninit::uninit(); 1024];
+            let mut events = inotify::Reader::new(inotify, &mut buffer);
+            while let Ok(event) = events.next() {
+                let usage = watches.get(&event.wd()).and_then(|id| self.files.get(id));
+                if event.events().contains(ReadFlags::IGNORED) {
+                    watches.remove(&event.wd());
+                } else if usage.is_some_and(Usage::is_mapped) || event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                    *state = Mapped::Changed;
+                }
+            }
+        }
+        *state == Mapped::Changed
+    }
+}
