@@ -49,7 +49,9 @@ impl World<'_> {
         if self.fork.is_some() || sites.len() < majority || running.len() <= majority {
             return;
         }
-        sites.extend(running.iter().find(|site| !self.ledger.voters.contains(site)).filter(|_| self.rng.bool()));
+        // Under a site's etcd a machine may be in touch before it is counted as a voter.
+        let follower = running.iter().find(|site| !self.ledger.voters.contains(site) && !sites.contains(site));
+        sites.extend(follower.filter(|_| self.rng.bool()));
         self.banish(sites, majority, Some(self.now + REBUILD_AFTER), REBUILD_AFTER + lasting);
     }
 
