@@ -293,7 +293,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H41: an `attach` that must make way at once dies of the signal](h41-attach-dies-of-a-signal.md)
 - [H42: after a power cut, a job that lacks one rank's copies names all ranks](h42-pause-names-every-rank.md)
 - [H43: a rank that one machine had turned away waited before it tried the next](h43-move-waits-after-a-refusal.md)
-- [H100: a machine may have three images of one of its own ranks](h100-third-image-on-a-lost-machine.md)
-- [H101: a job halts although a machine and its holders are back](h101-halt-after-pauses-and-a-restart.md)
+- [H100: a machine had three images of one of its own ranks](h100-third-image-on-a-lost-machine.md)
+- [H101: a job halted although a machine and its holders were back](h101-halt-after-pauses-and-a-restart.md)
 - [H102: one firewall's refusal could count twice](h102-refusal-counted-twice.md)
 - [H103: a healthy machine with three dead links is sometimes given up](h103-given-up-amid-dead-links.md)

@@ -1,10 +1,14 @@
-# H100: a machine may have three images of one of its own ranks
+# H100: a machine had three images of one of its own ranks
 
-**How it shows.** As five of a million seeds at 93699db: 257950, 603906, 843031, 853820 and 877344. The bound is two ([H8](h8-three-images.md)). The simulator ends a run at that point.
+**How it showed.** As five of a million seeds at 93699db: 257950, 603906, 843031, 853820 and 877344. The bound is two ([H8](h8-three-images.md)).
 
-**Cause,** inferred from the first seed's trace. The machine had been given up in the middle of a generation, so its own copy had a usable and a provisional checkpoint.
+**Cause.** The machine was given up while its own copy had the images of the saved checkpoint and of the next, and neither checkpoint whole.
 It then took a [last checkpoint](s11-last-checkpoint.md) of the rank beside those.
 
-**Open.** No fix has been tried. Each of the three may be the only copy that fits, so none can simply be dropped.
+**Fix.** The last checkpoint takes the next one's place (`Keep::keep_one_own_checkpoint`). That is of no use any more: the loss has changed the layout, so its generation cannot be committed,
+and its snapshot has been dropped. If it has meanwhile become usable, the older one goes instead. As on a holder, the new parcels wait until the records have let the old ones go.
+The machine now waits for that too; before, it would have rejoined without a last checkpoint whose parcels had to wait.
 
-**Test.** `tests/bugs/recovery/third-image-on-a-lost-machine.sh` is expected to fail.
+**Test.** `tests/bugs/recovery/third-image-on-a-lost-machine.sh`.
+
+**Cost.** Such a machine rejoins later by one write of its records.

@@ -421,4 +421,4 @@ The planted `NoWriteNumbers` was caught by none of its 60 seeds with own copies.
 ## With own copies and hinted handoff
 
 At 93699db, 100,000 seeds of `--blackout` pass, and six of seeds 0 to 999,999 fail: five as [H100](h100-third-image-on-a-lost-machine.md) and one as [H101](h101-halt-after-pauses-and-a-restart.md).
-None had lost a job or published a wrong byte.
+None had lost a job or published a wrong byte. Both bugs are fixed.

@@ -10,12 +10,22 @@ use crate::pool::JobDecree;
 impl Keep {
     pub fn store_last(&mut self, context: &Context, storage: &mut dyn Storage, rank: Rank, manifest: Manifest) {
         let parcels = manifest.parcels();
+        self.keep_one_own_checkpoint(context, rank);
         self.last_checkpoints.insert(rank, manifest);
+        self.tidy = false;
         parcels.for_each(|parcel| self.store(context, storage, parcel, context.me, true));
     }
 
     pub fn is_storing_last(&self, rank: Rank) -> bool {
-        self.last_checkpoints[&rank].parcels().any(|parcel| self.storing.contains(&parcel))
+        self.last_checkpoints[&rank].parcels().any(|parcel| self.is_coming(parcel))
+    }
+
+    /// A last checkpoint waits like any other until the image that it replaces is deleted.
+    pub fn make_room_for_last(&mut self, context: &Context, storage: &mut dyn Storage) {
+        if self.deferred.keys().any(|parcel| self.last_checkpoints.contains_key(&parcel.rank)) {
+            self.write_changes(context.now, storage);
+            self.tidy_parcels(context, storage);
+        }
     }
 
     /// Offers them to the pool. One becomes an estate, and is written to the records, only once the pool knows it for what

@@ -33,6 +33,7 @@ pub(crate) use own_copies::Original;
 use own_copies::OwnCopy;
 use own_log::OwnLog;
 use repair::Repair;
+use witness::Loan;
 
 /// Where journals stood before a batch; nowhere if the batch had all of one.
 type Tips = Vec<(Rank, Epoch, Option<Mark>)>;
@@ -122,9 +123,7 @@ pub(crate) struct Keep {
     own_writes: Writes,
     /// What this machine had heard when it was given up.
     pub last_rumours: Vec<Rumour>,
-    /// In which revival, of which rank, from and to which id, and how far settled a journal has been sent. What was sent under an id that
-    /// has been given up may have been fenced.
-    lent: BTreeSet<(View, Rank, MachineId, MachineId, Stamp)>,
+    lent: BTreeSet<Loan>,
     stored: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
     deferred: BTreeMap<Parcel, Deferred>,

@@ -168,6 +168,15 @@ impl Keep {
         })
     }
 
+    /// Gives up the next checkpoint unless a restore could use it. The rank's machine has been given up, so nothing can
+    /// complete or commit that any more.
+    pub(super) fn keep_one_own_checkpoint(&mut self, context: &Context, rank: Rank) {
+        let usable = self.own_checkpoint(context, rank).cloned();
+        let Some(copy) = self.own_copies.get_mut(&rank) else { return };
+        usable.into_iter().for_each(|manifest| copy.estate.adopt(manifest));
+        (copy.estate.checkpoints.provisional, copy.next, self.reshaped) = (None, Vec::new(), true);
+    }
+
     pub fn has_own_copy(&self, context: &Context, rank: Rank) -> bool {
         self.own_checkpoint(context, rank).is_some()
     }

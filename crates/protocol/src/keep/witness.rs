@@ -10,6 +10,18 @@ use crate::manifest::Holding;
 use crate::marks::mark;
 use crate::pool::{Account, Claim, Job, JobDecree, LogEnd, Place, whole};
 
+/// A journal that has been sent. It is sent again if any of this changes.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Loan {
+    revival: View,
+    rank: Rank,
+    /// From and to which id. What was sent under one that has been given up may have been fenced.
+    ends: (MachineId, MachineId),
+    settled: Stamp,
+    /// What the borrower claims. It declines a journal that does not reach back to that, and a repair may bring it a later one.
+    checkpoint: Option<(Generation, Offset)>,
+}
+
 impl Keep {
     pub(super) fn testify(&mut self, context: &mut Context, storage: &mut dyn Storage) {
         let (witness, summonses) = (context.me, context.job.summonses(context.me, context.members));
@@ -129,7 +141,7 @@ impl Keep {
 
     /// A rank that went on after losing its holders has its checkpoint with the old ones, and its journal with the new.
     fn lend_journals(&mut self, context: &mut Context, revival: View, in_rescue: bool) {
-        self.lent.retain(|(during, ..)| *during == revival);
+        self.lent.retain(|loan| loan.revival == revival);
         for &rank in context.job.borrowing() {
             self.credit_unstarted(context, revival, rank);
             let unstarted = self.unstarted_journal(context, rank);
@@ -140,9 +152,10 @@ impl Keep {
             let held = self.estates.get(&rank).map(|estate| (&estate.journal, estate.settled));
             let Some((journal, settled)) = own.or(held) else { continue };
             for other in context.post(rank).heirs(context.members) {
-                if (other != context.me || own.is_some())
-                    && self.lent.insert((revival, rank, context.me, other, settled))
-                {
+                let claims = context.job.inventory_of(other).and_then(|(_, claims)| claims).unwrap_or_default();
+                let checkpoint = claims.iter().find(|claim| claim.rank == rank).and_then(|claim| claim.checkpoint);
+                let loan = Loan { revival, rank, ends: (context.me, other), settled, checkpoint };
+                if (other != context.me || own.is_some()) && self.lent.insert(loan) {
                     context.send(other, JobFrame::Lend { revival, rank, settled, journal: journal.clone() });
                 }
             }

@@ -67,6 +67,7 @@ impl Share {
             if *is_taken { waited < LIMITS.1 && self.keep.is_storing_last(rank) } else { waited < LIMITS.0 }
         });
         if !last.under_way.is_empty() {
+            self.keep.make_room_for_last(context, host);
             self.last_checkpoints = Some(last);
             return false;
         }
