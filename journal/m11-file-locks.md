@@ -18,11 +18,15 @@ Whether one came during each pause is a determinant, and a replay raises it at t
 **Cost.** A round trip for each such call, and for closing a file that the rank has locked. New requests and records. A descriptor at the launcher for each locked file, and a fresh read after each lock.
 A rank with such a handler, as any in Python, waits for its replicas at each further attempt.
 
-**Open.** The kernel's locks end with the launcher's process (`lock-lapses-without-launcher.py`), and nothing of the job need be left on that computer to keep them. If the next launcher finds one taken, it says so and
+**Without a launcher** the kernel's locks ended with its process. Now a job's first lock starts a keeper (`keeper.rs`), which shares the open file descriptions that own them. The next launcher gets those from it,
+so no lock is free in between, not even for a program that waits. It must show a secret from the job's records, since other jobs run as the same user. A launcher that cannot reach the keeper removes that record,
+which ends it, and tries for 3 s to take the locks again. `cancel` and `restart` release them. The keeper also ends when the pool says that the job has, or has been silent for ten minutes.
+The tests are `lock-lapses-without-launcher.py` and `lock-outlasts-launchers.py`. The cost is a process, two messages to it each time a file is locked, and that a new run meets the locks of a job that nobody has cancelled.
+
+**Open.** The locks end with the keeper (`lock-lapses-with-keeper.sh`), and are free for a moment when another computer takes over. If the next launcher finds one taken, it says so and
 keeps that file's locks among ranks only. It does not refuse, since the holder is most likely a launcher that stands still.
 
-Where the launcher's computer is lost, no fix is possible: a local file system forgets all locks as it boots, a server gives up those of a lost client, and the job may have no other process that reaches the file.
-Where only the process is lost, another could keep its descriptors. That was not built. It would have to follow the pool to learn of the job's end, and without an answer either lapse, or block the user's next run for good.
+For these no fix is possible: a local file system forgets all locks as it boots, a server gives up those of a lost client and passes none between clients, and the job may have no other process that reaches the file.
 Nor does `attach` refuse a locked file that has changed meanwhile: the last launcher's uncommitted writes, direct writes and children's look the same, and HDF5 locks every file that it writes.
 
 **Attacked** by running two ranks that insert into one SQLite database, and that take turns on one HDF5 file. Both were right.

@@ -296,7 +296,8 @@ impl JobFolder {
     /// The job has ended, so its directory is left with its own files alone. If the records cannot move, they stay.
     pub fn retire(&self) {
         let (_guard, from) = (holdfast_launcher::fence::Guard::enter(), self.path());
-        ["diary", "replies"].iter().for_each(|name| _ = fs::remove_file(from.join(name)));
+        holdfast_files::release_kept_locks(from);
+        ["diary", "replies", "keeper"].iter().for_each(|name| _ = fs::remove_file(from.join(name)));
         let keep = |name: &&str| {
             let (from, to) = (from.join(name), self.home.join(name));
             fs::remove_file(&to).ok();

@@ -14,7 +14,7 @@ use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task, UndoFolder};
 use holdfast_protocol::pool::{Ending, Pool, Protect};
-use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
+use holdfast_protocol::{Annals, Lane, MachineId, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::Program;
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR2};
@@ -25,6 +25,7 @@ use crate::confinement::Confinement;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
 use crate::job_folder::{JobFolder, MAKE_WAY, MAKES_WAY_AT_ONCE};
+use crate::keeper;
 use crate::program::rank_command;
 use crate::progress::Progress;
 use crate::spool::Spool;
@@ -143,6 +144,7 @@ impl Launch {
     fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>), outlasts_halts: bool) -> Result<i32> {
         let Launch { contact, annals, mut task, policy, output, mut progress } = self;
         let rank_command = stage_task(&mut task, &policy, &annals.pool, contact.clone())?;
+        let keeper = submitter(&task, &annals.pool).map(|submitter| keeper::terms(&contact, submitter));
         let Contact { addresses, secret } = contact;
         let Output { mut stdout, stderr, folder, incomplete, .. } = output;
         if let Some(spool) = folder.is_none().then(|| spool_for_restart(&task)).flatten() {
@@ -166,6 +168,7 @@ impl Launch {
             owns_pool,
             how_to_go_back: (owns_pool && outlasts_halts).then(how_to_go_back),
             diary,
+            keeper,
             rank_command,
             stdout,
             stderr,
@@ -194,6 +197,13 @@ impl Launch {
             }
             parting => Ok(tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw()))),
         }
+    }
+}
+
+fn submitter(task: &Task, pool: &Pool) -> Option<MachineId> {
+    match task {
+        Task::Submit(spec) | Task::Restart(spec, _) => Some(spec.submitter),
+        Task::Attach { job, .. } => Some(pool.jobs.get(job)?.spec.submitter),
     }
 }
 

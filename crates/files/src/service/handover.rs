@@ -91,6 +91,11 @@ impl FileService {
         (self.files.records, self.files.syncs) = (Some(records), syncs);
     }
 
+    /// Has a process keep the ranks' locks while the job has no launcher. It gets the `terms` from [`super::keep_locks`].
+    pub fn set_keeper(&mut self, terms: Option<Vec<u8>>) {
+        self.files.locking.terms = terms;
+    }
+
     /// The ranks that have been fed or served since the last call, each with how many of its bytes wait to be served.
     pub fn take_progress(&mut self) -> Vec<(u32, u64)> {
         let waiting = |rank| (rank, (self.streams[&rank].errand.len() + self.streams[&rank].inbox.len()) as u64);
@@ -194,6 +199,7 @@ impl FileService {
             let text = format!("{name} is another file than the last launcher had open; the job goes on with this one");
             self.actions.push_back(Action::Notice(text));
         }
+        self.files.adopt_kept_locks();
         for id in Vec::from_iter(self.files.files.keys().copied()) {
             self.actions.extend(self.files.take_locks_again(id).map(|text| Action::Notice(format!("a rank {text}"))));
         }

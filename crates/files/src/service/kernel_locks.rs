@@ -9,7 +9,7 @@ use rustix::io::{Errno, Result};
 use crate::wire::{Lock, LockFamily, LockMode};
 
 /// An open file description that is there to own them.
-pub(super) struct KernelLocks(OwnedFd);
+pub(super) struct KernelLocks(pub OwnedFd);
 
 impl KernelLocks {
     /// Of a file that is not `changeable`, no record can be locked exclusively.
@@ -40,6 +40,11 @@ impl KernelLocks {
             start: found.l_start as u64,
             end: if found.l_len == 0 { u64::MAX } else { found.l_start as u64 + found.l_len as u64 },
         })
+    }
+
+    /// Closing would not do: the keeper has the description too, as has for a moment a command that is being started.
+    pub fn release(&self) {
+        self.retain(std::iter::empty());
     }
 
     /// Releases all that none of these covers.
@@ -74,12 +79,5 @@ impl KernelLocks {
             0 => Ok(range),
             _ => Err(super::paths::errno(std::io::Error::last_os_error())),
         }
-    }
-}
-
-impl Drop for KernelLocks {
-    /// A command that is being started has a copy of the descriptor for a moment.
-    fn drop(&mut self) {
-        self.retain(std::iter::empty());
     }
 }

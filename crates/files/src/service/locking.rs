@@ -1,16 +1,22 @@
 //! Grants a rank a lock if neither another rank nor any other process is in its way, and finds ranks that wait in a circle.
 
-use std::collections::hash_map::Entry;
 use std::collections::{HashMap, HashSet};
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rustix::io::{Errno, Result};
 
+use super::keeper::Keeper;
 use super::kernel_locks::KernelLocks;
 use super::locks::Locks;
 use super::open_files::{Key, OpenFiles};
 use crate::wire::{FileId, Lock, LockFamily, LockMode};
 
-/// None of this is on record. The next launcher takes the kernel's locks again, and ranks that wait ask it too.
+/// A keeper on another computer has this long to let go.
+const DISMISSAL_TIME: Duration = Duration::from_secs(3);
+
+/// None of this is on record. The next launcher gets the kernel's locks from the keeper or takes them again, and ranks that wait ask it too.
 #[derive(Default)]
 pub(super) struct Locking {
     kernel: HashMap<FileId, KernelLocks>,
@@ -18,6 +24,25 @@ pub(super) struct Locking {
     contested: HashSet<FileId>,
     /// By rank, the record lock that it waits for.
     waits: HashMap<u32, (FileId, Key, Lock)>,
+    keeper: Option<Keeper>,
+    freed_by: Option<Instant>,
+    /// What to start one with, unless that has been tried or the job cannot outlive its launcher.
+    pub terms: Option<Vec<u8>>,
+}
+
+impl Drop for Locking {
+    fn drop(&mut self) {
+        self.kernel.values().filter(|_| self.keeper.is_none()).for_each(KernelLocks::release);
+    }
+}
+
+/// For a job that has ended, and has its `records` in that folder.
+pub fn release_kept_locks(records: &Path) {
+    let Ok((keeper, kept)) = Keeper::find(records) else { return };
+    for kernel in kept.into_values().map(KernelLocks) {
+        kernel.release();
+        keeper.forget(kernel.0.as_fd()).ok();
+    }
 }
 
 impl Locking {
@@ -26,7 +51,14 @@ impl Locking {
     }
 
     pub fn forget(&mut self, id: FileId) {
-        self.kernel.remove(&id);
+        if let Some(kernel) = self.kernel.remove(&id) {
+            self.let_go(&kernel);
+        }
+    }
+
+    fn let_go(&mut self, kernel: &KernelLocks) {
+        kernel.release();
+        self.keeper.take_if(|keeper| keeper.forget(kernel.0.as_fd()).is_err());
     }
 }
 
@@ -67,12 +99,34 @@ impl OpenFiles {
         Ok(())
     }
 
+    /// For a new launcher, before [`Self::take_locks_again`].
+    pub(super) fn adopt_kept_locks(&mut self) {
+        let Some(records) = &self.records else { return };
+        let Ok((keeper, kept)) = Keeper::find(records) else {
+            self.locking.freed_by = Keeper::dismiss(records).then(|| Instant::now() + DISMISSAL_TIME);
+            return;
+        };
+        self.locking.keeper = Some(keeper);
+        for (real_id, kernel) in kept.into_iter().map(|(id, description)| (id, KernelLocks(description))) {
+            match self.handles.values().find(|opened| opened.real_id == real_id).map(|opened| opened.id) {
+                Some(id) => _ = self.locking.kernel.insert(id, kernel),
+                None => self.locking.let_go(&kernel),
+            }
+        }
+    }
+
     /// For a new launcher, or a copy of the file. What it gives is for the user, and goes on from "a rank ".
     pub(super) fn take_locks_again(&mut self, id: FileId) -> Option<String> {
-        self.locking.forget(id);
-        let held: Vec<_> = self.locks(id).all().collect();
-        let refused = held.into_iter().filter(|lock| self.take_at_kernel(id, *lock) != Ok(true)).count();
-        let name = self.handles_of(id).next().filter(|_| refused > 0)?.name.clone();
+        self.release_at_kernel(id);
+        let mut refused: Vec<_> = self.locks(id).all().collect();
+        loop {
+            refused.retain(|lock| self.take_at_kernel(id, *lock) != Ok(true));
+            if refused.is_empty() || self.locking.freed_by.is_none_or(|time| time < Instant::now()) {
+                break;
+            }
+            std::thread::sleep(DISMISSAL_TIME / 300);
+        }
+        let name = self.handles_of(id).next().filter(|_| !refused.is_empty())?.name.clone();
         self.locking.contested.insert(id);
         Some(format!(
             "holds a lock on {name}, but so does the last launcher or another process. From now on that file's locks may \
@@ -89,13 +143,25 @@ impl OpenFiles {
     }
 
     fn kernel_locks(&mut self, id: FileId) -> Result<&KernelLocks> {
-        Ok(match self.locking.kernel.entry(id) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                let opened = self.handles.values().find(|opened| opened.id == id).ok_or(Errno::BADF)?;
-                entry.insert(KernelLocks::on(&opened.file, opened.changeable)?)
-            }
-        })
+        if !self.locking.kernel.contains_key(&id) {
+            let opened = self.handles_of(id).next().ok_or(Errno::BADF)?;
+            let kernel = KernelLocks::on(&opened.file, opened.changeable)?;
+            self.share_with_keeper(&kernel);
+            self.locking.kernel.insert(id, kernel);
+        }
+        Ok(&self.locking.kernel[&id])
+    }
+
+    fn share_with_keeper(&mut self, kernel: &KernelLocks) {
+        let Locking { keeper, terms, .. } = &mut self.locking;
+        let start = self.records.as_ref().zip(terms.take_if(|_| keeper.is_none()));
+        let started =
+            start.map_or(Ok(()), |(records, terms)| Keeper::start(records, &terms).map(|it| *keeper = Some(it)));
+        if let Err(error) = started.and_then(|()| keeper.iter().try_for_each(|it| it.keep(kernel.0.as_fd()))) {
+            *keeper = None;
+            self.notice =
+                Some(format!("takes locks that other programs will not meet if the launcher is lost: {error}"));
+        }
     }
 
     fn take_at_kernel(&mut self, id: FileId, lock: Lock) -> Result<bool> {

@@ -177,6 +177,7 @@ impl OpenFiles {
         self.aliases.insert(real_id, id);
         self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
         self.doubt_path(id);
+        self.locking.forget(id);
         self.notice = self.take_locks_again(id).or(self.notice.take());
         Ok(())
     }

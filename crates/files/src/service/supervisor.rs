@@ -141,8 +141,8 @@ fn check(result: libc::c_long) -> io::Result<i32> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result as i32) }
 }
 
-fn close_range(first: u32, last: u32) -> io::Result<i32> {
-    // SAFETY: only the supervisor closes anything so, and it uses none of that again.
+pub(super) fn close_range(first: u32, last: u32) -> io::Result<i32> {
+    // SAFETY: only the supervisor and the keeper close anything so, and they use none of that again.
     check(unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) })
 }
 

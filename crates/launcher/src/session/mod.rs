@@ -73,6 +73,8 @@ pub struct Settings {
     pub policy: Policy,
     /// Where to keep what [`Legacy::read`] needs, if the job is to outlive this session.
     pub diary: Option<DiaryPlace>,
+    /// For [`FileService::set_keeper`].
+    pub keeper: Option<Vec<u8>>,
     /// The pool ends with this session, so it need not be told that the job has.
     pub owns_pool: bool,
     /// How the user can call [`Remote::go_back`]. With this, the session stays through a halt.
@@ -182,6 +184,7 @@ impl Session {
             answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
         });
         let mut files = FileService::new(settings.policy, move || for_files.wake());
+        files.set_keeper(settings.keeper);
         let (spec, wanted, mut legacy) = match settings.task {
             Task::Submit(spec) => (Some(spec), None, Legacy::default()),
             Task::Restart(spec, legacy) => (Some(spec), None, legacy),
