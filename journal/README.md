@@ -296,4 +296,6 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H100: a machine had three images of one of its own ranks](h100-third-image-on-a-lost-machine.md)
 - [H101: a job halted although a machine and its holders were back](h101-halt-after-pauses-and-a-restart.md)
 - [H102: one firewall's refusal could count twice](h102-refusal-counted-twice.md)
-- [H103: a healthy machine with three dead links is sometimes given up](h103-given-up-amid-dead-links.md)
+- [H103: one relay's refusal had a healthy machine given up](h103-given-up-amid-dead-links.md)
+- [H104: a seat believed two refusals though other seats reached the machine](h104-refusal-outweighs-reached.md)
+- [H105: an accusation that came late had a healthy machine given up](h105-late-accusation.md)

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use holdfast_testbed::cores::Lane;
 use holdfast_testbed::pool::{PORT, address_of};
-use holdfast_testbed::wait;
+use holdfast_testbed::{programs, wait};
 
-use crate::trial::{MACHINES, OFTEN, RANKS, Trial};
+use crate::trial::{self, MACHINES, OFTEN, RANKS, Trial};
 
 /// The job must get past a fault that stays, for it cannot know that it will ever heal.
 fn goes_on_despite(fault: impl FnOnce(&mut Trial, &str, &str)) {
@@ -82,6 +83,23 @@ fn a_machine_is_lost_while_every_other_has_dead_links_of_each_kind() {
     trial.job.until_all_saved(RANKS);
     trial.destroy_and_recover(&[&machines[6]]);
     assert_eq!(trial.finish().lost().collect::<Vec<_>>(), [&machines[6]]);
+}
+
+#[test]
+fn firewalls_that_refuse_all_but_two_coordinators_cost_no_machine() {
+    let lane = Lane::take();
+    let pool = trial::pool(&lane, MACHINES, trial::hardware(&lane, 1));
+    let dawdler = programs::compile("tests/programs/dawdler.c", &pool.site.path("work"));
+    let expected = programs::oracle(MACHINES, lane.cores(), &format!("{dawdler} 100 0"));
+    let mut job = pool.holdfast("run", &format!("-n {MACHINES} {OFTEN} {dawdler} 100 100000"));
+    job.until_all_saved(MACHINES);
+    let (machines, seats) = (pool.machines(), pool.until_status("the seats", |_| true).coordinators());
+    for walled in machines.iter().filter(|machine| !seats.contains(machine)) {
+        for other in machines.iter().filter(|other| *other != walled && !seats[..2].contains(other)) {
+            pool.host(walled).refuse_from(address_of(other));
+        }
+    }
+    trial::judge(job.finish(), &expected, &pool);
 }
 
 #[test]

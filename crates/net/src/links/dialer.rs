@@ -161,7 +161,7 @@ impl Dialer {
             self.next_direct = Some(now + REDIAL_MAX.min(REDIAL_MIN * (1 << attempts.direct.min(8))));
         }
         sockets.release(dial.socket);
-        refused && attempts.refusals >= attempts.candidates && (is_certain || attempts.relay_refused)
+        refused && attempts.refusals >= attempts.candidates.max(1) && (is_certain || attempts.relay_refused)
     }
 
     /// Notes that the link has a new connection.
@@ -170,5 +170,30 @@ impl Dialer {
         self.times_relayed += u32::from(is_relayed);
         (self.next_direct, self.next_relayed) = (Some(now + wait), Some(now + REDIAL_MIN));
         self.since_connection = Attempts::default();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn one_relays_refusal_is_not_believed_before_a_direct_one() {
+        let [peer, relay] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [target, relay] = [&peer, &relay].map(|listener| listener.local_addr().unwrap());
+        let poll = mio::Poll::new().unwrap();
+        let mut sockets = Sockets::new(poll.registry().try_clone().unwrap(), 0..4);
+        let (mut dialer, routes, now) = (Dialer::default(), Routes::default(), Instant::now());
+        routes.set_relays(vec![relay], true);
+        // A relayed connection that breaks is dialled again through its relay, before the direct way is due.
+        dialer.connected(true, now);
+        let mut is_believed = |way| {
+            let dial = Dial::start(&mut sockets, 2, target, way, now).unwrap();
+            dialer.abandon(&mut sockets, &routes, dial, true, now)
+        };
+        assert!(!is_believed(Some(relay)));
+        assert!(is_believed(None));
     }
 }

@@ -90,6 +90,8 @@ struct Case {
     probed_at: Option<Millis>,
     complained_at: Millis,
     has_refused: bool,
+    /// The other judges have been asked since that probe.
+    has_asked: bool,
 }
 
 pub(crate) struct Detector {
@@ -191,14 +193,15 @@ impl Detector {
         self.watches.entry(peer).and_modify(|watch| (watch.unanswered, watch.awaits_pong) = (0, false));
     }
 
-    /// Nobody of that id is at the peer's address, so there is no use in waiting.
+    /// Nobody of that id seems to be at the peer's address, so it is accused at once. A probe still takes its time: these
+    /// may be firewalls, and another seat may reach it.
     pub fn refused(&mut self, peer: MachineId, now: Millis) {
         let long_ago = Some(now.saturating_sub(self.patience.max(SLUGGISH_FACTOR * self.sluggishness.get())));
         // The silence must still grow while refusals keep coming, or seats that all refuse would never be given up.
         self.watches
             .entry(peer)
             .and_modify(|watch| watch.unanswered_since = watch.unanswered_since.or(long_ago).min(long_ago));
-        self.cases.entry(peer).and_modify(|case| (case.probed_at, case.has_refused) = (long_ago, true));
+        self.cases.entry(peer).and_modify(|case| case.has_refused = true);
     }
 
     pub fn handle_accusation(&mut self, node: &mut Node, by: MachineId, accused: MachineId, now: Millis) {
@@ -211,9 +214,10 @@ impl Detector {
         if !node.pool.members.is_live(accused) || accused == node.me {
             return;
         }
-        let new = Case { probed_at: None, complained_at: now, has_refused: false };
+        let new = Case { probed_at: None, complained_at: now, has_refused: false, has_asked: false };
         let case = self.cases.entry(accused).or_insert(new);
         case.complained_at = now;
+        case.has_asked &= case.probed_at.is_some();
         case.probed_at.get_or_insert(now);
         node.ping(accused, now);
     }
@@ -243,7 +247,20 @@ impl Detector {
         }
         self.ping_and_accuse(node, now);
         self.name_the_deaf(node, network);
+        self.ask_other_judges(node, now);
         self.judge(node, network, now);
+    }
+
+    /// An accusation may come later than the others' answers to it, or to this judge alone. So their silence counts only
+    /// once this judge has asked them itself.
+    fn ask_other_judges(&mut self, node: &mut Node, now: Millis) {
+        for (&accused, case) in &mut self.cases {
+            if !case.has_asked && case.probed_at.is_some_and(|at| now >= at + self.patience / 16) {
+                case.has_asked = true;
+                let others = node.pool.members.judges().filter(|judge| *judge != accused && *judge != node.me);
+                node.outbox.frames.extend(others.map(|judge| (judge, Frame::Accuse(accused))));
+            }
+        }
     }
 
     fn name_the_deaf(&mut self, node: &mut Node, network: &dyn Network) {
