@@ -299,3 +299,4 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H103: one relay's refusal had a healthy machine given up](h103-given-up-amid-dead-links.md)
 - [H104: a seat believed two refusals though other seats reached the machine](h104-refusal-outweighs-reached.md)
 - [H105: an accusation that came late had a healthy machine given up](h105-late-accusation.md)
+- [H106: the launcher said "job 0 has 0 ranks"](h106-job-0-has-0-ranks.md)

@@ -150,7 +150,8 @@ impl Progress {
     }
 
     fn introduce(&mut self) {
-        if !std::mem::replace(&mut self.introduced, true) {
+        // A machine may be lost before the job has been accepted.
+        if self.tally.ranks > 0 && !std::mem::replace(&mut self.introduced, true) {
             let Tally { job, ranks, machines, .. } = &self.tally;
             let (ranks, machines) = (count(*ranks as usize, "rank"), count(machines.len(), "machine"));
             say(format!("job {job} has {ranks}, in a pool of {machines}"));
@@ -191,5 +192,17 @@ impl Progress {
             seconds(tally.stalled(now)),
             DecimalBytes(tally.logged_bytes()),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_loss_before_the_job_is_accepted_does_not_introduce_it() {
+        let mut progress = Progress::default();
+        progress.take(&Record { time: 0.0, event: Event::Lost { machine: "m1".into() } });
+        assert!(!progress.introduced);
     }
 }

@@ -1,0 +1,11 @@
+# H106: the launcher said "job 0 has 0 ranks"
+
+**How it showed.** In the promise check, when a machine was lost just before a job was accepted. The job's true number was then never given.
+
+**Cause.** The first remark introduces the job, and this one came before there was any.
+
+**Fix.** The introduction waits until the job has been accepted (`Progress::introduce`).
+
+**Test.** `a_loss_before_the_job_is_accepted_does_not_introduce_it` in `crates/cli`.
+
+**Cost.** None.
