@@ -164,7 +164,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L85: `restart` cut back and removed files that a command had only named](l85-restart-cuts-others-appends.md)
 - [L110: `restart` took back the user's edits to a file whose mode or time a command had set](l110-restart-undoes-users-edits.md)
 - [L111: `restart` removed a file that others had made under a name which the job had left free](l111-restart-removes-later-file.md)
-- [L120: `restart` can still remove a file that others have made under a name which the job has used](l120-restart-and-names-not-seen-free.md)
+- [L120: `restart` destroyed files and edits from after the job's end](l120-restart-and-names-not-seen-free.md)
 - [L130: `restart` kept no copy of a file that others had made under a name which the job had used](l130-restart-keeps-no-copy.md)
 - [L131: the fix of L111 could leave a name that a command had made, or stop a restart](l131-cancelled-records.md)
 - [L132: after a power cut, `restart` left a command's appends and made them again](l132-zeros-after-commands-append.md)

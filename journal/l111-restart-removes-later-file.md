@@ -14,4 +14,4 @@ A new file that is renamed is logged as made under its second name, so that the 
 **Attacked.** Two regressions with commands: [L131](l131-cancelled-records.md). By reading, a kill or a power cut around a note is safe: the names are synced before it, and records without one count in full.
 A command that outlives its launcher is not logged, so what it makes stays; that now holds for a name with cancelled records too, as for any other.
 
-**Open.** [L120](l120-restart-and-names-not-seen-free.md).
+[L120](l120-restart-and-names-not-seen-free.md) covers the names that are not seen to be free.

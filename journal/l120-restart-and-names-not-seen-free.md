@@ -1,13 +1,17 @@
-# L120: `restart` can still remove a file that others have made under a name which the job has used
+# L120: `restart` destroyed files and edits from after the job's end
 
-**How it shows.** As [L111](l111-restart-removes-later-file.md) and [L110](l110-restart-undoes-users-edits.md), if the command was still running when the job stopped.
-Found by reading: also if the job freed the name by renaming a folder, a link, an old file or one that a command had made by appending, or only after a later set than the one restarted from.
+**How it showed.** As [L111](l111-restart-removes-later-file.md) and [L110](l110-restart-undoes-users-edits.md), if the command was still running when the job stopped, or the job had freed the name by a rename or after a later set.
+An edit to any file that the job had changed was lost too. And a file under the first name of a rename kept that from being undone, with code 0.
 
-**Cause.** A command's calls are known to be over only at its end, since its processes run at once. The record of such a rename needs the first name on the way back. A note cancels only records of its own log.
+**Cause.** The log tells how a file was, and not who has made it what it is.
 
-**Narrowed.** `restart` now keeps a copy of such a file, and says so ([L130](l130-restart-keeps-no-copy.md)).
+**Fix.** The launcher notes the time of the job's last change, as that of an empty file beside the log. Before `restart` changes anything, it copies each file or link that it would remove, cut or overwrite
+and whose status has changed since, and names the copy (`files/src/service/undo/later.rs`). In a copied directory the time of modification decides. The files then go back as ever, and one that is in a rename's way goes.
+A launcher that stops in order also kills its commands first, and waits for their ends, so that what they have left free or unwritten stays the user's.
 
-**Open.** There is no copy of a link or an empty folder, of a file made within a second of the last record, in a copied directory, or where the file system has no birth times. Nor is there one of an edit:
-a command's writes are not seen, so its time does not tell whose it is.
+**Tests.** In `tests/bugs/process`: `restart-copies-later-edits.py` and `restart-removes-file-amid-command.sh`.
 
-**Test.** `tests/bugs/process/restart-removes-file-amid-command.sh` is expected to fail.
+**Cost.** Only with `--archive`: two `futimens` for each request that changes a file. A stop waits up to a second for a command that has left its process group.
+There may be needless copies: of a command's files if the launcher was killed amid it, after a power cut, or in a directory that was copied without its times. A restart that lacks the room for them stops.
+
+**Limits.** What others do to the job's files while it still changes any, or within a second if its launcher was killed inside such a call, passes for the job's.

@@ -8,6 +8,7 @@
 //! unseen           the commands that have appended to files while they had no launcher
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
+//! N/last-change    has the time of the last of those
 //! N/stdout         what was printed in that time
 //! N/spooled        what a restart has found in the spool of the job that stopped then
 //! spool-ID         the stdout of a job on a local pool
@@ -157,7 +158,7 @@ impl UndoFolder {
         FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
     }
 
-    /// Copies the files that [`Self::roll_back`] would remove and that others may have made, to a folder that outlasts
+    /// Copies the files that [`Self::roll_back`] would destroy and that others may have changed, to a folder that outlasts
     /// this one. Returns the path of each, and of its copy.
     pub fn copy_later_files(&self, set: u64, policy: &Policy) -> io::Result<Vec<(PathBuf, PathBuf)>> {
         let folder = self.0.with_added_extension(format!("removed-{:08x}", holdfast_wire::random_id() as u32));

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug L120. Expected to fail.
+# Bug L120.
 exec "$(dirname "$0")/restart-keeps-users-edits.py" failed running

@@ -274,9 +274,11 @@ fn newest_sound_set(
 
 fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
     let copies = folder.copy_later_files(set, policy);
-    for (path, copy) in copies.context("cannot copy a file that is younger than the job's end; restart again")? {
+    for (path, copy) in
+        copies.context("cannot keep a copy of a file that has changed since the job stopped; restart again")?
+    {
         let (path, copy) = (path.display(), copy.display());
-        say(format!("removing {path}, whose name the job has used; it may be yours, so a copy is kept as {copy}"));
+        say(format!("{path} goes back too, but its last change may be yours, so a copy is kept as {copy}"));
     }
     let commands = folder.roll_back(set, policy).context("put this right, and restart again")?;
     say(format!(

@@ -134,6 +134,13 @@ impl Errands {
         self.commands.has_background()
     }
 
+    /// Their ends are told at once from then on, since no rank gets a reply.
+    pub fn kill_commands(&mut self) {
+        self.commands.groups.kill_all();
+        let held = self.awaited.drain().flat_map(|(_, (id, ends))| ends.into_iter().map(move |event| (id, event)));
+        self.due.extend(held);
+    }
+
     pub fn release_background(&self) {
         self.commands.groups.forget_all();
     }

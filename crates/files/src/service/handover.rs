@@ -7,6 +7,7 @@
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use holdfast_sandbox::resolved;
 use rustix::fs::OFlags;
@@ -19,6 +20,9 @@ use super::reopening::Closed;
 use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
 use crate::wire::{self, Answer, Handle, Request};
+
+/// How long the launcher's end waits for that of its commands. One that has left its process group is not killed.
+const END_TIME: Duration = Duration::from_secs(1);
 
 /// A request that would not have the same effect a second time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,6 +156,21 @@ impl FileService {
         }
     }
 
+    /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
+    pub fn end_commands(&mut self) {
+        let (began, Some(_)) = (Instant::now(), &self.files.undo_log) else { return };
+        self.errands.kill_commands();
+        while self.files.undo_log.as_ref().is_some_and(UndoLog::has_commands) && began.elapsed() < END_TIME {
+            std::thread::sleep(Duration::from_millis(1));
+            self.follow_commands();
+        }
+    }
+
+    /// Notes in the undo log that all changes up to now may be the job's.
+    pub fn note_change(&mut self) {
+        self.files.undo_log.iter_mut().for_each(UndoLog::note_change);
+    }
+
     fn abandon_log_unless(&mut self, logged: io::Result<()>) {
         let Err(error) = logged else { return };
         let loss = "the job cannot be restarted from its archive until the next set";
@@ -215,6 +234,7 @@ impl FileService {
                 self.files.unsynced.add_handle((rank, handle));
             }
         }
+        self.note_change();
         unanswered.iter().for_each(|(rank, bytes)| self.feed(*rank, bytes));
         Ok(())
     }

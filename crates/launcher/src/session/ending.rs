@@ -84,6 +84,7 @@ impl Session {
     /// Syncs the job's files, as far as no commit has.
     pub(super) fn make_durable(&mut self) -> Result<(), String> {
         let _guard = Guard::enter();
-        self.files.sync()
+        // A file server dates a write as it arrives.
+        self.files.sync().inspect(|()| self.files.note_change())
     }
 }

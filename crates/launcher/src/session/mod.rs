@@ -265,6 +265,8 @@ impl Session {
         }
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
+        } else {
+            self.files.end_commands();
         }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);

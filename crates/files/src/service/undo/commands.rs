@@ -132,6 +132,7 @@ impl UndoLog {
     ) -> io::Result<()> {
         let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
         self.begin_request();
+        self.note_change();
         let is_seen = match event {
             Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
             Event::Unseen => false,
@@ -142,6 +143,11 @@ impl UndoLog {
         let noted = if is_seen { Ok(()) } else { self.note_unseen(&mut command) };
         self.commands.insert(id, command);
         noted
+    }
+
+    /// Whether a command that it follows has processes left.
+    pub(in crate::service) fn has_commands(&self) -> bool {
+        !self.commands.is_empty()
     }
 
     /// Takes over the commands that go on from the `last` log. Fails like [`Self::follow_command`].

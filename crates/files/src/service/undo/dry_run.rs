@@ -3,13 +3,12 @@
 //! A folder that is not mounted yet looks like one in which there is nothing to undo. So whatever is missing must have a
 //! reason: the job had made it after that moment, or a command of the job was seen to remove it.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
 
 use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
@@ -46,9 +45,11 @@ pub struct DryRun {
     /// The size to which each file would have been cut.
     cuts: HashMap<FileId, u64>,
     has_commands: bool,
-    /// Where the files are now that would be removed as the job's.
-    pub(super) removed: BTreeSet<PathBuf>,
-    pub(super) last_record: Option<SystemTime>,
+    /// Where the files and links are now that would be removed, cut or overwritten, each with its name by then.
+    pub(super) destroyed: BTreeMap<PathBuf, PathBuf>,
+    /// Those of them that others have put under a name from which the job had moved something.
+    pub(super) in_the_way: HashSet<PathBuf>,
+    pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
 }
@@ -68,7 +69,7 @@ impl DryRun {
     /// Goes back through the log in `folder`. Later logs come first.
     pub fn roll_back(&mut self, folder: &Path, policy: &Policy) -> io::Result<()> {
         self.gone.extend(gone::read(folder));
-        self.last_record = self.last_record.max(later::last_record_time(folder));
+        self.last_change = self.last_change.max(later::LastChange::of(folder));
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
         // A time alone is put back only where the file is still as the job left it.
@@ -128,6 +129,7 @@ impl DryRun {
             return Ok(());
         }
         let paths = record.paths();
+        self.clear_the_way(record)?;
         let (path, found) = (paths[0], self.kind(paths[0])?);
         if matches!(record, Record::Absent(_)) {
             take_tree(&mut self.missing, path);
@@ -152,7 +154,7 @@ impl DryRun {
         match record {
             Record::Absent(_) => {
                 self.file(path)?.inspect(|id| _ = self.sizes.remove(id));
-                self.remove(path)?;
+                self.remove(path);
             }
             Record::File { kept, digest, .. } if found.is_none() => {
                 let kept = kept_at(folder, kept)?;
@@ -173,6 +175,7 @@ impl DryRun {
                 if let Some(id) = self.file(path)? {
                     self.sizes.insert(id, (path.into(), old.size));
                     self.cuts.insert(id, old.size);
+                    (self.bytes[&id][0].end != old.size).then(|| self.destroy(path));
                 }
             }
             &Record::Appending { from, .. } => self.cut_back(path, from, end)?,
@@ -182,8 +185,30 @@ impl DryRun {
                     return Err(io::Error::other("its old contents in the undo log are damaged"));
                 }
                 self.file(path)?.inspect(|id| self.bytes.entry(*id).or_default().push(offset..offset + length));
+                self.destroy(path);
             }
             _ => {}
+        }
+        Ok(())
+    }
+
+    /// A rollback takes a rename to have failed if its first name is in use.
+    fn clear_the_way(&mut self, record: &Record) -> io::Result<()> {
+        let Record::Moved { from, to } = record else { return Ok(()) };
+        let (from, to) = (Path::new(from), Path::new(to));
+        let is_later = |(place, last)| later::is_later(&place, last);
+        if matches!(self.entry(from), Entry::At(now) if now == from)
+            && matches!(self.kind(from)?, Some(FileType::RegularFile | FileType::Symlink))
+            && Place::exactly(from).ok().zip(self.last_change).is_some_and(is_later)
+            && self.kind(to)?.is_some()
+        {
+            // A file that it has failed to replace has another name beside the log.
+            let found =
+                if let Entry::At(now) = self.entry(to) { Place::look_at(&now)?.map(disk::status) } else { None };
+            if found.is_none_or(|it| it.is_folder() || it.links == 1) {
+                self.in_the_way.insert(from.into());
+                self.remove(from);
+            }
         }
         Ok(())
     }
@@ -192,19 +217,27 @@ impl DryRun {
         let Some(id) = self.file(path)? else { return Ok(()) };
         let size = self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end);
         match from {
-            Some(from) if size <= to => _ = self.cuts.insert(id, from.min(size)),
-            None if size <= to => self.remove(path)?,
+            Some(from) if size <= to => {
+                self.cuts.insert(id, from.min(size));
+                (from < size).then(|| self.destroy(path));
+            }
+            None if size <= to => self.remove(path),
             _ => {}
         }
         Ok(())
     }
 
-    fn remove(&mut self, path: &Path) -> io::Result<()> {
-        if let (Some(_), Entry::At(now)) = (self.file(path)?, self.entry(path)) {
-            self.removed.insert(now);
-        }
+    fn remove(&mut self, path: &Path) {
+        self.destroy(path);
         self.set(path, Entry::Absent);
-        Ok(())
+    }
+
+    fn destroy(&mut self, path: &Path) {
+        if let (Ok(Some(FileType::RegularFile | FileType::Symlink)), Entry::At(now)) =
+            (self.kind(path), self.entry(path))
+        {
+            self.destroyed.entry(now).or_insert_with(|| path.into());
+        }
     }
 
     fn is_gone(&self, path: &Path) -> bool {

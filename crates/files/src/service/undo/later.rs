@@ -1,46 +1,109 @@
-//! Keeps a copy of each file that a rollback would remove although the log does not show that the job has made it.
+//! Keeps a copy of each file that a rollback would remove or overwrite, and that has changed since the job last changed any.
 //!
-//! The job makes a name just after its record. A file that is younger than the last record is somebody else's, or that of a
-//! command which has outlived its launcher. Since that cannot be told, the rollback is the same with and without a copy.
+//! That change is somebody else's, or that of a command whose end was not seen. Since that cannot be told, the rollback is
+//! the same with and without a copy.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::io;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::OFlags;
+use rustix::fs::{AtFlags, FileType, OFlags, Timespec, Timestamps, UTIME_NOW};
 
 use super::record::LOG;
-use super::{DryRun, copy, sync_folder};
+use super::{DryRun, UNDO_PREFIX, UndoLog, copy, sync_folder};
 use crate::service::paths::Place;
+use crate::wire::Request;
 
-/// A call that takes longer to follow its record costs only a needless copy.
+/// An empty file with the time of the job's last change, by the file system's clock.
+pub(super) const LAST_CHANGE: &str = "last-change";
+/// A launcher that is lost in a longer call costs only a needless copy.
 const CALL_TIME: Duration = Duration::from_secs(1);
 
-/// When the log in `folder` got its last record. A copy of a log does not tell, since the files' times have changed too.
-pub(super) fn last_record_time(folder: &Path) -> Option<SystemTime> {
-    let log = fs::metadata(folder.join(LOG)).ok()?;
-    log.modified().ok().filter(|modified| log.created().is_ok_and(|created| created <= *modified))
+/// Seconds and nanoseconds.
+type Time = (i64, i64);
+
+/// When the job last changed a file, as far as a log tells.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd)]
+pub(super) struct LastChange {
+    time: Time,
+    /// The job's directory has been copied since, which has changed the status of all in it.
+    is_copied: bool,
 }
 
-fn is_later(file: &File, last_record: SystemTime) -> bool {
-    file.metadata().and_then(|it| it.created()).is_ok_and(|created| created > last_record + CALL_TIME)
+impl LastChange {
+    pub fn of(folder: &Path) -> Option<LastChange> {
+        let log = fs::metadata(folder.join(LOG)).ok()?;
+        let (noted, logged) = (fs::metadata(folder.join(LAST_CHANGE)).ok()?, (log.mtime(), log.mtime_nsec()));
+        let time = (noted.mtime(), noted.mtime_nsec());
+        Some(LastChange { time: time.max(logged), is_copied: (noted.ctime(), noted.ctime_nsec()) > time })
+    }
+}
+
+impl UndoLog {
+    /// Notes that all changes up to now may be the job's. That is not synced, since an older time only costs copies.
+    pub(in crate::service) fn note_change(&mut self) {
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        rustix::fs::futimens(&self.last_change, &Timestamps { last_access: now, last_modification: now }).ok();
+        self.is_changing = false;
+    }
+
+    /// Likewise for a call that is about to be made, in case the launcher is lost before it can note that.
+    pub(super) fn expect_change(&mut self) {
+        self.last_change.set_modified(SystemTime::now() + CALL_TIME).ok();
+        self.is_changing = true;
+    }
+}
+
+/// Whether `request` may change a file's contents, status or names.
+pub(super) fn changes(request: &Request) -> bool {
+    match *request {
+        Request::Open { flags, .. } => OFlags::from_bits_retain(flags).intersects(OFlags::CREATE | OFlags::TRUNC),
+        Request::Write { .. } | Request::Resize { .. } | Request::SetMode { .. } | Request::SetTimes { .. } => true,
+        Request::MakeFolder { .. } | Request::Symlink { .. } | Request::Link { .. } => true,
+        Request::Remove { .. } | Request::Rename { .. } => true,
+        _ => false,
+    }
+}
+
+pub(super) fn is_later(place: &Place, last: LastChange) -> bool {
+    let Ok(found) = place.stat() else { return false };
+    let changed = (found.st_ctime, found.st_ctime_nsec as i64);
+    // The status of a file beside a log changes as older logs' links to it go.
+    let is_kept = place.path.iter().any(|name| name.as_encoded_bytes().starts_with(UNDO_PREFIX.as_bytes()));
+    changed > last.time && (!last.is_copied && !is_kept || (found.st_mtime, found.st_mtime_nsec as i64) > last.time)
+}
+
+fn keep(place: &Place, to: &Path) -> io::Result<()> {
+    let own = to.parent().unwrap_or(to);
+    DirBuilder::new().recursive(true).mode(0o700).create(own)?;
+    if FileType::from_raw_mode(place.stat()?.st_mode).is_symlink() {
+        symlink(fs::read_link(&place.path)?, to)?;
+    } else {
+        copy(place.open_plain(OFlags::RDONLY)?, &Place::of(to)?)?;
+    }
+    own.ancestors().take(3).try_for_each(sync_folder)
 }
 
 impl DryRun {
-    /// Copies those files into `folder`, which is made if there are any. Returns the path of each, and of its copy.
+    /// Copies those files into `folder`, which is made if there are any, and removes those that are in a rollback's way.
+    /// Returns the path of each, and of its copy.
     pub fn copy_later_files(&self, folder: &Path) -> io::Result<Vec<(PathBuf, PathBuf)>> {
-        let (mut copies, Some(last_record)) = (Vec::new(), self.last_record) else { return Ok(Vec::new()) };
-        for path in &self.removed {
-            let opened = Place::exactly(path).and_then(|place| place.open_plain(OFlags::RDONLY));
-            let Some(file) = opened.ok().filter(|file| is_later(file, last_record)) else { continue };
-            let own = folder.join(copies.len().to_string());
-            let to = own.join(path.file_name().unwrap_or_default());
-            DirBuilder::new().recursive(true).mode(0o700).create(&own)?;
-            copy(file, &Place::of(&to)?)?;
-            own.ancestors().take(3).try_for_each(sync_folder)?;
-            copies.push((path.clone(), to));
+        let (mut copies, Some(last)) = (Vec::new(), self.last_change) else { return Ok(Vec::new()) };
+        for (now, path) in &self.destroyed {
+            let Some(place) = Place::exactly(now).ok().filter(|place| is_later(place, last)) else { continue };
+            let to = folder.join(copies.len().to_string()).join(path.file_name().unwrap_or_default());
+            keep(&place, &to).map_err(|error| {
+                // Nothing has changed yet, and the next try needs the room.
+                fs::remove_dir_all(folder).ok();
+                io::Error::other(format!("{}: {error}", now.display()))
+            })?;
+            copies.push((now.clone(), to));
+        }
+        for (path, _) in copies.iter().filter(|(path, _)| self.in_the_way.contains(path)) {
+            let place = Place::exactly(path)?;
+            rustix::fs::unlinkat(&place.folder, place.name(), AtFlags::empty()).and_then(|()| place.sync_folder())?;
         }
         Ok(copies)
     }

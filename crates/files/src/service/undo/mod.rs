@@ -52,6 +52,9 @@ pub struct UndoLog {
     log: (File, u64),
     data: (File, u64),
     length: File,
+    last_change: File,
+    /// A rank's request that changes something is under way.
+    is_changing: bool,
     changed: HashMap<FileId, Changed>,
     /// Those with a record of their mode alone.
     modes: HashSet<FileId>,
@@ -127,7 +130,7 @@ impl UndoLog {
         fs::create_dir_all(&draft)?;
         let create = |name| File::options().read(true).write(true).create(true).truncate(true).open(draft.join(name));
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
-        let length = create(LENGTH)?;
+        let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
         note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
@@ -139,6 +142,8 @@ impl UndoLog {
             log,
             data,
             length,
+            last_change,
+            is_changing: false,
             changed,
             modes: HashSet::new(),
             creating: None,
@@ -169,6 +174,7 @@ impl UndoLog {
     /// If this fails, a restart asks the user about what the command has removed.
     pub(super) fn after_command(&mut self) {
         self.needed.note_gone(&self.folder).ok();
+        self.note_change();
     }
 
     /// How many names this log and those beside it have for a file.
@@ -193,6 +199,21 @@ impl UndoLog {
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
         self.begin_request();
+        let (changes, start) = (later::changes(request), self.log.1);
+        changes.then(|| self.expect_change());
+        let logged = self.log_request(request, file, paths, is_open);
+        // Syncs may have taken long.
+        (changes && self.log.1 > start).then(|| self.expect_change());
+        logged
+    }
+
+    fn log_request(
+        &mut self,
+        request: &Request,
+        file: Option<(&File, FindName)>,
+        paths: &Paths,
+        is_open: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
         // What the job may not change is not looked at either.
         let named = |path, follow| paths.writable(path, follow);
         match (request, file) {
@@ -252,6 +273,7 @@ impl UndoLog {
     pub(super) fn after_request(&mut self) {
         let named = std::mem::take(&mut self.named);
         self.cancel_free(named).ok();
+        self.is_changing.then(|| self.note_change());
     }
 
     /// Takes back the records of a rename that has failed. Once other changes follow, a rollback could not tell that it has.
