@@ -7,4 +7,6 @@ And after a command had failed to rename a new file over an old one, the rollbac
 
 **Tests.** Those in `files/src/service/undo/made.rs`.
 
+**Attacked** by reading, and by 15 restarts of three ranks whose commands make, rename and append at once. It found nothing: a name is held for as long as any command that has used it runs.
+
 **Cost.** The first name of a file that a command has renamed over another falls under [L120](l120-restart-and-names-not-seen-free.md).

@@ -9,17 +9,21 @@ The launcher logs how that was, as for a rank (`undo/commands.rs`). Writes are n
 spares a file that it has not written after all, and one that others have appended to since ([L85](l85-restart-cuts-others-appends.md)).
 Such calls fail once nobody listens. So the listener is a process of its own, which lasts as long as anything that the command has started (`supervisor.rs`).
 
-A command that runs when a set is taken runs again from its start, so the new log inherits its appends. What an earlier one has left in the background does not, so its changes stay. Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`:
-the command shares that file, began before the first set, appended without a launcher, or could not be supervised (before Linux 5.9, or under another supervisor).
+A command that runs when a set is taken runs again from its start. If it has only appended, to files of its own, the new log inherits that. Anything else ranks and other commands may have built on,
+so the set waits until no such command runs (`launcher/src/archivist.rs`). What an earlier one has left in the background does not run again, so its changes stay.
 
-**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py` and the four `restart-repeats-*.py`.
+Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`: the command has changed a file without a launcher, or could not be supervised (before Linux 5.9, or under another supervisor).
+The same holds for a set that has waited 30 s, and for all the commands that first held it up, without a pause between later ones. Such a job would else never be archived.
+
+**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py` and `restart-repeats-*.py`.
 
 **Cost.** Only with `--archive`: a `fork` for each command, and two syncs or more for each name or file that it changes (a script that made 1,300 files took 4.5 s for 0.9). Once for each set, a copy of each old file that it opens for writing, even if it only reads.
 Its calls wait while the launcher is stopped. One of them [may fail with `EINTR`](l112-command-calls-interrupted.md). A command cannot install a seccomp listener of its own.
 A restart needs the folders in which commands have made files, as it does for ranks. The log's format changed.
+A long command that has changed a file holds up all sets, with a warning. If a launcher is killed amid a command that goes on to change files, a restart needs `--force`, even where repeating that would do no harm.
 
-**Open.** What a command did before the set at which it was running, other than appending (`restart-repeats-early-change.py`): ranks and other commands may have built on that, and
-putting sets off until no command runs would never archive a job whose ranks always run one. Also what it moves or rewrites after its launcher's end, and the calls of 32-bit programs and of `io_uring`.
+**Open.** Two programs' appends to one file ([L85](l85-restart-cuts-others-appends.md); `restart-cuts-appends-amid-command.py` is expected to fail). A file does not tell who wrote which bytes,
+and a seccomp filter cannot pick writes by their file, so every `write` of every command would have to wait for the launcher. The calls of 32-bit programs and of `io_uring` are not seen either.
 
 **Tried before.** Searching a command's text and scripts for `>>` missed most writers, and caused L85. Comparing files around a command cannot tell its changes from those of other programs.
 

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::mpsc::{Sender, channel};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use holdfast_archive::Archive;
@@ -19,6 +20,17 @@ use crate::mailbox::{Mail, Remote};
 use crate::publisher::{Draft, Publisher};
 use crate::tapes::{MemoryTapes, Stretch};
 use crate::undo_folder::{CHECKPOINT, UndoFolder};
+
+/// For so long at least a set waits for a moment between commands.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// A set that waits, since a restart from it would run commands again on files that they have changed.
+struct Delay {
+    since: Instant,
+    /// Those of that time. It waits for them however long they take.
+    commands: Vec<u64>,
+    is_told: bool,
+}
 
 /// The launcher at one moment, between two requests.
 #[derive(Serialize, Deserialize)]
@@ -49,6 +61,8 @@ pub(crate) struct Archivist {
     seen: Option<Generation>,
     /// A set is due, and the store answers.
     pub is_due: bool,
+    delay: Option<Delay>,
+    pub warnings: Vec<String>,
     drafts: Sender<Draft>,
 }
 
@@ -95,7 +109,17 @@ impl Archivist {
             )));
         }
         let lock = legacy.lock.take().or_else(|| folder.lock());
-        let mut archivist = Archivist { lock, folder, echoes, notes_end, seen: None, is_due: false, drafts };
+        let mut archivist = Archivist {
+            lock,
+            folder,
+            echoes,
+            notes_end,
+            seen: None,
+            is_due: false,
+            delay: None,
+            warnings: Vec::new(),
+            drafts,
+        };
         files.expect_logs(archivist.folder.0.clone());
         // Before the first set there is nothing to go back to.
         if !archivist.folder.numbers().is_empty() {
@@ -118,12 +142,35 @@ impl Archivist {
         Ok(number)
     }
 
-    /// Begins a set if one is due and a generation has just been committed. All of the service's replies must be in `tapes`.
+    /// Whether a set must wait for these `half_done` commands. Ranks may run them in turns without end, and then a set
+    /// that needs `--force` is better than none.
+    fn must_wait(&mut self, half_done: Vec<u64>) -> bool {
+        if half_done.is_empty() {
+            return false;
+        }
+        let new = || Delay { since: Instant::now(), commands: half_done.clone(), is_told: false };
+        let delay = self.delay.get_or_insert_with(new);
+        if delay.since.elapsed() < PATIENCE {
+            return true;
+        }
+        let waits = delay.commands.iter().any(|it| half_done.contains(it));
+        if !waits {
+            let text = "the job's commands overlap without a pause; a restart from a set amid them needs --force";
+            self.warnings.push(text.into());
+        } else if !std::mem::replace(&mut delay.is_told, true) {
+            self.warnings.push("nothing is archived until a command that has changed files has ended".into());
+        }
+        waits
+    }
+
+    /// Begins a set if one is due and a generation has just been committed, or as soon after as commands allow. All of the service's replies must be in `tapes`.
     pub fn follow(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
         let Some((id, job)) = launcher.job() else { return Ok(()) };
-        if self.seen.replace(job.generation).is_none_or(|seen| seen == job.generation) || !self.is_due {
+        let is_new = self.seen.replace(job.generation).is_some_and(|seen| seen != job.generation);
+        if !self.is_due || !is_new && self.delay.is_none() || self.must_wait(files.half_done_commands()) {
             return Ok(());
         }
+        self.delay = None;
         let cut = Cut::new(job, launcher.relied_on().below, tapes.log_ranges(), tapes.all_published().collect());
         let Some(cut) = cut else { return Ok(()) };
         // That also reaches a file system which `syncfs` does not.

@@ -5,7 +5,7 @@
 //! owner            the job that last went on from here, and the output that its launchers have not had to print
 //! lock             held by that job's launcher
 //! last             the highest N, so that a lost log is missed
-//! unseen           the commands that have appended to files while they had no launcher
+//! unseen           the commands that have changed files while they had no launcher
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
 //! N/last-change    has the time of the last of those

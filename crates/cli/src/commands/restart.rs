@@ -129,7 +129,7 @@ impl Restart {
         match checked.context("nothing has changed; put this right, and restart again")? {
             Some(command) if !self.force => bail!(
                 "not all that `{command}` has done to files can be undone, and it may run again. Nothing has changed; \
-                 take back what it has appended or moved, or let that be, and pass --force"
+                 take back what it must not do twice, or let that be, and pass --force"
             ),
             _ => Ok(()),
         }

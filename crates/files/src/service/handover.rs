@@ -143,6 +143,11 @@ impl FileService {
         }
     }
 
+    /// The numbers of the commands that a restart would run again on files that they have changed, if a log began now.
+    pub fn half_done_commands(&self) -> Vec<u64> {
+        self.files.unlogged.half_done(self.files.undo_log.as_ref())
+    }
+
     /// Logs what commands are about to change, and lets them go on.
     pub(super) fn follow_commands(&mut self) {
         while let Some((id, event)) = self.errands.poll_event() {

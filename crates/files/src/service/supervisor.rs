@@ -48,7 +48,7 @@ pub(super) enum Event {
 /// What it takes to supervise a command.
 pub(super) struct Terms {
     pub report: Arc<dyn Fn(Event) + Send + Sync>,
-    /// A file, and what to append to it if the command appends to any while it has no launcher.
+    /// A file, and what to append to it if the command changes any while it has no launcher.
     pub mark: (File, Vec<u8>),
 }
 
@@ -208,7 +208,7 @@ fn serve(listener: OwnedFd, launcher: BorrowedFd, marks: &File, mark: &[u8]) {
     let mut let_go = |words, is_logged: bool| {
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
-        if let Some(mark) = mark.take_if(|_| !is_logged && system_calls::appends(&call)) {
+        if let Some(mark) = mark.take_if(|_| !is_logged && system_calls::may_change(&call)) {
             rustix::io::write(marks, mark).and_then(|_| rustix::fs::fdatasync(marks)).ok();
         }
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;

@@ -118,10 +118,25 @@ fn call_of(notification: &seccomp_notif) -> Option<Call> {
     CALLS.iter().find(|(number, _)| *number == notification.data.nr.into()).map(|(_, call)| *call)
 }
 
-/// Whether it opens a file to append to it. Makes no call, and allocates nothing.
-pub(super) fn appends(notification: &seccomp_notif) -> bool {
-    let flags = |at: usize| notification.data.args[at] as i32 & (libc::O_APPEND | libc::O_TRUNC);
-    matches!(call_of(notification), Some(Call::Open(_, at)) if flags(at) == libc::O_APPEND)
+/// False if it only opens something like `/dev/null`. Allocates nothing.
+#[expect(unsafe_code, reason = "no crate wraps this call")]
+pub(super) fn may_change(notification: &seccomp_notif) -> bool {
+    let at = match call_of(notification) {
+        Some(Call::Open(Name::Path(at), _)) => at,
+        Some(Call::Open(Name::At(at), _)) => at + 1,
+        _ => return true,
+    };
+    let mut start = [0u8; b"/dev/shm/".len()];
+    let to = libc::iovec { iov_base: start.as_mut_ptr().cast(), iov_len: start.len() };
+    let from = libc::iovec { iov_base: notification.data.args[at] as _, ..to };
+    // SAFETY: the kernel writes only to `start`, which keeps its zeros if the caller's memory cannot be read.
+    unsafe { libc::process_vm_readv(notification.pid as _, &raw const to, 1, &raw const from, 1, 0) };
+    !is_special(&start)
+}
+
+/// Names such as `/dev/stdout` would mean the launcher's own files.
+fn is_special(path: &[u8]) -> bool {
+    path.starts_with(b"/proc/") || path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/")
 }
 
 /// A thread that waits in a call.
@@ -157,9 +172,7 @@ impl Caller {
             path.extend((!text.is_empty() && path != b"/").then_some(b'/'));
         }
         path.extend(text);
-        // Names such as `/dev/stdout` would mean the launcher's own files.
-        let is_special = path.starts_with(b"/proc/") || path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/");
-        (path.starts_with(b"/") && !is_special).then_some(path).ok_or(io::ErrorKind::NotFound.into())
+        (path.starts_with(b"/") && !is_special(&path)).then_some(path).ok_or(io::ErrorKind::NotFound.into())
     }
 }
 

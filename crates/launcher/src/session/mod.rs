@@ -439,7 +439,8 @@ impl Session {
 
     fn follow_archive(&mut self) {
         let Some(archivist) = &mut self.archivist else { return };
-        archivist.echoes.warnings.drain(..).for_each(|text| self.chronicle.warn(text));
+        let warnings = archivist.echoes.warnings.drain(..).chain(archivist.warnings.drain(..));
+        warnings.for_each(|text| self.chronicle.warn(text));
         if self.ending.is_none()
             && let Err(error) = archivist.follow(&self.launcher, &mut self.files, &self.tapes)
         {

@@ -2,11 +2,9 @@
 //! is to append. Other programs may append there too, later, so it is noted where the command has left the file's end.
 
 use std::collections::{BTreeSet, HashMap};
-use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -21,7 +19,7 @@ use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
 use crate::wire::{FileId, Status};
 
-/// Beside the logs: the commands that have appended to a file while they had no launcher, each with a zero byte after it.
+/// Beside the logs: the commands that have changed a file while they had no launcher, each with a zero byte after it.
 const UNSEEN: &str = "unseen";
 
 /// A command that still has processes.
@@ -30,8 +28,8 @@ pub(super) struct Supervised {
     /// A restart from a set that began now would run it again.
     is_awaited: bool,
     is_unseen: bool,
-    /// What it has emptied or removed, and so would again.
-    cleared: Vec<PathBuf>,
+    /// It has changed something otherwise than by appending.
+    has_changed: bool,
     appends: HashMap<PathBuf, Append>,
     /// The files in whose [`Unwritten`] it counts.
     opened: HashMap<FileId, PathBuf>,
@@ -83,7 +81,13 @@ pub(in crate::service) struct Unlogged {
 }
 
 impl Unlogged {
-    /// Returns where its supervisor is to note that the command has appended to a file without a launcher, and what.
+    /// The commands that a restart from a set that began now would run again on files that they have changed.
+    pub fn half_done(&self, log: Option<&UndoLog>) -> Vec<u64> {
+        let all = log.into_iter().flat_map(|log| &log.commands).chain(&self.commands);
+        all.filter(|(_, command)| command.is_half_done()).map(|(id, _)| *id).collect()
+    }
+
+    /// Returns where its supervisor is to note that the command has changed a file without a launcher, and what.
     pub fn begin_command(
         &mut self,
         log: Option<&mut UndoLog>,
@@ -92,23 +96,17 @@ impl Unlogged {
         is_awaited: bool,
     ) -> Option<io::Result<(File, Vec<u8>)>> {
         let (marks, text) = (self.folder.as_ref()?.join(UNSEEN), String::from_utf8_lossy(text).into_owned());
-        let (mark, (cleared, appends, opened, named)) = ([text.as_bytes(), &[0]].concat(), Default::default());
-        let command = Supervised { text, is_awaited, is_unseen: false, cleared, appends, opened, named };
+        let (mark, (appends, opened, named)) = ([text.as_bytes(), &[0]].concat(), Default::default());
+        let command = Supervised { text, is_awaited, is_unseen: false, has_changed: false, appends, opened, named };
         log.map_or(&mut self.commands, |log| &mut log.commands).insert(id, command);
         Some(File::options().append(true).create(true).open(marks).map(|marks| (marks, mark)))
     }
 
-    /// Only learns whether it has appended to a file, which it would do again.
+    /// Only learns whether it has changed a file, which it would do again.
     pub fn follow_command(&mut self, id: u64, event: &Event) {
         let Some(command) = self.commands.get_mut(&id) else { return };
-        let path = |name: &[u8]| PathBuf::from(OsStr::from_bytes(name));
         match event {
-            Event::Changes(Change::Open(name, flags), _) if flags.contains(OFlags::TRUNC) => command.clear(&path(name)),
-            Event::Changes(Change::Open(name, flags), _) if flags.contains(OFlags::APPEND) => {
-                command.note_append(path(name), Append { from: None, record: None, is_alone: false });
-            }
-            Event::Changes(Change::Remove(name), _) => command.clear(&path(name)),
-            Event::Changes(..) => {}
+            Event::Changes(..) => command.has_changed = true,
             Event::Unseen => command.is_unseen = true,
             Event::Returned => command.is_awaited = false,
             Event::Ended => _ = self.commands.remove(&id),
@@ -162,13 +160,13 @@ impl UndoLog {
             if !command.is_awaited {
                 continue;
             }
-            let mut is_seen = !std::mem::take(&mut command.is_unseen);
+            let is_seen = !command.is_half_done();
+            (command.has_changed, command.is_unseen) = (!is_seen, false);
             command.opened.clear();
             command.named = command.appends.keys().cloned().collect();
             // It will run again from its start, so what it has appended before the set must go too.
             for (path, append) in &mut command.appends {
                 append.record = append.is_alone.then(|| self.before_append(path, append.from)).transpose()?;
-                is_seen &= append.is_alone;
             }
             if !is_seen {
                 self.note_unseen(&mut command)?;
@@ -280,9 +278,10 @@ impl UndoLog {
             found.map(|it| self.end_unwritten(it.id)).transpose()?;
             let from = found.map(|it| it.size);
             let record = (!is_logged).then(|| self.before_append(&path, from)).transpose()?;
-            command.note_append(path, Append { from, record, is_alone });
+            command.appends.insert(path, Append { from, record, is_alone });
             return Ok(());
         }
+        command.has_changed = true;
         // Another computer need not have a command's scratch files.
         if found.is_some() && !is_logged && self.folder.ancestors().nth(2).is_some_and(|own| !path.starts_with(own)) {
             gone::note(&self.folder, [path.clone()])?;
@@ -290,7 +289,7 @@ impl UndoLog {
         if let Some(found) = found.filter(|_| !flags.contains(OFlags::TRUNC)) {
             return self.before_update(command, path, found, flags);
         }
-        command.clear(&path);
+        command.forget_appends(&path);
         self.before_open(path, flags)
     }
 
@@ -321,12 +320,13 @@ impl UndoLog {
             Change::Rename(_, to, _) => command.named.extend(paths.writable(to, false)),
             _ => {}
         }
+        command.has_changed |= !matches!(change, Change::Open(..));
         match *change {
             Change::Open(_, flags) => self.before_commands_open(command, path, flags, is_open),
             Change::Make(_) if status(&path).is_none() => self.append(Record::Absent(path.into())),
             Change::Make(_) => Ok(()),
             Change::Remove(_) => {
-                command.clear(&path);
+                command.forget_appends(&path);
                 self.before_removal(&path, false, is_open)
             }
             Change::Rename(_, ref to, flags) => {
@@ -334,8 +334,8 @@ impl UndoLog {
                 let Some(to) = paths.writable(to, false).filter(|to| may_rename(&path, to, flags)) else {
                     return Ok(());
                 };
-                command.clear(&path);
-                command.clear(&to);
+                command.forget_appends(&path);
+                command.forget_appends(&to);
                 self.before_rename(path, to, flags, false, is_open)
             }
             Change::Truncate(_, size) => self.before_change(&path, size..u64::MAX),
@@ -350,17 +350,13 @@ impl Supervised {
         self.named.range(path.to_owned()..).next().is_some_and(|it| it.starts_with(path))
     }
 
-    fn note_append(&mut self, path: PathBuf, append: Append) {
-        if !self.cleared.iter().any(|it| path.starts_with(it)) {
-            self.appends.insert(path, append);
-        }
+    /// Whether it would run again, and has done more than a new log could take back.
+    fn is_half_done(&self) -> bool {
+        self.is_awaited && (self.has_changed || self.is_unseen || self.appends.values().any(|it| !it.is_alone))
     }
 
-    fn clear(&mut self, path: &Path) {
+    fn forget_appends(&mut self, path: &Path) {
         self.appends.retain(|other, _| !other.starts_with(path));
-        if self.is_awaited && self.cleared.last().is_none_or(|last| last != path) {
-            self.cleared.push(path.into());
-        }
     }
 }
 
