@@ -11,13 +11,14 @@ An attack then showed that a log which had lost whole records, or all, still end
 The undo folder notes the number of its last log, so that a lost one is missed too. Files that are kept whole beside a log have a size and a checksum.
 
 The file with the length also has a copy of the records, at no further sync. A log that is damaged or cut short is read from there (`undo-log-not-repaired.sh`).
+Each stretch of old contents and each kept file has a checksum for every 4 KiB, and one block of parity (`undo/parity.rs`). If the dry run fails, `restart` repairs one block of each and tries again (`undo-copy-not-repaired.sh`).
 
 **Tests.** `tests/bugs/power/undo-log-damage-unseen.py`, `undo-log-cut-short.sh`, `process/last-undo-log-lost.py`, `no_flipped_bit_passes_for_a_torn_end`, `a_dry_run_misses_whatever_no_command_has_removed`,
 `a_dry_run_finds_lost_records_and_damaged_copies`.
 
-**Cost.** Two syncs for each record. Old contents, and each old file that the job removes or replaces, are read once more as they are saved, and at a restart. The formats changed.
+**Cost.** Two syncs for each record. Old contents, and each old file that the job removes or replaces, are read once more as they are saved, and at a restart. The formats changed. Parity takes 4 KiB for each and 0.1% of its size, and no sync, so the latest may be missing after a power cut.
 
-**Still open.** Old contents and kept files have no second copy, which would double their room, so damage to them or to the noted length ends the way back; `undo-copy-not-repaired.sh` is expected to fail. A removed file that has other names, or was swapped, is kept by a link through which it
+**Still open.** Damage to two blocks of one copy, its loss, or damage to the noted length ends the way back; `undo-copy-lost.sh` is expected to fail. No number of copies in one directory closes that, and `restart` stops before it changes anything. A removed file that has other names, or was swapped, is kept by a link through which it
 may rightly change, so it has no checksum.
 
 **Attacked** by reading each order in which a cut can leave the log, its length and the last number: when a record is written or taken back, in a rollback, and as a log begins. None makes a sound log look short.

@@ -150,12 +150,16 @@ impl UndoFolder {
         whole.map(|(_, number)| number).filter(|number| self.log(*number).join(CHECKPOINT).exists()).collect()
     }
 
-    /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing.
+    /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing, but repairs the logs' copies.
     /// Returns a command whose changes would stay, if there is any.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
-        let mut dry_run = self.dry_run(set, policy)?;
-        let unseen = dry_run.unseen.pop();
-        FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
+        let check = || {
+            let mut dry_run = self.dry_run(set, policy)?;
+            let unseen = dry_run.unseen.pop();
+            FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
+        };
+        let repaired = || self.back_to(set).filter(|number| UndoLog::repair(&self.log(*number))).count();
+        check().or_else(|error| if repaired() > 0 { check() } else { Err(error) })
     }
 
     /// Copies the files that [`Self::roll_back`] would destroy and that others may have changed, to a folder that outlasts

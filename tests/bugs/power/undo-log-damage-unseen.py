@@ -3,7 +3,7 @@
 """One flipped bit in the length of an undo record passes for a torn end. `restart` ignores the rest, and ends with 0 and doubled lines.
 
 CONTROL=1 flips a bit in the record's body instead, which is found. With the argument "cut", the log loses all of its records.
-With "repair", a refusal is not enough. With "kept", the bit is in the copy of a file that the job has replaced."""
+With "repair", a refusal is not enough. With "kept", the bit is in the copy of a file that the job has replaced. With "lost", that is gone."""
 import os
 import sys
 import powercut as pc
@@ -16,6 +16,8 @@ def test(lab):
     lab.run("--checkpoint-every", "1s", "--archive", archive, *job)
     lab.wait_event("archived")
     pc.time.sleep(1.5)
+    if "kept" in sys.argv:
+        pc.wait_for("a kept file", lambda: list(lab.job.glob(".holdfast-undo-*/*/kept-*")))
     lab.cut(lab.desk, *lab.machines)  # the job's directory is on no disk of theirs, and loses nothing
     logs = list(lab.job.glob(".holdfast-undo-*/*/log"))
     if lab.events("finished") or len(logs) != 1 or logs[0].stat().st_size < 100:
@@ -25,6 +27,8 @@ def test(lab):
     damaged = bytearray(logs[0].read_bytes())
     damaged[20 if os.environ.get("CONTROL") else 2] ^= 1
     logs[0].write_bytes(b"" if "cut" in sys.argv else damaged)
+    if "lost" in sys.argv:
+        logs[0].unlink()
     lab.boot(lab.desk)
     restart = lab.launch("restart", archive, pool=False)
     code, wrong = restart.wait(60), pc.differences(expected, lab.job)

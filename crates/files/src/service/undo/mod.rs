@@ -12,6 +12,7 @@ mod gone;
 mod later;
 mod made;
 mod notes;
+mod parity;
 mod record;
 mod rollback;
 
@@ -101,15 +102,20 @@ pub(super) fn copy_unnamed(from: File, to: &Path) -> io::Result<()> {
     let place = Place::of(to)?;
     copy(from, &place)?;
     let file = Place::of(&to.with_extension(DIGEST))?.create()?;
-    file.write_all_at(&postcard::to_allocvec(&Digest::of(&place)?).expect("plain data"), 0)?;
+    let digest = parity::protect_file(to.parent().unwrap_or(to), &place)?;
+    file.write_all_at(&postcard::to_allocvec(&digest).expect("plain data"), 0)?;
     file.sync_all()
 }
 
 /// Fails unless that copy is as it was made.
 fn check_unnamed(path: &Path) -> io::Result<()> {
+    digest_of_unnamed(path)?.check(&Place::of(path)?)
+}
+
+fn digest_of_unnamed(path: &Path) -> io::Result<Digest> {
     let mut bytes = Vec::new();
     Place::of(&path.with_extension(DIGEST))?.open_plain(OFlags::RDONLY)?.take(BLOCK).read_to_end(&mut bytes)?;
-    postcard::from_bytes::<Digest>(&bytes).map_err(io::Error::other)?.check(&Place::of(path)?)
+    postcard::from_bytes(&bytes).map_err(io::Error::other)
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {
@@ -346,7 +352,7 @@ impl UndoLog {
             data.seek(SeekFrom::Start(*at))?;
             let length = io::copy(&mut source.take((run.len() as u64 * BLOCK).min(old_size - offset)), data)?;
             data.sync_data()?;
-            let checksum = record::checksum(data, *at..*at + length)?;
+            let Digest(_, checksum) = parity::protect(&self.folder, data, *at..*at + length)?;
             let at = std::mem::replace(at, *at + length);
             self.append(Record::Contents { path: path.into(), offset, length, at, checksum })?;
             self.changed.entry(status.id).or_default().saved_blocks.extend(run);
@@ -375,7 +381,8 @@ impl UndoLog {
                 }
                 sync_folder(&self.folder)?;
                 let is_final = is_copied || status.links == 1 && !is_swapped;
-                let digest = Place::of(&to).ok().filter(|_| is_final).and_then(|kept| Digest::of(&kept).ok());
+                let place = Place::of(&to).ok().filter(|_| is_final);
+                let digest = place.and_then(|kept| parity::protect_file(&self.folder, &kept).ok());
                 Record::File { path: path.into(), kept, digest }
             }
             _ => return Ok(()),

@@ -123,8 +123,8 @@ pub(super) fn note_record(file: &File, offset: u64, record: &[u8]) -> io::Result
 }
 
 /// The size and checksum of a file that is kept whole beside a log.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Digest(u64, u32);
+#[derive(Clone, Copy, Debug, Eq, Hash, PartialEq, Serialize, Deserialize)]
+pub(super) struct Digest(pub u64, pub u32);
 
 impl Digest {
     pub fn of(place: &Place) -> io::Result<Digest> {
@@ -159,11 +159,17 @@ fn is_torn(log: &[u8], at: usize) -> bool {
 
 /// Of a stretch of [`DATA`].
 pub(super) fn checksum(data: &File, range: Range<u64>) -> io::Result<u32> {
+    checksum_with(data, range, |_| ())
+}
+
+/// Likewise, and `look` is shown each MiB.
+pub(super) fn checksum_with(data: &File, range: Range<u64>, mut look: impl FnMut(&[u8])) -> io::Result<u32> {
     let (mut hasher, mut buffer) = (crc32fast::Hasher::new(), vec![0; (range.end - range.start).min(1 << 20) as usize]);
     for at in range.clone().step_by(1 << 20) {
         let piece = &mut buffer[..(range.end - at).min(1 << 20) as usize];
         data.read_exact_at(piece, at)?;
         hasher.update(piece);
+        look(piece);
     }
     Ok(hasher.finalize())
 }

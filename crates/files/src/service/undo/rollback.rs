@@ -158,7 +158,7 @@ fn restore_mode(place: &Place, mode: u32) -> io::Result<()> {
 }
 
 /// The job may have taken away its own permission. The file's first record puts the mode right.
-fn open_to_restore(place: &Place) -> io::Result<File> {
+pub(super) fn open_to_restore(place: &Place) -> io::Result<File> {
     let found = File::from(place.open(OFlags::PATH, Mode::empty())?);
     let kind = found.metadata()?.file_type();
     let open = || place.open_plain(if kind.is_dir() { OFlags::RDONLY } else { OFlags::WRONLY });
