@@ -168,6 +168,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L130: `restart` kept no copy of a file that others had made under a name which the job had used](l130-restart-keeps-no-copy.md)
 - [L131: the fix of L111 could leave a name that a command had made, or stop a restart](l131-cancelled-records.md)
 - [L132: after a power cut, `restart` left a command's appends and made them again](l132-zeros-after-commands-append.md)
+- [L250: a file that a command had made could pass for an old one](l250-new-file-taken-for-old.md)
 - [L112: with an archive, a command's file calls failed with `EINTR`](l112-command-calls-interrupted.md)
 - [L113: `restart` failed for good on another user's file](l113-restart-and-others-files.md)
 - [L114: coordinators that a `rebuild` had replaced were not fenced while they had a job](l114-old-side-not-fenced.md)

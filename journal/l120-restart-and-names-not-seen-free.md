@@ -11,7 +11,7 @@ A launcher that stops in order also kills its commands first, and waits for thei
 
 **Tests.** In `tests/bugs/process`: `restart-copies-later-edits.py` and `restart-removes-file-amid-command.sh`.
 
-**Cost.** Only with `--archive`: two `futimens` for each request that changes a file. A stop waits up to a second for a command that has left its process group.
+**Cost.** Only with `--archive`: two `futimens` for each request that changes a file. A stop waits up to 2 s for a command that has left its process group.
 There may be needless copies: of a command's files if the launcher was killed amid it, after a power cut, or in a directory that was copied without its times. A restart that lacks the room for them stops.
 
 **Limits.** What others do to the job's files while it still changes any, or within a second if its launcher was killed inside such a call, passes for the job's.

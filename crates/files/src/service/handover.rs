@@ -22,7 +22,7 @@ use crate::wire::script::Cue;
 use crate::wire::{self, Answer, Handle, Request};
 
 /// How long the launcher's end waits for that of its commands. One that has left its process group is not killed.
-const END_TIME: Duration = Duration::from_secs(1);
+const END_TIME: Duration = Duration::from_secs(2);
 
 /// A request that would not have the same effect a second time.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -128,8 +128,8 @@ impl UndoLog {
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
         self.begin_request();
+        let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
         self.note_change();
         let is_seen = match event {
             Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),

@@ -126,6 +126,21 @@ mod tests {
     }
 
     #[test]
+    fn a_file_is_new_although_another_call_has_come_before_the_one_that_makes_it() {
+        let root = rolled_back(|work, follow| {
+            let (first, second) = (work.join("first"), work.join("second"));
+            follow(0, Some(Change::Open(name(&first), OFlags::CREATE | OFlags::WRONLY)));
+            follow(1, None);
+            fs::write(&first, "new").unwrap();
+            follow(0, Some(Change::Rename(name(&first), name(&second), 0)));
+            fs::rename(&first, second).unwrap();
+            follow(0, None);
+            fs::write(&first, "its user's").unwrap();
+        });
+        assert!(root.path().join("first").exists() && !root.path().join("second").exists());
+    }
+
+    #[test]
     fn a_file_that_a_command_has_failed_to_replace_is_left_alone() {
         let root = rolled_back(|work, follow| {
             let (new, old) = (work.join("new"), work.join("old"));

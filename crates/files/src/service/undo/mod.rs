@@ -43,6 +43,8 @@ pub const UNDO_PREFIX: &str = ".holdfast-undo-";
 const BLOCK: u64 = 1 << 20;
 /// The extension of the file beside the copy of one that has no name.
 const DIGEST: &str = "digest";
+/// So many files are looked for at each request. Any other passes for an old one, which only takes more records.
+const CREATING_MAX: usize = 16;
 
 type FindName<'a> = &'a dyn Fn() -> io::Result<Name>;
 
@@ -59,8 +61,8 @@ pub struct UndoLog {
     changed: HashMap<FileId, Changed>,
     /// Those with a record of their mode alone.
     modes: HashSet<FileId>,
-    /// The file that the last request was to create.
-    creating: Option<PathBuf>,
+    /// The files that the last request, or calls of commands that may be yet to come, were to create.
+    creating: Vec<PathBuf>,
     /// Where the records of the last request begin.
     last_request: u64,
     /// The folders in which a name may have come or gone since they were last synced.
@@ -152,7 +154,7 @@ impl UndoLog {
             is_changing: false,
             changed,
             modes: HashSet::new(),
-            creating: None,
+            creating: Vec::new(),
             last_request: 0,
             unsynced,
             file_systems,
@@ -268,8 +270,12 @@ impl UndoLog {
     }
 
     fn begin_request(&mut self) {
-        if let Some(created) = self.creating.take().as_deref().and_then(status) {
-            self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() });
+        for path in std::mem::take(&mut self.creating).into_iter().rev().take(CREATING_MAX).rev() {
+            match status(&path) {
+                Some(created) => _ = self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() }),
+                None if self.commands.values().any(|command| command.has_named(&path)) => self.creating.push(path),
+                None => {}
+            }
         }
         self.last_request = self.log.1;
         self.named.clear();
@@ -303,7 +309,7 @@ impl UndoLog {
         match status(&path) {
             Some(_) if flags.contains(OFlags::TRUNC) => self.before_change(&path, 0..u64::MAX),
             None if flags.contains(OFlags::CREATE) => {
-                self.append(Record::Absent(path.clone().into())).map(|()| self.creating = Some(path))
+                self.append(Record::Absent(path.clone().into())).map(|()| self.creating.push(path))
             }
             _ => Ok(()),
         }
@@ -445,6 +451,8 @@ impl UndoLog {
         }
         let offset = self.log.1;
         self.write(&record)?;
+        // An old file may be about to get such a name.
+        self.creating.retain(|path| !record.paths().iter().any(|named| path.starts_with(named)));
         self.made.add(offset, &record);
         self.named.extend(record.paths().into_iter().map(Path::to_owned));
         self.unsynced.extend(record.changed_folders().map(Path::to_owned));
