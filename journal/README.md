@@ -204,7 +204,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X67: a key behind a hidden link was readable in a folder that the job may use](x67-linked-key-in-granted-folder.md)
 - [X68: under a umask of 077, a job lost its own library and inputs](x68-project-under-closed-umask.md)
 - [X69: the search for private files slowed every launch](x69-search-slows-launch.md)
-- [X110: a rank's child can make no file at the top of the home folder](x110-children-in-home.md)
+- [X110: a rank's child could make no file at the top of the home folder](x110-children-in-home.md)
 - [X111: a job in the home folder reaches a hidden file that appears later](x111-later-hidden-file-in-home.md)
 - [X112: with `HOME=$TMPDIR`, a rank's children could make no temporary file](x112-temporary-folder-as-home.md)
 - [X113: the launcher could read a killed command's call from another process](x113-call-of-a-killed-command.md)

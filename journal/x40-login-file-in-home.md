@@ -12,7 +12,7 @@ opens the folder. The launcher says at the start what is refused.
 **Test.** `tests/bugs/security/home-job-makes-login-file.py` tries twelve ways from each kind of process, and ordinary work as well.
 
 **Cost,** only for a job that may write in a home folder itself. Each call of a script or command that changes a file waits for the launcher. Outside the
-subfolders that were there at its start, a process gets `EACCES` for a new name if it is a rank's child or has outlived its launcher, and for a socket.
+subfolders that were there at its start, a process gets `EACCES` for a new name if it has outlived its launcher, and for a socket.
 A tool that writes a hidden draft at the top of the home folder, as `rsync` does, is refused that. Without Landlock there is only the warning.
 
 **Rejected.** Placeholders to mount over would litter the home folder and cover only known names. Removing new hidden files afterwards cannot tell the job's
@@ -22,4 +22,4 @@ A hidden file that the user makes or replaces while a process of the job runs is
 
 **Attacked** as root and without privileges: links, renames and exchanges of hidden and covered files, devices, paths through `/proc`, and races on the caller's memory and on links.
 None got through, and a setuid mode gives no more than `chmod` does. Jobs elsewhere are as before with `HOME` unset, empty, missing, `/` or `/tmp`.
-That found [X112](x112-temporary-folder-as-home.md) and [X113](x113-call-of-a-killed-command.md). What a rank's children are refused is [X110](x110-children-in-home.md).
+That found [X112](x112-temporary-folder-as-home.md) and [X113](x113-call-of-a-killed-command.md). Ranks and their children got a supervisor with [X110](x110-children-in-home.md).

@@ -1,5 +1,6 @@
 //! Starts ranks' processes, on a thread of its own: a start on a busy core can take longer than a machine may be silent.
 
+use holdfast_files::RankSupervisor;
 use holdfast_protocol::{JobId, MachineId};
 use holdfast_sandbox::{Access, Grants, Sandbox, Support};
 use holdfast_shm::descriptors;
@@ -35,6 +36,8 @@ pub(crate) struct Spawn {
     /// What it inherits as [`descriptors::ALL`].
     pub inherited: [OwnedFd; descriptors::ALL.len()],
     pub output: [OwnedFd; 2],
+    /// Whether it may repeat what an earlier process has done.
+    pub replays: bool,
     /// Whether the snapshot buffer holds an image to go on from.
     pub restored: bool,
 }
@@ -111,7 +114,7 @@ fn check_confinement(installation: &Installation, confinement: &Confinement) -> 
 }
 
 /// Of the data folder, a rank sees only its private folder and its job's staged files.
-fn sandbox(spawn: &Spawn, installation: &Installation) -> io::Result<Sandbox> {
+fn sandbox(spawn: &Spawn, installation: &Installation) -> io::Result<(Sandbox, Option<RankSupervisor>)> {
     let program = &spawn.runnable.program;
     let mut policy = spawn.runnable.confinement.policy(installation, program.all_grants())?;
     policy.allow(&spawn.scratch, Access::Write);
@@ -119,7 +122,8 @@ fn sandbox(spawn: &Spawn, installation: &Installation) -> io::Result<Sandbox> {
     let (_, app) = program.app_of(spawn.rank);
     let directory = program.directory_of(app);
     let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);
-    Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })
+    let sandbox = Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })?;
+    Ok((sandbox, RankSupervisor::start(&policy, spawn.replays)?))
 }
 
 fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
@@ -139,13 +143,14 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let mut sandbox = sandbox(&spawn, installation).map_err(failed)?;
+    let (mut sandbox, mut supervisor) = sandbox(&spawn, installation).map_err(failed)?;
     let agent = std::process::id() as i32;
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
     let staged = CString::new(spawn.runnable.folder.as_os_str().as_bytes()).ok().filter(|_| !program.staged.is_empty());
     let prepare = || {
         sandbox.enter()?;
+        supervisor.iter_mut().try_for_each(RankSupervisor::enter)?;
         setrlimit(Resource::Stack, stack)?;
         prepare_child(&mut placed, agent, niceness)?;
         staged.as_deref().map_or(Ok(()), open_staged)

@@ -122,8 +122,7 @@ impl Policy {
     pub fn guarded_home(&self) -> Option<String> {
         let home = self.writable_homes().next().filter(|_| Support::here().is_ok_and(|it| it.landlock))?;
         Some(format!(
-            "the job may write in {}, where its commands are refused new hidden files, and its ranks' children any new \
-             file outside the present subfolders; give it a directory of its own",
+            "the job may write in {}, where it is refused new hidden files; give it a directory of its own",
             home.display()
         ))
     }

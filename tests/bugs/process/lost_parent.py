@@ -11,10 +11,10 @@ def undisturbed(folder, case):
     return outcome(Job(fresh(folder, f"{case}-calm"), "-n", 1, sys.executable, HERE / "starts_children.py", case))
 
 
-def disturbed(folder, case):
+def disturbed(folder, case, env=None):
     """The outcome, and stderr."""
     (hold := fresh(folder, case) / "hold").touch()
-    job = Job(hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", sys.executable, HERE / "starts_children.py", case)
+    job = Job(hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", sys.executable, HERE / "starts_children.py", case, env=env)
     job.until("it holds", (job.cwd / "holding").exists)
     job.kill_rank(0)
     hold.unlink()

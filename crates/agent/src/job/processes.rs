@@ -123,9 +123,8 @@ impl Job {
                 scratch: process.scratch.clone(),
                 staged: runnable.folder.clone(),
             };
-            let [memory, spill, doorbell] = arena.descriptors_for_rank();
-            let inherited =
-                [file_of(&ticket)?, memory?, spill?, doorbell?, process.snapshot.0.try_clone()?.into(), sockets.into()];
+            let ([memory, spill, doorbell], snapshot) = (arena.descriptors_for_rank(), process.snapshot.0.try_clone()?);
+            let inherited = [file_of(&ticket)?, memory?, spill?, doorbell?, snapshot.into(), sockets.into()];
             let [stdout, stderr] = [Lane::Stdout, Lane::Stderr].map(|lane| self.open_pipe(rank, &mut process, lane));
             self.services.spawner.spawn(Spawn {
                 job: self.id,
@@ -136,6 +135,7 @@ impl Job {
                 scratch: ticket.scratch,
                 inherited,
                 output: [stdout?, stderr?],
+                replays: start.replays,
                 restored: start.manifest.image.is_some(),
             });
             self.spawning += 1;

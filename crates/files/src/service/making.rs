@@ -1,7 +1,7 @@
-//! Makes names for the scripts and commands of a job that may write in a home folder, where their sandbox lets them make none.
+//! Makes names for the processes of a job that may write in a home folder, where their sandbox lets them make none.
 //!
-//! The launcher carries out the call itself, from its own copy of the arguments and with the checks of a file request. So
-//! a command gains nothing by changing them meanwhile. Any other call is left to the kernel, and so to the sandbox.
+//! The launcher or the agent carries out the call, from its own copy of the arguments and with the checks of a file request. So
+//! a process gains nothing by changing them meanwhile. Any other call is left to the kernel, and so to the sandbox.
 
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
 
@@ -21,7 +21,7 @@ const ADD_DESCRIPTOR: u32 = 0x4018_2103;
 
 pub(super) struct Maker {
     paths: Paths,
-    listener: OwnedFd,
+    pub listener: OwnedFd,
 }
 
 impl Maker {
@@ -31,18 +31,34 @@ impl Maker {
 
     /// Answers the `call` if it is one to carry out. The thread is left with the caller's umask.
     pub fn answer(&mut self, call: &seccomp_notif) {
-        let Some(result) = self.make(call) else { return };
-        let (val, error) = result.map_or_else(|error| (0, -error.raw_os_error()), |value| (value.into(), 0));
-        let response = libc::seccomp_notif_resp { id: call.id, val, error, flags: 0 };
+        if let Some(result) = self.make(call) {
+            self.respond(call, Some(result));
+        }
+    }
+
+    /// Likewise, and leaves any other to the kernel.
+    pub fn answer_or_leave(&mut self, call: &seccomp_notif) {
+        let result = self.make(call);
+        self.respond(call, result);
+    }
+
+    /// Without a `result` the kernel carries the call out.
+    pub fn respond(&self, call: &seccomp_notif, result: Option<Result<i32>>) {
+        let flags = if result.is_some() { 0 } else { libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32 };
+        let (val, error) = result.unwrap_or(Ok(0)).map_or_else(|it| (0, -it.raw_os_error()), |it| (it.into(), 0));
+        let response = libc::seccomp_notif_resp { id: call.id, val, error, flags };
         // SAFETY: the kernel reads one response.
         unsafe { libc::ioctl(self.listener.as_raw_fd(), RESPOND as _, &raw const response) };
     }
 
     /// None if the caller has been killed, since what was read may then be of another process that has got its id.
     fn entry(&self, call: &seccomp_notif) -> Option<(Vec<u8>, Entry)> {
+        Entry::of(call).filter(|_| self.is_waiting(call))
+    }
+
+    pub fn is_waiting(&self, call: &seccomp_notif) -> bool {
         // SAFETY: the kernel reads one id.
-        let is_waiting = || unsafe { libc::ioctl(self.listener.as_raw_fd(), IS_WAITING as _, &raw const call.id) } == 0;
-        Entry::of(call).filter(|_| is_waiting())
+        unsafe { libc::ioctl(self.listener.as_raw_fd(), IS_WAITING as _, &raw const call.id) == 0 }
     }
 
     fn make(&mut self, call: &seccomp_notif) -> Option<Result<i32>> {
@@ -89,7 +105,7 @@ impl Maker {
     }
 
     /// Returns the number that `file` has in the caller.
-    fn hand_over(&self, call: &seccomp_notif, file: &OwnedFd, flags: OFlags) -> Result<i32> {
+    pub fn hand_over(&self, call: &seccomp_notif, file: &OwnedFd, flags: OFlags) -> Result<i32> {
         let (srcfd, newfd_flags) = (file.as_raw_fd() as u32, (flags & OFlags::CLOEXEC).bits());
         let request = libc::seccomp_notif_addfd { id: call.id, flags: 0, srcfd, newfd: 0, newfd_flags };
         rustix::io::retry_on_intr(|| {

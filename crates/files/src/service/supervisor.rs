@@ -25,11 +25,11 @@ use rustix::net::{
 use rustix::process::{self, Pid, WaitOptions};
 
 use super::making::Maker;
-use super::system_calls::{self, Change};
+use super::system_calls::{self, Calls, Change};
 
-const RECEIVE: u32 = 0xc050_2100;
+pub(super) const RECEIVE: u32 = 0xc050_2100;
 const RESPOND: u32 = 0xc018_2101;
-const NOTIFICATION: usize = size_of::<seccomp_notif>();
+pub(super) const NOTIFICATION: usize = size_of::<seccomp_notif>();
 /// So many of a command's threads can wait in a call without a signal's interrupting it.
 const TAKEN_MAX: usize = 256;
 
@@ -70,7 +70,7 @@ impl Supervisor {
         // It came with Linux 5.9, as did the news that a filter's last process has ended.
         close_range(u32::MAX, u32::MAX)?;
         let (socket, other) = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter());
+        let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter(Calls::Changing));
         // SAFETY: the child only makes system calls, and neither allocates nor locks.
         let Some(pid) = Pid::from_raw(check(unsafe { libc::fork() }.into())?) else {
             let code = i32::from(supervise(other.as_fd(), &mark).is_err());
@@ -137,7 +137,7 @@ impl Supervised {
     }
 }
 
-fn check(result: libc::c_long) -> io::Result<i32> {
+pub(super) fn check(result: libc::c_long) -> io::Result<i32> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result as i32) }
 }
 
@@ -147,7 +147,7 @@ pub(super) fn close_range(first: u32, last: u32) -> io::Result<i32> {
 }
 
 /// Returns the filter's listener.
-fn install(filter: &mut [sock_filter]) -> io::Result<OwnedFd> {
+pub(super) fn install(filter: &mut [sock_filter]) -> io::Result<OwnedFd> {
     let program = libc::sock_fprog { len: filter.len() as u16, filter: filter.as_mut_ptr() };
     let with = |more: libc::c_ulong| {
         let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW | more;
@@ -160,14 +160,14 @@ fn install(filter: &mut [sock_filter]) -> io::Result<OwnedFd> {
     Ok(unsafe { std::os::fd::FromRawFd::from_raw_fd(listener) })
 }
 
-fn send(socket: &OwnedFd, descriptor: BorrowedFd) -> io::Result<()> {
+pub(super) fn send(socket: &OwnedFd, descriptor: BorrowedFd) -> io::Result<()> {
     let (mut space, descriptors) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [descriptor]);
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&descriptors));
     Ok(net::sendmsg(socket, &[IoSlice::new(&[0])], &mut control, SendFlags::NOSIGNAL).map(drop)?)
 }
 
-fn receive(socket: BorrowedFd, flags: RecvFlags) -> io::Result<OwnedFd> {
+pub(super) fn receive(socket: BorrowedFd, flags: RecvFlags) -> io::Result<OwnedFd> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let (mut control, flags) = (RecvAncillaryBuffer::new(&mut space), flags | RecvFlags::CMSG_CLOEXEC);
     retry_on_intr(|| net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags))?;

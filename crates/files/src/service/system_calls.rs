@@ -8,6 +8,8 @@ use std::os::unix::fs::FileExt;
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET, BPF_W, c_long, seccomp_notif, sock_filter};
 use rustix::fs::OFlags;
 
+use crate::wire::guard::JOIN;
+
 /// Offsets in `struct seccomp_data`.
 const NUMBER: u32 = 0;
 const ARCHITECTURE: u32 = 4;
@@ -94,19 +96,36 @@ const CALLS: &[(c_long, Call)] = &[
     (libc::SYS_chmod, Call::SetMode(Name::Path(0))),
 ];
 
-/// Notifies of all those calls, but for opens that only read.
-pub(super) fn filter() -> Vec<sock_filter> {
+/// Which of those a filter picks. A signal can interrupt each, so it picks no more than it must.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Calls {
+    /// Those that may make a name.
+    Making,
+    /// All but opens that only read.
+    Changing,
+    /// Those that a guard judges, and the request for one.
+    Guarded,
+}
+
+pub(super) fn filter(calls: Calls) -> Vec<sock_filter> {
     let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
     let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
     // Skips `then` or `otherwise` steps.
     let test = |kind, value, then, otherwise| step(BPF_JMP | kind | BPF_K, value, then, otherwise);
     let [notify, allow] = [libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW].map(|it| step(BPF_RET, it, 0, 0));
     let mut steps = vec![load(ARCHITECTURE), test(BPF_JEQ, NATIVE, 1, 0), allow, load(NUMBER)];
-    for &(number, call) in CALLS {
-        let then = match call {
-            Call::Open(_, at) => vec![load(ARGUMENTS + 8 * at as u32), test(BPF_JSET, WRITING, 0, 1), notify, allow],
-            _ => vec![notify],
-        };
+    let only_if =
+        |at: usize, kind, value| vec![load(ARGUMENTS + 8 * at as u32), test(kind, value, 0, 1), notify, allow];
+    let picked = CALLS.iter().map(|&(number, call)| match (calls, call) {
+        (Calls::Making, Call::Open(_, at)) => (number, only_if(at, BPF_JSET, libc::O_CREAT as u32)),
+        (Calls::Changing, Call::Open(_, at)) => (number, only_if(at, BPF_JSET, WRITING)),
+        (Calls::Making, Call::Remove(_) | Call::Truncate(..) | Call::SetMode(_))
+        | (Calls::Guarded, Call::Truncate(Name::Descriptor(_), _) | Call::SetMode(_)) => (number, vec![allow]),
+        _ => (number, vec![notify]),
+    });
+    for (number, then) in
+        picked.chain((calls == Calls::Guarded).then(|| (libc::SYS_seccomp, only_if(0, BPF_JEQ, JOIN))))
+    {
         steps.push(test(BPF_JEQ, number as u32, 0, then.len() as u8));
         steps.extend(then);
     }

@@ -3,6 +3,7 @@
 //! The kernel holds each of its calls that opens or changes a name until the monitor has judged it (`seccomp_unotify(2)`).
 //! Nothing here may call libc.
 
+use holdfast_files::wire::guard::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, JOIN, MARK};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, c_int, c_long, pid_t, sock_filter};
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, Result};
@@ -114,7 +115,11 @@ pub(super) fn submit(socket: RawFd, monitor: pid_t) {
     on_placeholder(libc::SYS_prctl, [libc::PR_SET_PTRACER, monitor, 0]).ok();
     let arguments = [libc::SECCOMP_SET_MODE_FILTER as usize, flags as usize, &raw const program as usize, 0, 0, 0];
     // SAFETY: the kernel only reads the program, whose length it is told.
-    let listener = unsafe { kernel::call(libc::SYS_seccomp, arguments) }.and_then(|it| borrowed(it as RawFd));
+    let listener = match unsafe { kernel::call(libc::SYS_seccomp, arguments) } {
+        Err(Errno::BUSY) => join_supervisor(monitor),
+        listener => listener,
+    };
+    let listener = listener.and_then(|it| borrowed(it as RawFd));
     let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let (mut rights, listeners) = (SendAncillaryBuffer::new(&mut room), listener.as_ref().map(std::slice::from_ref));
     listeners.into_iter().for_each(|listeners| _ = rights.push(SendAncillaryMessage::ScmRights(listeners)));
@@ -126,14 +131,45 @@ pub(super) fn submit(socket: RawFd, monitor: pid_t) {
     }
 }
 
-/// Judges one call.
-pub(super) fn serve(guard: &mut Guard, listener: RawFd) {
+/// Where the agent has the one listener that a process can have, it passes the calls on. Returns the socket for that.
+fn join_supervisor(monitor: pid_t) -> Result<usize> {
+    let mark = [monitor as u64; 2];
+    // SAFETY: the kernel only reads the limit.
+    unsafe { kernel::call(libc::SYS_setrlimit, [MARK as usize, mark.as_ptr() as usize, 0, 0, 0, 0]) }?;
+    rustix::io::retry_on_intr(|| on_placeholder(libc::SYS_seccomp, [JOIN as c_int, 0, 0]))
+}
+
+/// Judges one call that the agent has passed on. False if it has hung up.
+fn serve_passed_on(guard: &mut Guard, socket: RawFd) -> bool {
+    let mut bytes = [0; size_of::<libc::seccomp_notif>()];
+    if borrowed(socket).and_then(|socket| rustix::io::read(socket, &mut bytes)) != Ok(bytes.len()) {
+        return false;
+    }
+    // SAFETY: it consists of integers.
+    let call: libc::seccomp_notif = unsafe { bytes.as_ptr().cast::<libc::seccomp_notif>().read_unaligned() };
+    let (number, mut verdict) = (call.data.nr.into(), ALLOW);
+    if WATCHED.contains(&number)
+        && let Some(harm) = exclusively(|| guard.judge(call.pid, number, call.data.args))
+    {
+        match exclusively(|| guard.as_repeated_write(&call)) {
+            Some(flags) => verdict = if flags as c_int & libc::O_CLOEXEC == 0 { DISCARD } else { DISCARD_UNTIL_EXEC },
+            None => guard.stop(&harm),
+        }
+    }
+    borrowed(socket).and_then(|socket| net::send(socket, &[verdict], net::SendFlags::NOSIGNAL)).is_ok()
+}
+
+/// Judges one call. False if no more will come.
+pub(super) fn serve(guard: &mut Guard, listener: RawFd) -> bool {
+    if borrowed(listener).and_then(net::sockopt::socket_type).is_ok() {
+        return serve_passed_on(guard, listener);
+    }
     // SAFETY: zeros are a value of that structure, and each request is given the one that it takes.
     unsafe {
         let control = |request, data| kernel::call(libc::SYS_ioctl, [listener as usize, request, data, 0, 0, 0]);
         let mut call: libc::seccomp_notif = std::mem::zeroed();
         if control(RECEIVE, &raw mut call as usize).is_err() {
-            return;
+            return true;
         }
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
         let mut verdict = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
@@ -157,6 +193,7 @@ pub(super) fn serve(guard: &mut Guard, listener: RawFd) {
             guard.stop(UNWATCHED);
         }
     }
+    true
 }
 
 /// The bytes at this address of another process, up to the end of what it has mapped there.

@@ -192,7 +192,9 @@ extern "C" fn run(shared: *mut c_void) -> c_int {
         match guard {
             _ if watched[1].revents == 0 => {}
             Some((guard, socket)) if !std::mem::replace(&mut is_listening, true) => *socket = guard.accept(*socket),
-            Some((guard, listener)) if watched[1].revents & libc::POLLIN != 0 => guard::serve(guard, *listener),
+            Some((guard, listener)) if watched[1].revents & libc::POLLIN != 0 => {
+                *listener = if guard::serve(guard, *listener) { *listener } else { -1 };
+            }
             _ => guard.iter_mut().for_each(|(_, listener)| *listener = -1),
         }
     }
