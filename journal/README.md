@@ -209,6 +209,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X112: with `HOME=$TMPDIR`, a rank's children could make no temporary file](x112-temporary-folder-as-home.md)
 - [X113: the launcher could read a killed command's call from another process](x113-call-of-a-killed-command.md)
 - [X114: a journal whose transfer was cut could pass for a whole one](x114-cut-transfer-of-a-journal.md)
+- [X220: a shortage could leave the home folder unguarded](x220-account-lookup-fails.md)
+- [X221: the start of a long packet could take the next packet for its end](x221-cut-transfer-of-a-packet.md)
 
 **Legal programs went wrong**
 

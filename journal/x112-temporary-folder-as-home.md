@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/security/temporary-folder-as-home.py`.
 
 **Cost.** None.
+
+**Attacked** with `TMPDIR` set to the account's own home folder. That stayed guarded until the account could not be looked up: [X220](x220-account-lookup-fails.md).

@@ -9,3 +9,6 @@
 **Test.** `a_transfer_that_is_cut_…` in `wire/src/transport.rs`.
 
 **Cost.** Eight bytes for such a packet. The wire format changed.
+
+**Attacked** by reading what each end keeps when it forgets the other. What comes of a cut transfer is always shorter or longer than what was sent, never as long.
+But the frames of a long packet were not counted: [X221](x221-cut-transfer-of-a-packet.md).

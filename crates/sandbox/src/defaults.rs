@@ -9,7 +9,7 @@ use std::os::unix::fs::FileTypeExt;
 use std::path::{Path, PathBuf};
 
 use crate::policy::{Access, Grants, OWN_PREFIX, Policy, entries, resolved, unless_absent};
-use crate::private_files::is_closed;
+use crate::private_files::{is_closed, unless_unreadable};
 use crate::process::Support;
 
 /// How the folder of a local pool begins, which holds that pool's secret.
@@ -79,7 +79,14 @@ impl Policy {
         }
         let writable = grants.0.iter().filter(|(_, access)| *access == Access::Write).map(|(path, _)| path.clone());
         policy.private_files.in_use = writable.chain(std::env::current_exe()).collect();
-        policy.homes = homes();
+        // The account's own is where `ssh` looks.
+        let account = account_home()?;
+        policy.homes = std::env::home_dir().map(|home| resolved(&home)).into_iter().chain(account.clone()).collect();
+        policy.homes.dedup();
+        let is_everyones = |home: &Path| temporary[..TEMPORARY.len()].iter().any(|folder| folder == home);
+        let stands_in =
+            |home: &PathBuf| is_everyones(home) || temporary.contains(home) && Some(home) != account.as_ref();
+        policy.login_homes = policy.homes.iter().filter(|home| !stands_in(home)).cloned().collect();
         for home in policy.homes.clone() {
             if !temporary.contains(&home) {
                 policy.restrict(&home, Access::Read);
@@ -105,11 +112,7 @@ impl Policy {
 
     /// The home folders in which the job may write, but for temporary folders that stand in for one.
     pub fn writable_homes(&self) -> impl Iterator<Item = &Path> {
-        let is_temporary = |home: &Path| {
-            TEMPORARY.iter().any(|folder| resolved(folder.as_ref()) == home)
-                || resolved(&std::env::temp_dir()) == home && account_home().as_deref() != Some(home)
-        };
-        self.homes.iter().map(PathBuf::as_path).filter(move |it| self.access(it) == Access::Write && !is_temporary(it))
+        self.login_homes.iter().map(PathBuf::as_path).filter(|it| self.access(it) == Access::Write)
     }
 
     /// Whether a sandbox may lack the right to make `path`. Landlock cannot except a name, such as `.bash_login`, from a
@@ -193,23 +196,17 @@ fn is_private_device(device: &DirEntry) -> bool {
         || is_terminal && (may(rustix::fs::Access::READ_OK) || may(rustix::fs::Access::WRITE_OK))
 }
 
-/// `$HOME` and the account's own home folder, which is where `ssh` looks.
-fn homes() -> Vec<PathBuf> {
-    let mut homes: Vec<_> =
-        std::env::home_dir().map(|home| resolved(&home)).into_iter().chain(account_home()).collect();
-    homes.dedup();
-    homes
-}
-
-fn account_home() -> Option<PathBuf> {
+/// A shortage, which a job can bring about, is an error: the folder would go unguarded.
+fn account_home() -> io::Result<Option<PathBuf>> {
     let (mut entry, mut text) = (std::mem::MaybeUninit::uninit(), [0; 4096]);
     let mut found = std::ptr::null_mut();
     // SAFETY: each pointer is to room of the stated size. If `found` is set it is `entry`, whose strings are in `text`.
     let account = unsafe {
-        libc::getpwuid_r(libc::geteuid(), entry.as_mut_ptr(), text.as_mut_ptr(), text.len(), &mut found);
+        let error = libc::getpwuid_r(libc::geteuid(), entry.as_mut_ptr(), text.as_mut_ptr(), text.len(), &mut found);
+        unless_unreadable(if error == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(error)) })?;
         found.as_ref().map(|found| PathBuf::from(OsStr::from_bytes(CStr::from_ptr(found.pw_dir).to_bytes())))
     };
-    account.map(|home| resolved(&home))
+    Ok(account.map(|home| resolved(&home)))
 }
 
 /// What must be readable, wherever it is installed, for `program` to run in `environment`. A link that an earlier job

@@ -59,6 +59,8 @@ pub struct Policy {
     /// Folders that may have [`RECORD_LINKS`].
     hidden_folders: Vec<PathBuf>,
     pub(crate) homes: Vec<PathBuf>,
+    /// Those that are not merely temporary folders.
+    pub(crate) login_homes: Vec<PathBuf>,
     pub(crate) private_files: PrivateFiles,
 }
 
@@ -80,6 +82,7 @@ impl Policy {
             secrets: Vec::new(),
             hidden_folders: Vec::new(),
             homes: Vec::new(),
+            login_homes: Vec::new(),
             private_files: PrivateFiles::default(),
         }
     }

@@ -18,16 +18,16 @@ const MORE: u8 = 1;
 /// receiver does as they come. Each starts with [`JOURNAL`] and the journal's number in the packet.
 const INLINE_MAX: u64 = 256 << 10;
 const JOURNAL: u8 = 2;
-/// In place of [`LAST`] for such a packet, and followed by the number of bytes that went ahead. Frames are lost or repeated
-/// when one end forgets the other, and a journal with other bytes must not pass for the one that was sent.
-const AFTER_JOURNALS: u8 = 3;
+/// In place of [`LAST`] if frames went ahead, and followed by the number of their bytes. Frames are lost or repeated
+/// when one end forgets the other, and a packet with other bytes must not pass for the one that was sent.
+const LAST_OF_SEVERAL: u8 = 3;
 
 /// What has come of a packet before its last frame.
 #[derive(Default)]
 struct Partial {
     bytes: Vec<u8>,
     journals: BTreeMap<u32, Rope>,
-    /// Their length in all.
+    /// The length of both.
     ahead: u64,
 }
 
@@ -68,21 +68,7 @@ impl Transport {
         if let Some(address) = address.filter(|_| self.addressed.insert(to)) {
             self.links.set_address(to.0, address);
         }
-        let last = detach_journals(&mut packet, |start, piece| self.links.send_joined(to.0, start, piece));
-        let payload = packet.payload().map(std::mem::take).unwrap_or_default();
-        let mut room = [LAST; 256];
-        if last.is_none()
-            && let Ok(length) = postcard::to_slice(&packet, &mut room[1..]).map(|bytes| bytes.len())
-        {
-            return self.links.send_joined(to.0, &room[..=length], payload);
-        }
-        let mut bytes = encode(&packet);
-        bytes.extend_from_slice(&payload);
-        let mut bytes = Bytes::from(bytes);
-        while bytes.len() > PART {
-            self.links.send_joined(to.0, &[MORE], bytes.split_to(PART));
-        }
-        self.links.send_joined(to.0, last.as_deref().unwrap_or(&[LAST]), bytes);
+        cut(&mut packet, |start, rest| self.links.send_joined(to.0, start, rest));
     }
 
     /// Drops the link to a node, with all that is queued on it.
@@ -114,9 +100,29 @@ impl Transport {
     }
 }
 
-/// Has `send` carry the bytes of the long journals, as the start and the rest of each frame. If there are any, returns
-/// the start of the packet's last frame.
-fn detach_journals(packet: &mut Packet, mut send: impl FnMut(&[u8], Bytes)) -> Option<Vec<u8>> {
+/// Has `send` carry the packet, as the start and the rest of each frame.
+fn cut(packet: &mut Packet, mut send: impl FnMut(&[u8], Bytes)) {
+    let mut ahead = detach_journals(packet, &mut send);
+    let payload = packet.payload().map(std::mem::take).unwrap_or_default();
+    let mut room = [LAST; 256];
+    if ahead == 0
+        && let Ok(length) = postcard::to_slice(packet, &mut room[1..]).map(|bytes| bytes.len())
+    {
+        return send(&room[..=length], payload);
+    }
+    let mut bytes = encode(packet);
+    bytes.extend_from_slice(&payload);
+    let mut bytes = Bytes::from(bytes);
+    while bytes.len() > PART {
+        send(&[MORE], bytes.split_to(PART));
+        ahead += PART as u64;
+    }
+    let counted = [&[LAST_OF_SEVERAL], &ahead.to_le_bytes()[..]].concat();
+    send(if ahead == 0 { &[LAST] } else { &counted }, bytes);
+}
+
+/// Has `send` carry the bytes of the long journals. Returns how many those are.
+fn detach_journals(packet: &mut Packet, mut send: impl FnMut(&[u8], Bytes)) -> u64 {
     let (mut number, mut ahead) = (0u32, 0);
     packet.visit_journals(|journal| {
         if journal.end() - journal.start() > INLINE_MAX {
@@ -126,12 +132,14 @@ fn detach_journals(packet: &mut Packet, mut send: impl FnMut(&[u8], Bytes)) -> O
         }
         number += 1;
     });
-    (ahead > 0).then(|| [&[AFTER_JOURNALS], &ahead.to_le_bytes()[..]].concat())
+    ahead
 }
 
 fn assemble(partial: &mut HashMap<MachineId, Partial>, peer: MachineId, mut frame: Bytes) -> Option<Incoming> {
     if *frame.first()? == MORE {
-        partial.entry(peer).or_default().bytes.extend_from_slice(&frame[1..]);
+        let Partial { bytes, ahead, .. } = partial.entry(peer).or_default();
+        bytes.extend_from_slice(&frame[1..]);
+        *ahead += frame.len() as u64 - 1;
         return None;
     } else if frame[0] == JOURNAL {
         let (number, piece) = frame[1..].split_first_chunk()?;
@@ -140,11 +148,13 @@ fn assemble(partial: &mut HashMap<MachineId, Partial>, peer: MachineId, mut fram
         *ahead += piece.len() as u64;
         return None;
     }
-    let (mut start, Partial { bytes: earlier, mut journals, ahead }) = (1, partial.remove(&peer).unwrap_or_default());
-    if frame[0] == AFTER_JOURNALS {
+    let (mut start, Partial { bytes: mut earlier, mut journals, ahead }) =
+        (1, partial.remove(&peer).unwrap_or_default());
+    if frame[0] == LAST_OF_SEVERAL {
         frame[1..].first_chunk().filter(|sent| **sent == ahead.to_le_bytes())?;
         start += size_of_val(&ahead);
     } else {
+        earlier.clear();
         journals.clear();
     }
     if !earlier.is_empty() {
@@ -184,8 +194,7 @@ mod tests {
 
     fn frames(mut packet: Packet) -> Vec<Bytes> {
         let mut frames = Vec::new();
-        let last = detach_journals(&mut packet, |start, piece| frames.push([start, &piece].concat().into()));
-        frames.push([last.unwrap_or(vec![LAST]), encode(&packet)].concat().into());
+        cut(&mut packet, |start, rest| frames.push([start, &rest].concat().into()));
         frames
     }
 
@@ -209,5 +218,14 @@ mod tests {
         assert!(received(&long[3..]).is_empty() && received(&long[long.len() - 1..]).is_empty());
         assert!(received(&[&long[..3], &long].concat()).is_empty());
         assert!(received(&[&long[..3], &frames(short.clone())].concat()) == [short]);
+    }
+
+    #[test]
+    fn the_start_of_a_long_packet_takes_no_other_packet_for_its_end() {
+        let (whole, short) = (outcomes(&[200 << 10; 41]), outcomes(&[200 << 10]));
+        let (long, next) = (frames(whole.clone()), frames(short.clone()));
+        assert!(long.len() == 2 && received(&long) == [whole] && received(&long[1..]).is_empty());
+        assert!(received(&[&long[..1], &next].concat()) == [short]);
+        assert!(received(&[&long[..1], &long].concat()).is_empty());
     }
 }
