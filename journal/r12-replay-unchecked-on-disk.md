@@ -28,6 +28,11 @@ Bytecode counts as its source. `/etc`, `/var` and `/boot` are left out.
 
 **Rejected.** An ordinary determinant for each `open`. Python opens a module's source on one machine and its bytecode on another, which would stop sound jobs.
 
+**Before the checkpoint.** A rank that had imported one module of a package, and was saved and restored elsewhere, imported the next from another version (`module-differs-after-checkpoint.py`).
+Now its image has the size and checksum of each installed file that it has ever opened, and a machine with another version of one is passed over. So its run is one that it could have had on its last machine alone.
+A missing file does not count, nor does code that the loader has mapped, which the image has or names. The cost is that a restore reads those files, up to 1 GiB in all,
+and that after an upgrade of one on every machine a restore or `restart` waits until some machine has the old version again.
+
 ## Processors
 
 **How it showed.** A program that picks its kernel by `cpuid` gives other bits on QEMU's EPYC than on its Haswell, whatever the environment says, and a job used both.
@@ -43,5 +48,6 @@ By reading, the kind is fixed at launch, so a pool whose commonest kind changes 
 
 ## Still open
 
-A file that a rank first reads after a restore or a move is compared with nothing (`library-first-loaded-elsewhere.sh`, expected to fail). That would take a reference for the whole job, such as the launcher's copy, and a round trip for each import.
+A file that a rank first reads after a restore or a move is compared with nothing (`library-first-loaded-elsewhere.sh`, expected to fail). The result is that of a run which began on the new machine, as under MPICH. The first machine's file is lost with it, so to compare that, every job would have to read all that is installed before it starts.
+The launcher's copy is no reference, since the launcher need not have the pool's software.
 A thread that does not use MPI records nothing while another is inside the runtime. A kind is a make and a level, so `cpuid` still tells models and caches apart; keeping to one model would leave little of a spot pool.

@@ -3,7 +3,11 @@
 //! The first use of each since the last snapshot leaves a record of its path and contents. A new process holds all the
 //! records that it is to replay against its machine before it goes on, and leaves if one differs. Nothing depends on their
 //! order, since what Python opens varies with the bytecode that a machine has cached.
+//!
+//! The rank also remembers all files that it has ever opened, and is restored on no machine that has another version of one.
+//! Otherwise what it reads later could come from a second installation.
 
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -11,7 +15,7 @@ use std::path::Path;
 use holdfast_shm::{Arena, OutcomeHeader, Ticket};
 use rustix::fs::{FileType, Mode, OFlags};
 
-use crate::runtime::{recording, visit, visit_if_free};
+use crate::runtime::{Entered, recording, visit, visit_if_free};
 
 /// The kind of such a record. It takes no index.
 pub(crate) const INSTALLED: u8 = 251;
@@ -21,6 +25,24 @@ const PIECE: u64 = 64 << 10;
 
 /// A file's size and checksum.
 type Identity = [u8; 12];
+
+/// A restore reads no more than this to compare the files that its rank has opened.
+const COMPARED_MAX: u64 = 1 << 30;
+
+/// The files that the rank has opened since its start, as they first were.
+#[derive(Default)]
+pub(crate) struct Opened {
+    files: BTreeMap<Vec<u8>, Identity>,
+    compared: u64,
+}
+
+impl Opened {
+    /// A file that is missing here can give no other bytes.
+    fn find_difference(&self) -> Option<&Path> {
+        let mut files = self.files.iter().map(|(path, identity)| (Path::new(OsStr::from_bytes(path)), identity));
+        files.find(|(path, identity)| identify(path).is_some_and(|here| here != **identity)).map(|(path, _)| path)
+    }
+}
 
 /// None unless it is a regular file that can be read.
 fn identify(path: &Path) -> Option<Identity> {
@@ -36,10 +58,29 @@ fn identify(path: &Path) -> Option<Identity> {
     [&size.to_le_bytes()[..], &hasher.finalize().to_le_bytes()].concat().try_into().ok()
 }
 
-/// The program uses the installed file at this absolute path. A thread that does not use MPI waits for no other.
+/// None for a rank that cannot be restored. A thread that does not use MPI waits for no other.
+fn enter() -> Option<Entered> {
+    if recording() { Some(visit()) } else { visit_if_free() }.filter(|runtime| runtime.link.ticket.journal.is_some())
+}
+
+/// As [`note_installed`], for a file that the program reads itself. An image has or names the code that the loader has mapped.
+pub fn note_opened(path: &[u8]) {
+    note_installed(path);
+    let Some(mut runtime) = enter() else { return };
+    let Opened { files, compared } = &mut runtime.opened;
+    if *compared < COMPARED_MAX
+        && !files.contains_key(path)
+        && let Some(identity) = identify(Path::new(OsStr::from_bytes(path)))
+    {
+        *compared += u64::from_le_bytes(*identity.first_chunk().expect("its size")).min(PIECES * PIECE);
+        files.insert(path.into(), identity);
+    }
+}
+
+/// The program uses the installed file at this absolute path.
 pub fn note_installed(path: &[u8]) {
-    let Some(mut runtime) = (if recording() { Some(visit()) } else { visit_if_free() }) else { return };
-    if runtime.link.ticket.journal.is_none() || runtime.installed.contains(path) || runtime.has_more_to_replay() {
+    let Some(mut runtime) = enter() else { return };
+    if runtime.installed.contains(path) || runtime.has_more_to_replay() {
         return;
     }
     if let Some(identity) = identify(Path::new(OsStr::from_bytes(path))) {
@@ -49,7 +90,8 @@ pub fn note_installed(path: &[u8]) {
 }
 
 /// Why this machine cannot replay the journal of `ticket`, if it has another file than the rank has used.
-pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket) -> Option<String> {
+pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket, opened: &Opened) -> Option<String> {
+    let reason = |path: &Path| format!("its {} is not the one that rank {} has read", path.display(), ticket.rank);
     let mut replay = ticket.replay;
     while replay.available(arena) > 0 {
         let header = OutcomeHeader::read(&mut replay, arena);
@@ -62,8 +104,8 @@ pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket) -> Option<String> 
         let path = Path::new(OsStr::from_bytes(path));
         let copy = ticket.staged.join(path.file_name().unwrap_or_default());
         if ![path, &copy].into_iter().any(|path| identify(path) == Some(*identity)) {
-            return Some(format!("its {} is not the one that rank {} has read", path.display(), ticket.rank));
+            return Some(reason(path));
         }
     }
-    None
+    opened.find_difference().map(reason)
 }

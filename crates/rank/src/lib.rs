@@ -42,7 +42,7 @@ pub use hooks::{
     Hooks, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading, note_told_alone,
     set_hooks, told_alone,
 };
-pub use installed::note_installed;
+pub use installed::{note_installed, note_opened};
 pub use keyed::{earlier_record, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};

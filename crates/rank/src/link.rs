@@ -5,6 +5,8 @@ use rustix::time::{ClockId, clock_gettime};
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*};
 
+use crate::installed::{Opened, find_difference};
+
 /// Whether the send in progress is unhurried, and whether one has been since the last [`crate::hurry`].
 pub(crate) static UNHURRIED: AtomicBool = AtomicBool::new(false);
 pub(crate) static LEFT_WORD: AtomicBool = AtomicBool::new(false);
@@ -34,7 +36,7 @@ pub(crate) fn ticket_in(file: impl std::os::fd::AsFd) -> Option<Ticket> {
 
 impl Link {
     /// Takes the berth that the inherited ticket names, unless the process has it through an `exec`.
-    pub fn open(bequest: Option<&Bequest>) -> Result<Link, String> {
+    pub fn open(bequest: Option<&Bequest>, opened: &Opened) -> Result<Link, String> {
         let is_new = bequest.is_none_or(|bequest| !bequest.has_joined);
         let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket);
         let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init")?;
@@ -53,7 +55,7 @@ impl Link {
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
         if is_new {
-            if let Some(reason) = crate::installed::find_difference(&link.arena, &link.ticket) {
+            if let Some(reason) = find_difference(&link.arena, &link.ticket, opened) {
                 link.note(&Note::CannotRun(reason));
                 crate::runtime::exit(holdfast_image::RESTORE_FAILED);
             }

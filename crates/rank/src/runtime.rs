@@ -11,6 +11,7 @@ use std::time::Duration;
 use crate::deadlock::Elapsed;
 use crate::direct::Direct;
 use crate::file_order::FileOrder;
+use crate::installed::Opened;
 use crate::journal::Journal;
 use crate::keyed::Keyed;
 use crate::link::Link;
@@ -44,6 +45,7 @@ pub(crate) struct Runtime {
     pub file_order: FileOrder,
     /// The paths that [`crate::installed`] has recorded since the last snapshot.
     pub installed: BTreeSet<Vec<u8>>,
+    pub opened: Opened,
     pub keyed: Keyed,
     pub marks: crate::marks::Marks,
     pub rerun: Option<Rerun>,
@@ -146,7 +148,7 @@ pub fn attach_until_exec() -> World {
 
 fn join() -> World {
     let bequest = exec::bequest();
-    let link = Link::open(bequest.as_ref()).unwrap_or_else(|problem| {
+    let link = Link::open(bequest.as_ref(), &Opened::default()).unwrap_or_else(|problem| {
         eprintln!("holdfast: {problem}");
         exit(1)
     });
@@ -335,6 +337,7 @@ impl Runtime {
             unnumbered: Unnumbered::default(),
             file_order: FileOrder::default(),
             installed: BTreeSet::new(),
+            opened: Opened::default(),
             keyed: Keyed::default(),
             marks: Default::default(),
             rerun: Rerun::from_environment(link.ticket.rank),

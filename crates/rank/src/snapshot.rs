@@ -142,7 +142,7 @@ impl Runtime {
     }
 
     fn rejoin(&mut self) {
-        let link = Link::open(None).unwrap_or_else(|problem| {
+        let link = Link::open(None, &self.opened).unwrap_or_else(|problem| {
             eprintln!("holdfast: {problem}");
             exit(RESTORE_FAILED)
         });

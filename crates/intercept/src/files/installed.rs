@@ -48,7 +48,7 @@ fn source_of(bytecode: &[u8]) -> Option<Vec<u8>> {
 /// The program is about to open `path`.
 pub(super) fn note_opening(path: &[u8]) {
     let path = if places::is_bytecode(path) { source_of(path) } else { Some(path.to_vec()) };
-    path.filter(|path| is_software(path)).inspect(|path| holdfast_rank::note_installed(path));
+    path.filter(|path| is_software(path)).inspect(|path| holdfast_rank::note_opened(path));
 }
 
 /// As [`note_opening`], before the process has attached. A forked child may have inherited the lock.
@@ -79,7 +79,7 @@ pub(crate) fn note_libraries() {
     let paths = loaded::paths();
     SERVED.try_lock().iter_mut().for_each(|all| all.retain(|path, is_served| *is_served || paths.contains(path)));
     for path in paths.iter().filter(|path| !is_agents(path)) {
-        note_opening(path);
+        is_software(path).then(|| holdfast_rank::note_installed(path));
         let is_new =
             |mut all: MutexGuard<BTreeMap<_, _>>| !all.contains_key(path) && all.insert(path.clone(), false).is_none();
         if path.contains(&b'/') && SERVED.try_lock().is_ok_and(is_new) {
