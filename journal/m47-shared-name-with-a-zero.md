@@ -14,3 +14,5 @@ those are also the calls of a common log or lock.
 **Cost.** A job that appends to scratch files named by the rank on the node has right results and code 1 (`tmp-name-appended-fails.py`, expected to fail). Its calls and those for a common `scratch.0` are the same, byte for byte.
 
 **Open.** Ranks that all write from one offset, or all resize the file first, and then read it, still get their own with code 0. So does each `mkdir` of a name with a 0 succeed.
+These are the results that MPICH gives with one rank and one `/tmp` on each node. No fix is possible while each rank is its node's first: `scratch.0` for all and `scratch.<rank on the node>` are then the same calls, and need different answers.
+Neither [consistent rule](m5-wrong-files.md) does better.

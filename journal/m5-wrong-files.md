@@ -39,5 +39,10 @@ but ranks that append to one log, or write their parts of one file, would get ot
 since every rank is its node's first; the former needs a file for each, and the latter one for all. They get one (`tmp-name-not-truncated.py`). A file that is read first, or continued at its end, is likewise taken for shared.
 Only a true rank on the node would tell them apart, and that would promise shared memory between ranks that move.
 
+**Tried: one rule in place of the guesses.** After `MPI_Comm_split_type`, every temporary name that a rank makes or writes was its own, as with one rank and one `/tmp` on each node.
+`tmp-name-not-truncated.py` then held. But seven cases of `tmp-name-made-in-any-way.py` and `tmp-name-with-a-zero-is-split.py`, in which ranks share a log, a lock or the parts of a file, went wrong with code 0 (6 for 18).
+Those are right today, and under MPICH on one computer, so it was undone. The only other consistent rule is one node for all ranks, with one `/tmp`. Then `MPI_Win_allocate_shared` on the node's communicator must fail,
+which ends programs that work today. Nor can the open case be refused: the common log makes the same calls, and must end with code 0.
+
 **Attacked** by running gfortran's `unknown`, `new` and `delete` on four ranks without barriers, which found nothing. Ranks that share a name with a 0 on purpose were split silently, which is
 [M47](m47-shared-name-with-a-zero.md). By reading, `MPI_File_open` is safe, since only its first rank creates the file.
