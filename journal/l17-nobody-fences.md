@@ -19,7 +19,10 @@ The signal was not tried in ranks, where the program owns the handlers and the m
 
 **Why no fix closes it.** A writer checks its right, and then writes. It may stand still in between for any time, in its own code or in a kernel, so only the storage can refuse the write. Of a POSIX file system
 that can be asked only by moving the file from under the descriptor, which takes a running process that reaches the file. The open cases are just those that have none. Without direct writes the launcher would be that writer.
-A timer that has the kernel kill a rank whose write outlasts its lease would narrow this, and was not built: it would also kill ranks on a slow disk or after Ctrl-Z, which loses a job under `--protect none`, and after a crash nobody waits for the lease.
+
+**Tried, and taken out.** Each direct write ran under a timer that had the kernel kill the rank at the lease's end, and none began in the lease's second half. The script then passed.
+But the kernel cannot tell a rank that has yet to write from one that is writing, or has just written. A pause of 5 s amid the writes ended a job under `--protect none` with code 137.
+Where each process's first write took 5 s, a healthy rank was killed 9 times, and 5.6 s became 47 s. Slow disks and pauses are far more common than this bug, and after a crash nobody waits for the lease anyway.
 
 **Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh` and `stopped-launcher-goes-on.py`. `stale-writer-stops-before-write.py` is expected to fail.
 

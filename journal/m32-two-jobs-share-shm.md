@@ -12,6 +12,9 @@ Process ids are claimed in the same way, so `/tmp/scratch.<pid>` differs between
 **Rejected.** A folder for each job: inputs that are in `/dev/shm` already, results that are left there and a job's directory there would all need exceptions, and commands a mount namespace.
 The same rule for `/tmp`: jobs pass files to each other there, and commands use them. Fixed names there collide under any MPI when two jobs share a node.
 
+**Tried, and taken out.** With that rule for `/tmp`, `two-jobs-share-tmp.py` passed. But a job that wrote a question to a file there, which a second job overwrote with the answer, then read its own
+question, with code 0. Both pairs of jobs make the same calls in the same order, and want opposite results. So no rule on calls can serve both, and one on placement would let results depend on it.
+
 **Cost.** Each call on a name in `/dev/shm` waits once more for the launcher. A new request.
 
 **Tests.** `two-jobs-share-shm.py` and `two-jobs-share-pids.py` in `tests/bugs/process`, and a unit test for the change of launcher.

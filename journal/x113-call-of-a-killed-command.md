@@ -9,3 +9,6 @@
 **Test.** `a_call_that_no_longer_waits_…` in `files/src/service/making.rs`.
 
 **Cost.** One `ioctl` for each such call.
+
+**Attacked** on real processes: a command was killed in `symlink` while the launcher was stopped, and a process outside got its id, with a secret at the same address. No link was made.
+Without the kill the command's own was.

@@ -17,4 +17,13 @@ commands too. So does one at the top, if that has over 1,000 entries or `--allow
 hide new inputs. The kernel could judge by mode only on an idmapped mount, which takes root.
 `tests/bugs/security/later-private-file-in-folder.py` is expected to fail.
 
+**Tried, and taken out.** Landlock got a rule for each open file of the home folder, and none for its folders. [A supervisor](x110-children-in-home.md) saw every `open` of every rank, judged later
+files by their modes, and handed the descriptors over. Both scripts then passed, but legal programs broke in every job:
+
+- A program that had been built in `~/tools` meanwhile could not be run. `execve` takes the right to read, no supervisor can carry it out for a process, and Landlock takes no later rule.
+- Under a timer of 1 ms without `SA_RESTART`, 53 of 5,000 opens of `/etc/passwd` failed ([L112](l112-command-calls-interrupted.md)).
+
+A supervisor that only checks, and lets the kernel open, is beaten by a thread that changes the path, and a watcher that covers new files by a loop that polls. What is left is a FUSE
+file system or a second user, and a user without privileges can count on neither.
+
 **Attacked** by reading, and with closed projects and environments at the top of the home folder, which still work.
