@@ -5,12 +5,23 @@ while its child does finds the child's lines after its own. If a handler of `SIG
 
 **Cause.** A job's file is open only in the rank's memory. A child gets its machine's file of that name, or a pipe whose bytes the rank writes at a point that a replay repeats ([M12](m12-children.md)).
 
-**Fix, in part.** If a file that is open for reading no longer has the name under which it was opened, the rank reads it before the start, and the child gets a sealed copy in memory (`intercept/src/files/children/inheritance.rs`).
+**Fixes** (`intercept/src/files/children`).
 
-**Test.** `tests/bugs/process/child-misses-nameless-input.py`.
+- If a file that is open for reading no longer has the name under which it was opened, the rank reads it before the start, and the child gets a sealed copy in memory (`inheritance.rs`).
+- For a larger one than 256 MiB, or 16 MiB after a plain `fork`, the child gets a sparse file of zeros. So it does for a file that its machine lacks, or that has changed since its first run.
+  If that has been read when a child is collected, the job stops (`decoy.rs`).
+- Before each call on a file that a child may still write, and before each command or child, the rank writes what has come so far (`writes.rs`). The number of bytes is a determinant.
+  A replay waits until the child has written that many again, or takes them from the transcript.
+
+**Tests.** In `tests/bugs/process`: `child-misses-nameless-input.py`, `child-misses-large-nameless-input.py`, `child-reads-nothing-unnoticed.py` and `child-writes-out-of-order.py`.
 
 **Cost.** A fork does not show which descriptors the child will use, so each start copies every such file, Fortran's scratch files too. It also asks the launcher once or twice about each file that is open for reading.
+While a child has a file for writing, and once afterwards, each call on it takes about 0.3 ms more and makes a determinant, of a new kind. A child that runs again must repeat the bytes that have so been written, or the job stops.
 
-**Open.** For that reason a file of over 16 MiB is not copied, and a notice says so: `child-misses-large-nameless-input.py` is expected to fail. The order of writes is as it was.
+**Open.**
 
-**Attacked** by reading. The copy is read by requests, so a replay gets the same bytes. A child that writes to it gets an error. Nothing was found.
+- A larger file ends the job (`child-misses-huge-nameless-input.py`). A copy of any size would exhaust the memory of a rank whose child never reads it.
+- Other ranks, other threads, and calls under another name do not make the rank pass its child's writes on. For threads the determinants would not repeat, and for ranks each send would need one.
+- Where `SIGCHLD` is handled or ignored, a child gets no decoy, and its reads fail: nothing would close that, and it would bar checkpoints.
+
+**Rejected.** Records by key in place of determinants, which would cost nothing while the child is silent. A replay cannot tell from a missing one whether it has passed the end of its log.

@@ -51,6 +51,7 @@ enum Kind {
     Unmapped,
     Bound,
     Exec,
+    ChildWrites,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

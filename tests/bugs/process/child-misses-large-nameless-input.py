@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M53. Expected to fail.
+# Bug M53.
 """A child must read a large file without a name that its rank gives it as stdin. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

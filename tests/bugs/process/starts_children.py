@@ -164,6 +164,37 @@ def large_nameless_input():
         yield len(subprocess.run(["cat"], stdin=file, stdout=PIPE).stdout)
 
 
+def huge_nameless_input():
+    with tempfile.TemporaryFile(dir=".") as file:
+        file.truncate(300_000_000)
+        write("ran", subprocess.check_output(["echo", "unread"], text=True))
+        yield len(subprocess.run(["head", "-c", "5"], stdin=file, stdout=PIPE).stdout)
+
+
+def take_turns(log, then=lambda: None):
+    """The pipes order the child's lines and the rank's."""
+    child = Popen(["sh", "-c", "while read word; do echo $word; echo >&2; done"], stdin=PIPE, stdout=log, stderr=PIPE, bufsize=0)
+    for word in (b"a\n", b"b\n"):
+        child.stdin.write(word), child.stderr.read(1), log.write(word.upper())
+        then()
+    child.stdin.close()
+    return child.wait()
+
+
+def shared_log():
+    with open("log", "wb", buffering=0) as log:
+        yield take_turns(log)
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        Popen(["echo", "ignored"], stdout=log)
+    while "ignored" not in open("log").read():
+        time.sleep(0.02)
+
+
+def held_shared_log():
+    with open("log", "ab", buffering=0) as log:
+        yield take_turns(log, hold)
+
+
 def outlives():
     watch = 'touch watching; while test "$(cut -d " " -f 4 /proc/$$/stat)" = $PPID; do sleep 0.1; done'
     yield Popen(["sh", "-c", watch]).returncode

@@ -264,6 +264,7 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
         return call.and_then(early::serve).unwrap_or_else(|| unsafe { kernel::call(number, arguments) });
     }
     machine_files::check(number, arguments);
+    call.iter().for_each(children::before_call);
     if let Some(Call::OnDescriptor(descriptor, descriptors::Operation::Read { .. })) = call
         && holdfast_rank::has_started_threads()
     {
@@ -385,6 +386,7 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
 }
 
 fn enter_for_command(command: &[u8]) -> Option<Entered> {
+    children::before_process();
     let files = enter()?;
     if let Some(problem) = files.scratch_in_command(command) {
         drop(files);

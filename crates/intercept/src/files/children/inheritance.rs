@@ -12,10 +12,11 @@ use std::rc::{Rc, Weak};
 use std::sync::atomic::{AtomicI32, AtomicPtr, Ordering::*};
 
 use super::Way;
+use super::decoy::Decoy;
 use super::guard::{self, Guard};
 use super::monitor::{self, Monitor, Output};
 use crate::files::descriptors::{Description, Operation, is_ours, on_placeholder};
-use crate::files::names::NameOperation;
+use crate::files::names::{NameOperation, shown};
 use crate::files::{Files, borrowed, enter, write_all};
 use crate::kernel;
 
@@ -25,14 +26,18 @@ const OWN_FROM: RawFd = 1010;
 /// Under `ulimit -n 1024` there is little room up there.
 const OWN_ELSE_FROM: RawFd = 500;
 /// Each start copies the files that have no name, whether or not the child will read them.
-const COPY_MAX: u64 = 16 << 20;
+const COPY_MAX: u64 = 256 << 20;
+/// A pool's workers each keep their copies for as long as they live.
+const FORKED_COPY_MAX: u64 = 16 << 20;
 
 /// Where a child's reads of a job file come from.
 pub(super) enum Input {
-    /// This machine's file of the launcher's name.
-    Named(Vec<u8>),
+    /// This machine's file of the launcher's name, with the size of the launcher's if that is a regular file.
+    Named(Vec<u8>, Option<u64>),
     /// The contents of one that no longer has the name under which it was opened, or never had any.
     Copied(Vec<u8>),
+    /// The size of such a one, and the limit that it is above.
+    TooLarge(u64, u64),
 }
 
 /// With its path, in case the rank closes it meanwhile.
@@ -49,6 +54,10 @@ pub(super) struct Destination {
 impl Destination {
     pub fn is_stderr(&self) -> bool {
         self.file.is_none() && self.numbers[0] == 2
+    }
+
+    pub fn path(&self) -> Option<&[u8]> {
+        self.file.as_ref()?.1.as_deref()
     }
 
     pub fn write(&self, bytes: &[u8]) {
@@ -76,6 +85,7 @@ pub(super) struct Inventory {
     outputs: Vec<Destination>,
     /// Job files that are open for reading, as this machine has them.
     inputs: Vec<(OwnedFd, Vec<RawFd>)>,
+    pub decoys: Vec<Decoy>,
     /// Such as a socket, a pseudo-terminal, or a file of the machine's that a child could write.
     pub has_other_channels: bool,
 }
@@ -104,14 +114,14 @@ pub(super) fn pipe_at(descriptor: RawFd) -> Option<u64> {
     FileType::from_raw_mode(status.st_mode).is_fifo().then_some(status.st_ino)
 }
 
-fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
+pub(super) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
     let copy = |from| rustix::io::fcntl_dupfd_cloexec(&descriptor, from);
     copy(OWN_FROM).or_else(|_| copy(OWN_ELSE_FROM))
 }
 
 /// The job files that a child may read, by descriptor. It cannot also write them, so one that is
 /// open for both counts only if it has bytes left to read.
-pub(super) fn with_input(files: &mut Files) -> BTreeMap<RawFd, Input> {
+pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> {
     let input = |files: &mut Files, number| {
         let (flags, position) =
             files.descriptors.get(&number).map(|it| it.borrow()).map(|it| (it.flags, it.position))?;
@@ -120,31 +130,40 @@ pub(super) fn with_input(files: &mut Files) -> BTreeMap<RawFd, Input> {
             || flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR
                 && position? < files.client.status(handle).ok()?.size;
         let name = is_input.then(|| files.launchers_name(&path))?;
-        Some((number, contents_if_nameless(files, handle, &name).map_or(Input::Named(name), Input::Copied)))
+        Some((number, input_of(files, handle, name, if way == Way::Fork { FORKED_COPY_MAX } else { COPY_MAX })))
     };
     let numbers = Vec::from_iter(files.descriptors.keys().copied());
     numbers.into_iter().filter_map(|number| input(files, number)).collect()
 }
 
-/// Its count of links does not tell, since the launcher gives it a name among its records.
-fn contents_if_nameless(files: &mut Files, handle: Handle, name: &[u8]) -> Option<Vec<u8>> {
-    let status = files.client.status(handle).ok().filter(|it| FileType::from_raw_mode(it.mode).is_file())?;
-    if files.client.status_at(name, true).is_ok_and(|named| named.id == status.id) {
-        return None;
+fn input_of(files: &mut Files, handle: Handle, name: Vec<u8>, limit: u64) -> Input {
+    let status = files.client.status(handle).ok().filter(|it| FileType::from_raw_mode(it.mode).is_file());
+    let Some(status) = status else { return Input::Named(name, None) };
+    // Its count of links does not tell, since the launcher gives it a name among its records.
+    if files.client.status_at(&name, true).is_ok_and(|named| named.id == status.id) {
+        return Input::Named(name, Some(status.size));
     }
-    if status.size > COPY_MAX {
-        let limit = COPY_MAX >> 20;
-        files.report(format!("has a file open that has no name and over {limit} MiB; its children cannot read that"));
-        return None;
+    if status.size > limit {
+        files.report(format!(
+            "has a file open that has no name and over {} MiB; this child cannot read that",
+            limit >> 20
+        ));
+        return Input::TooLarge(status.size, limit);
     }
     let mut contents = vec![0; status.size as usize];
-    let length = files.client.read(handle, 0, &mut contents).ok()?;
+    let Ok(length) = files.client.read(handle, 0, &mut contents) else { return Input::Named(name, Some(status.size)) };
     contents.truncate(length);
-    Some(contents)
+    Input::Copied(contents)
 }
 
 impl Inventory {
-    pub fn take(files: &Files, with_input: &BTreeMap<RawFd, Input>, guard: Option<&Guard>) -> Inventory {
+    /// Decoys need a rank that collects its child, since they bar snapshots until then.
+    pub fn take(
+        files: &Files,
+        with_input: &BTreeMap<RawFd, Input>,
+        guard: Option<&Guard>,
+        uses_decoys: bool,
+    ) -> Inventory {
         let mut all = Inventory::default();
         for (number, status, access) in open_descriptors() {
             match FileType::from_raw_mode(status.st_mode) {
@@ -160,9 +179,13 @@ impl Inventory {
             let (numbers, description) = (Vec::from_iter(duplicates.map(|(number, _)| *number)), shared.borrow());
             match with_input.get(&first) {
                 _ if numbers[0] != first => {}
-                Some(input) => all
-                    .inputs
-                    .extend(open_input(input, description.position.unwrap_or(0), guard).map(|it| (it, numbers))),
+                Some(input) => {
+                    let file = open_input(input, guard).or_else(|error| {
+                        let decoy = decoy_for(input, error).filter(|_| uses_decoys).ok_or(error)?;
+                        set_aside(&decoy.file).inspect(|_| all.decoys.push(decoy))
+                    });
+                    all.inputs.extend(at_position(file, description.position.unwrap_or(0)).map(|it| (it, numbers)));
+                }
                 None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
                 None => {
                     all.outputs.push(Destination { numbers, file: Some((Rc::downgrade(shared), files.path_of(first))) })
@@ -208,17 +231,32 @@ impl Inventory {
     }
 }
 
-/// If this machine lacks the file, or has a later version, the child's reads fail.
-fn open_input(input: &Input, position: u64, guard: Option<&Guard>) -> Result<OwnedFd> {
-    let file = match input {
-        Input::Named(path) => {
-            rustix::fs::open(&path[..], OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).and_then(|file| {
+fn open_input(input: &Input, guard: Option<&Guard>) -> Result<OwnedFd> {
+    match input {
+        Input::Named(path, _) => rustix::fs::open(&path[..], OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty())
+            .and_then(|file| {
                 let status = rustix::fs::fstat(&file)?;
                 if guard.is_some_and(|guard| guard.finds_changed(&status)) { Err(Errno::STALE) } else { Ok(file) }
-            })
-        }
+            }),
         Input::Copied(contents) => sealed_copy(contents),
+        Input::TooLarge(..) => Err(Errno::FBIG),
+    }
+}
+
+fn decoy_for(input: &Input, error: Errno) -> Option<Decoy> {
+    let (size, description) = match input {
+        Input::Named(path, size) if error == Errno::STALE => {
+            ((*size)?, format!("{}, which has changed since the child's first run", shown(path)))
+        }
+        Input::Named(path, size) => ((*size)?, format!("{}, which its machine cannot open: {error}", shown(path))),
+        Input::Copied(contents) => (contents.len() as u64, format!("without a name, which cannot be copied: {error}")),
+        Input::TooLarge(size, limit) => (*size, format!("without a name, which has over {} MiB", limit >> 20)),
     };
+    Decoy::new(size, description).ok()
+}
+
+/// Without a file, the child's reads fail.
+fn at_position(file: Result<OwnedFd>, position: u64) -> Result<OwnedFd> {
     let file = file.and_then(|file| rustix::fs::seek(&file, SeekFrom::Start(position)).map(|_| file));
     set_aside(file.or_else(|_| rustix::fs::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
 }

@@ -3,11 +3,13 @@
 //! All that the rank learns from its children, from the start of one until it has none left, is a [`Transcript`]. A replay that
 //! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`guard::Guard`].
 
+mod decoy;
 mod guard;
 mod inheritance;
 mod monitor;
 mod starts;
 mod transcript;
+mod writes;
 
 use libc::{c_int, c_long, pid_t};
 use rustix::io::{Errno, Result};
@@ -19,6 +21,7 @@ use super::order::enter_out_of_turn;
 use super::{enter, is_entered, this_thread};
 use crate::interruptions::{action, mask};
 use crate::kernel::{self, Arguments};
+use decoy::Decoy;
 use inheritance::{Destination, Inventory, Setup};
 use monitor::Monitor;
 use starts::{ENDED, KEYS, TRANSCRIPT, announce};
@@ -26,6 +29,7 @@ use transcript::{Observation, Transcript};
 
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
+pub(super) use writes::{before_call, before_process};
 
 /// About five seconds.
 const PAUSES_UNSAID: u64 = 20_000;
@@ -42,7 +46,9 @@ struct Children {
     unended: Vec<u64>,
     /// One was started while `SIGCHLD` was handled or ignored, as gfortran does. It has the rank's own streams.
     has_handled_ends: bool,
+    /// By rising key.
     all: Vec<Child>,
+    decoys: Vec<Decoy>,
     /// The inodes of the pipes that may lead to them.
     pipes: BTreeSet<u64>,
     transcript: Option<Transcript>,
@@ -52,9 +58,14 @@ struct Children {
 unsafe impl Send for Children {}
 
 struct Child {
+    key: u64,
+    /// The one that started it.
+    thread: usize,
     /// As the program knows it. None unless its output is due when a call of the program's collects it.
     pid: Option<pid_t>,
     destinations: Vec<Destination>,
+    /// The indices of the files among them that it may still write, as far as the determinants tell.
+    unfinished: Vec<usize>,
     monitor: Option<Monitor>,
 }
 
@@ -72,6 +83,7 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
     IS_TRANSCRIBING.store(children.transcript.as_ref().is_some_and(Transcript::is_whole), Relaxed);
     IS_AWAITING.store(IS_TRANSCRIBING.load(Relaxed) || children.all.iter().any(|it| it.pid.is_some()), Relaxed);
     HAS_UNENDED.store(!children.unended.is_empty(), Relaxed);
+    writes::HAS_UNFINISHED.store(children.all.iter().any(|it| !it.unfinished.is_empty()), Relaxed);
     drop(guard);
     mask(libc::SIG_SETMASK, signals);
     result
@@ -109,11 +121,12 @@ pub(crate) enum Way {
 
 /// Starts a child by `real`, which gives its id, or 0 in a child that returns.
 pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce() -> Result<usize>) -> Result<usize> {
+    before_process();
     // While the files are entered, a child that still shares this process's memory leaves its calls to the kernel.
     let Some(mut files) = enter() else { return real() };
     files.report(notice());
     files.client.settle_all();
-    let with_input = inheritance::with_input(&mut files);
+    let with_input = inheritance::with_input(&mut files, way);
     // A process that was restored between the record and the start could not tell whether the child had run.
     holdfast_rank::defer_snapshots(true);
     let key = with_children(|children| {
@@ -121,11 +134,11 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
         children.starts * KEYS
     });
     let (guard, past) = announce(&mut files, key);
-    let mut inventory = Inventory::take(&files, &with_input, guard.as_ref());
-    let is_expected = |signal| action(signal).0 > libc::SIG_IGN || is_blocked(signal);
-    inventory.has_other_channels |= way == Way::Fork && [libc::SIGUSR1, libc::SIGUSR2].into_iter().any(is_expected);
     // A handler would collect it at no point that a replay repeats.
     let on_end = action(libc::SIGCHLD).0;
+    let mut inventory = Inventory::take(&files, &with_input, guard.as_ref(), on_end == libc::SIG_DFL);
+    let is_expected = |signal| action(signal).0 > libc::SIG_IGN || is_blocked(signal);
+    inventory.has_other_channels |= way == Way::Fork && [libc::SIGUSR1, libc::SIGUSR2].into_iter().any(is_expected);
     let is_plain = on_end == libc::SIG_DFL && (way != Way::Fork || !inheritance::has_shared_memory());
     let (is_skipped, streams) = with_children(|children| children.admit(key, past, &inventory, is_plain));
     let destinations = inventory.destinations(streams);
@@ -145,8 +158,11 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     }
     let started = observe(libc::SYS_fork, 0, || (started, Vec::new())).0;
     let pid = started.ok().filter(|_| on_end != libc::SIG_IGN).map(|pid| pid as pid_t);
+    let is_file = |index: &usize| destinations[*index].path().is_some() && holdfast_rank::recording();
+    let unfinished = (0..destinations.len()).filter(is_file).collect();
     with_children(|children| {
-        children.all.push(Child { pid, destinations, monitor });
+        children.all.push(Child { key, thread: this_thread(), pid, destinations, unfinished, monitor });
+        children.decoys.append(&mut inventory.decoys);
         children.unended.push(key);
         children.has_handled_ends |= on_end != libc::SIG_DFL;
     });
@@ -184,7 +200,11 @@ impl Children {
         if !has_others && action(libc::SIGCHLD).0 != libc::SIG_DFL {
             self.all.iter_mut().for_each(|child| child.pid = None);
         }
-        self.all.retain_mut(|child| child.pid.is_some() || child.monitor.as_mut().is_some_and(|it| !it.is_spent()));
+        self.all.retain_mut(|child| {
+            child.pid.is_some()
+                || !child.unfinished.is_empty()
+                || child.monitor.as_mut().is_some_and(|it| !it.is_spent())
+        });
         self.pipes = inventory.pipes_to_children(&self.pipes);
         self.transcript.take_if(|_| !has_others);
         let transcript = match past {
@@ -308,14 +328,26 @@ fn unobserved() -> Option<Result<usize>> {
 
 /// Passes on what a child has written, now that the program has heard of its end.
 fn collect(pid: pid_t) {
-    let found = with_children(|children| children.all.extract_if(.., |child| child.pid == Some(pid)).next());
+    decoy::check();
+    // The child keeps its place meanwhile, or timing would decide whether another thread finds it.
+    let found = with_children(|children| {
+        let child = children.all.iter_mut().find(|child| child.pid == Some(pid))?;
+        let (destinations, monitor) = (child.destinations.clone(), child.monitor.take());
+        child.pid = None;
+        Some(Child { destinations, unfinished: Vec::new(), monitor, ..*child })
+    });
     if let Some(mut child) = found {
         child.pass_on_output();
         // What it has left running may write more.
         if child.monitor.as_ref().is_some_and(Monitor::has_writers) {
             note_other_channel();
         }
-        with_children(|children| children.all.push(Child { pid: None, ..child }));
+        with_children(|children| {
+            let key = child.key;
+            let unfinished = children.all.extract_if(.., |it| it.key == key).flat_map(|it| it.unfinished).collect();
+            let place = children.all.partition_point(|it| it.key < key);
+            children.all.insert(place, Child { unfinished, ..child });
+        });
     }
     end_transcript_if_last();
 }
@@ -344,7 +376,9 @@ fn end_transcript_if_last() {
         (Ok(0), super::strays::look())
     });
     enter_out_of_turn().iter_mut().for_each(|files| files.note_stray(stray.clone(), is_live));
+    decoy::check();
     let (stand_ins, pipes) = with_children(|children| {
+        children.decoys.clear();
         let stand_ins = children.transcript.as_mut().map(|it| std::mem::take(&mut it.stand_ins));
         (stand_ins.unwrap_or_default(), children.pipes.clone())
     });
@@ -421,6 +455,9 @@ pub(super) fn finish(waits: bool) {
     }
     if waits && has_started() {
         await_redirected(&monitors);
+    }
+    if waits {
+        decoy::check();
     }
     all.iter_mut().for_each(Child::pass_on_output);
     // The monitors may still be on their stacks.

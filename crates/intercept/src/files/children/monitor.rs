@@ -135,16 +135,39 @@ impl Monitor {
         self.has_ended
     }
 
+    /// Waits until these have gathered all that has been written so far.
+    pub fn empty_pipes<'a>(monitors: impl IntoIterator<Item = &'a mut Monitor>) {
+        let ask = |monitor: &'a mut Monitor| {
+            let emptied = monitor.shared.emptied.load(SeqCst);
+            if !monitor.has_ended() {
+                on_placeholder(libc::SYS_kill, [monitor.pid, EMPTY, 0]).ok();
+            }
+            (monitor, emptied)
+        };
+        for (monitor, emptied) in Vec::from_iter(monitors.into_iter().map(ask)) {
+            while monitor.shared.emptied.load(SeqCst) == emptied && !monitor.has_ended() {
+                pause();
+            }
+        }
+    }
+
     /// All that has been written so far, for each output.
     pub fn take_output(&mut self) -> Vec<Vec<u8>> {
-        let emptied = self.shared.emptied.load(SeqCst);
-        if !self.has_ended() {
-            on_placeholder(libc::SYS_kill, [self.pid, EMPTY, 0]).ok();
-        }
-        while self.shared.emptied.load(SeqCst) == emptied && !self.has_ended() {
-            pause();
-        }
+        Monitor::empty_pipes([&mut *self]);
         self.shared.outputs.iter().map(|output| output.with_bytes(std::mem::take)).collect()
+    }
+
+    /// How many bytes of this output it has gathered, and whether more may come.
+    pub fn progress(&mut self, index: usize) -> (usize, bool) {
+        let is_open = !self.has_ended() && self.shared.outputs[index].is_open.load(SeqCst);
+        (self.shared.outputs[index].with_bytes(|bytes| bytes.len()), is_open)
+    }
+
+    /// The first `length` of them. None while there are fewer, and more may come.
+    pub fn take_start(&mut self, index: usize, length: usize) -> Option<Vec<u8>> {
+        let (gathered, is_open) = self.progress(index);
+        let take = |bytes: &mut Vec<u8>| bytes.drain(..length.min(gathered)).collect();
+        (gathered >= length || !is_open).then(|| self.shared.outputs[index].with_bytes(take))
     }
 
     pub fn has_writers(&self) -> bool {
