@@ -250,7 +250,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M47: a shared temporary file with a 0 in its path was split](m47-shared-name-with-a-zero.md)
 - [M50: a rank that has used Python's forkserver does not replay](m50-forkserver.md)
 - [M51: children that no transcript covers stopped or hung their job](m51-unrecorded-children.md)
-- [M52: a child that waits for its rank's end holds the job](m52-child-awaits-its-rank.md)
+- [M52: a child that waits for its rank's end held the job](m52-child-awaits-its-rank.md)
 - [M53: a child does not share its rank's open files](m53-child-and-open-files.md)
 - [M54: Fortran's commands in the background were cut off, or stopped a replay](m54-fortran-background-commands.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)

@@ -9,7 +9,7 @@ All with exit code 0. The scripts are in `tests/bugs/process`.
 | So did children of `fork`, `posix_spawn`, `popen(…, "r")` and `subprocess`, and they gave other answers. | Likewise. | A transcript, and a guard; see below. | `read-child-runs-twice.py`, `children-run-twice.py`, `repeated-child-goes-unnoticed.py` |
 | `subprocess.run(…, stdout=file)` wrote nothing. | The child had only the file's placeholder. | It gets a pipe, whose bytes the rank writes; and for reading, the machine's file. | `children-run-twice.py` |
 | `system("gzip f &")` was killed. | The job's end killed its commands. | As `mpiexec` does, the job waits while anything has the stdout or stderr of a command, script or rank. What commands have left besides is not killed. | `background-command-cut-off.py`, `redirected-background-cut-off.py` |
-| So was a rank's child with both streams redirected. | The rank's end killed its group. | The exit waits for the group, until that has used no processor or disk for 10 s in all, and for 30 s at most. | `redirected-child-cut-off.py` |
+| So was a rank's child with both streams redirected. | The rank's end killed its group. | If the rank ends well, neither its agent nor a local pool kills what it has left. After 2 s the rank hands its children's pipes over to `cat`, and ends (`children/exit.rs`). | `redirected-child-cut-off.py`, `idle-child-cut-off.py`, `children-outlive-job.py` |
 | On a machine without the job's directory, a child's file was lost. | It lay in the agent's folder. | The rank looks there when it has no child left. If a file remains at its end, that is named and the code is 1 (`files/strays.rs`). | `childs-file-is-lost.py` |
 
 **The transcript** (`intercept/src/files/children`). From the start of a child until it has none left, a rank notes the results of its reads, writes, polls, signals and waits on them, and what they print.
@@ -20,14 +20,13 @@ Recording each call as it is made would be simpler. But a log could then end hal
 [The rules](../docs/files.md#child-processes) let harmless children go on, and most that write their output anew. Anything else stops the job before the change is made.
 
 **Cost.** Each start waits for the replicas' disks: about 35 ms on a local pool. Up to 1 MiB of log for each transcript, and a new kind of record. A child's stdout appears when it is collected, so after what the rank has printed meanwhile.
-A child that keeps the rank's stdout and waits for the rank's own end, other than on a pipe or socket, now holds the job, which says so ([M52](m52-child-awaits-its-rank.md)).
-A daemon delays the job's end by 10 s, and one that never stops computing by 30 s ([M85](m85-busy-daemon-holds-job.md)).
+A daemon delays the job's end by 2 s, and stays on the pool's machine, as it does under `mpiexec`. Where it cannot stay, the code is 1 ([M52](m52-child-awaits-its-rank.md)).
 Some jobs now stop that used to repeat a child's writes, even where that did no harm ([M51](m51-unrecorded-children.md)). Before Linux 5.5 any child that must run again stops the job.
 
 **Open.**
 
 - A child that has appended when its rank is lost stops the job (`interrupted-child-ends-job.py`). Nothing tells its bytes from those of others. On another computer the same holds if it has yet to append, since its first run may still be alive.
-- A rank's child with both streams redirected is killed after 10 s of idleness or 30 s in all, with a line on stderr (`idle-child-cut-off.py`). Waiting longer would let a daemon hold the job for ever, a pool must be left clean, and a code other than 0 would fail every job that leaves a daemon.
+- What a rank has left running is not protected. If a replay has run it again, and it has left the rank's process group, its calls on names fail once the rank has ended.
 - Children use their machine's files, and the undo log knows nothing of them. Those that start within `daemon`, or `forkpty` where there is no sandbox, are neither replayed nor guarded. For those before joining see [R41](r41-calls-that-bypass-the-launcher.md).
 - The guard does not see that a file is missing because the first run has removed it. Where Yama hides a grandchild's memory, it lets all its reads pass, and none of its writes.
 

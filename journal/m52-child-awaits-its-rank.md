@@ -1,9 +1,14 @@
-# M52: a child that waits for its rank's end holds the job
+# M52: a child that waits for its rank's end held the job
 
-**How it shows.** A child that has the rank's stdout, and ends when `getppid` changes, never ends. After five seconds the job says that it waits for a child. Under MPICH it ends.
+**How it showed.** A child that has the rank's stdout, and ends when `getppid` changes, never ended. Under MPICH it does.
 
-**Cause.** Since the fix of [M12](m12-children.md) the rank itself waits for such children, in its `exit`, to pass on their output. `mpiexec` waits after the rank has gone.
+**Cause.** Since the fix of [M12](m12-children.md) the rank itself waited for such children, in its `exit`, to pass on their output. `mpiexec` waits after the rank has gone.
 
-**Open.** The agent would have to keep the rank's group and streams after the rank's end, and a loss meanwhile would have to replay it. A limit on the wait would again cut off children that have work left, with code 0, which is worse.
+**Fix.** The rank ends after 2 s, and leaves its children's pipes to `cat`. The agent takes a rank that has ended well to be running until nothing has its stdout or stderr, so a loss meanwhile replays it.
 
-**Test.** `tests/bugs/process/child-awaits-ranks-end.py` is expected to fail.
+**Test.** `tests/bugs/process/child-awaits-ranks-end.py`.
+
+**Cost.** A daemon that keeps the rank's stdout holds the job, as under MPICH, also if it was started before the rank joined. If a rank is lost after it has left one of its files to a child, the job may stop.
+
+**Open.** A child's guard reports through the rank's memory, and only the rank finds files on a machine without the job's directory. In those two cases the exit still waits: for good if the child has a stream, and else for 30 s.
+Then the child is killed and the code is 1, since nothing tells a daemon from a child with work left. `repeated-daemon-fails-job.py` is expected to fail.

@@ -4,11 +4,10 @@
 
 **Cause.** gfortran forks, and collects the child in a handler of `SIGCHLD`. Such a child has no transcript, and has the rank's own streams, so nothing waited for it.
 
-**Fix.** The rank's exit waits while such a child has its stdout or stderr. Before each request to the launcher, the rank records if all its children have ended, so a replay discards their writes ([M51](m51-unrecorded-children.md)).
+**Fix.** The job waits while such a child, or anything that it has left running, has the rank's stdout or stderr ([M52](m52-child-awaits-its-rank.md)). Before each request to the launcher, the rank records if all its children have ended, so a replay discards their writes ([M51](m51-unrecorded-children.md)).
 
 **Test.** `tests/bugs/process/fortran-background-commands.py`. It has no control: under MPICH, the handler also takes the status of the commands that the program waits for.
 
 **Cost.** A system call for each request while a child without a transcript lives.
 
 **Limits.** The handler cannot make that record. So a command that writes files still stops the job if its rank has used files while it ran, and is lost before its next request after that; this was seen.
-The exit does not wait for what such a child has left running, nor for a forked child that shares memory with the rank.

@@ -4,8 +4,8 @@
 
 **Cause.** Since a fix of [M12](m12-children.md), a rank's exit waited for as long as its group used a processor or a disk.
 
-**Fix.** It waits for about 30 s at most. Then the group is killed, and stderr says so.
+**Fix.** The rank ends after 2 s, and the daemon outlives it. A first fix killed it after 30 s, which also cut off children that had work left.
 
 **Test.** `tests/bugs/process/busy-daemon-holds-job.py`.
 
-**Cost.** Such a daemon delays the job's end by 30 s, and a redirected child with more work than that is cut off, which remains part of M12.
+**Cost.** The daemon stays on its machine. See also [M52](m52-child-awaits-its-rank.md).

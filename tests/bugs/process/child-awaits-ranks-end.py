@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M52. Expected to fail.
+# Bug M52.
 """A job must end although a child, which has its rank's stdout, ends only when the rank has. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

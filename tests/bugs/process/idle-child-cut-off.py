@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M12. Expected to fail.
+# Bug M12.
 """A child that a rank leaves running must get to write its file, however long it sleeps. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True
@@ -16,7 +16,9 @@ mpi.MPI_Finalize()
 def test(folder):
     job = Job(fresh(folder, "run"), "-n", 1, sys.executable, "-c", PROGRAM)
     code = job.wait()
-    time.sleep(5)
+    deadline = time.time() + 30
+    while not (job.cwd / "left").exists() and time.time() < deadline:
+        time.sleep(0.05)
     return (job.cwd / "left").exists(), f"exit code {code}, and the files {os.listdir(job.cwd)}"
 
 

@@ -202,6 +202,29 @@ def outlives():
         time.sleep(0.02)
 
 
+def leaves_children():
+    """They go on only when the job has ended, except for the one that has the rank's stdout."""
+    late = 'while test -d "$PWD" -a ! -e ended; do sleep 0.05; done; '
+    with open("log", "w") as log:
+        Popen(["sh", "-c", f"echo early; {late} echo late"], stdout=log, stderr=log)
+    Popen(["sh", "-c", late + "echo session > ran"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, start_new_session=True)
+    memory = mmap.mmap(-1, 1)
+    if os.fork() == 0:
+        parent = os.getppid()
+        write("watching", "")
+        while os.getppid() == parent:
+            time.sleep(0.02)
+        os.write(1, b"forked\n")
+        os._exit(0)
+    while not os.path.exists("watching"):
+        time.sleep(0.02)
+    yield len(memory)
+
+
+def daemon():
+    yield Popen(["sh", "-c", 'while test -d "$PWD"; do sleep 0.2; done'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).returncode
+
+
 def hold():
     write("holding", "")
     while os.path.exists("hold"):

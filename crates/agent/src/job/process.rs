@@ -7,6 +7,7 @@ use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{JobId, Lane, Offset, Rank};
 use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port};
 use mio::Token;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -117,6 +118,11 @@ pub(super) struct Process {
     pub own_signal: Option<i32>,
 }
 
+fn has_no_writer(pipe: &OwnedFd) -> bool {
+    let mut watched = [PollFd::new(pipe, PollFlags::empty())];
+    rustix::io::retry_on_intr(|| poll(&mut watched, Some(&Default::default()))) != Ok(0)
+}
+
 impl Process {
     pub fn post(&mut self, arena: &Arena, mail: &Mail) {
         if matches!(self.state, State::Spawning(_) | State::Alive { .. }) {
@@ -200,12 +206,22 @@ impl Process {
         self.last_words.drain(..self.last_words.len().saturating_sub(LAST_WORDS));
     }
 
-    /// The child's status and id, if it has just ended. Whatever it left running is killed.
+    pub fn has_ended(&self) -> bool {
+        matches!(&self.state, State::Alive { child, .. } if child.has_succeeded().is_some())
+    }
+
+    /// The status and id of a child that has ended, and whose notes have been read. What it has left running is killed unless
+    /// it has ended well. Then, as under `mpiexec`, this gives none while anything still has its stdout or stderr.
     pub fn reap(&mut self) -> Option<(ExitStatus, u32)> {
         let State::Alive { child, .. } = &mut self.state else { return None };
-        let status = child.try_wait().ok()??;
-        signal_group(child, Signal::KILL);
-        Some((status, child.id()))
+        if child.has_succeeded()? && self.finalized && self.abort.is_none() {
+            self.pipes.iter().all(|(_, pipe)| has_no_writer(pipe)).then_some(())?;
+            // The job may be paused.
+            signal_group(child, Signal::CONT);
+        } else {
+            signal_group(child, Signal::KILL);
+        }
+        Some((child.try_wait().ok()??, child.id()))
     }
 
     /// Returns the heads of its own tapes.

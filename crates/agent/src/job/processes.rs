@@ -189,9 +189,10 @@ impl Job {
             process.berth.wake(made(&self.arena));
         }
         process.has_output = true;
-        let Some(ended) = process.reap() else { return };
-        made(&self.arena).berth(process.berth).pid.store(0, SeqCst);
+        let Some(berth) = process.has_ended().then_some(process.berth) else { return };
+        made(&self.arena).berth(berth).pid.store(0, SeqCst);
         self.read_notes(rank);
+        let Some(ended) = self.processes.get_mut(&rank).and_then(Process::reap) else { return };
         while self.read_output(rank) {}
         let ends: Vec<_> = self.log_ends(rank).collect();
         let sent = ends.iter().filter(|(stream, _)| stream.lane != Lane::Stderr).map(|(_, end)| *end);

@@ -68,8 +68,8 @@ impl Restart {
             self.archive
         );
         self.archive = place;
-        let (_pool, launch) = self.prepare().with_context(|| format!("cannot restart from {}", self.archive))?;
-        launch.run()
+        let (pool, launch) = self.prepare().with_context(|| format!("cannot restart from {}", self.archive))?;
+        launch.run().inspect(|code| pool.into_iter().for_each(|pool| pool.finish(*code)))
     }
 
     fn prepare(&self) -> Result<(Option<LocalPool>, Launch)> {

@@ -89,8 +89,8 @@ impl Run {
         program.name = self.name.clone().unwrap_or(program.name);
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
-            let (_pool, launch) = self.job.launch_locally(program, output, progress)?;
-            return launch.run().map(exit_code);
+            let (pool, launch) = self.job.launch_locally(program, output, progress)?;
+            return launch.run().inspect(|code| pool.finish(*code)).map(exit_code);
         }
         if self.detach {
             match detach::split()? {

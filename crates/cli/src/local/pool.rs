@@ -67,6 +67,8 @@ pub struct LocalPool {
     /// A pool that has this runs etcd in place of the store, which no cut would reach.
     pub wiring: Option<Wiring>,
     started: usize,
+    /// The process groups that outlive the pool.
+    spared: Vec<Pid>,
 }
 
 /// A new temporary folder in `parent`, which is closed to other users from its first moment.
@@ -96,6 +98,7 @@ impl LocalPool {
             followed: None,
             wiring,
             started: 0,
+            spared: Vec::new(),
         };
         // Ranks whose agent has died become our children, so that we can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;
@@ -158,6 +161,17 @@ impl LocalPool {
         self.wiring.iter().for_each(|wiring| wiring.set_agent(name, agent.id()));
         self.agents.insert(name.into(), (agent, shape));
         Ok(())
+    }
+
+    /// Ends the pool of a job that has ended with `code`. If that is 0, what it has left in sessions of their own goes on.
+    pub fn finish(mut self, code: i32) {
+        use process::{WaitId, WaitIdOptions as Options};
+        // A rank whose agent has died is among them, but has died too.
+        let is_alive = |pid| {
+            matches!(process::waitid(WaitId::Pid(pid), Options::EXITED | Options::NOHANG | Options::NOWAIT), Ok(None))
+        };
+        self.spared = groups_of_children(process::getpid());
+        self.spared.retain(|leader| code == 0 && is_alive(*leader));
     }
 
     pub fn machines(&self) -> Vec<String> {
@@ -335,7 +349,7 @@ impl Drop for LocalPool {
     fn drop(&mut self) {
         end_groups(&self.agents.values().map(|(agent, _)| Pid::from_child(agent)).collect::<Vec<_>>());
         let mut ranks = groups_of_children(process::getpid());
-        ranks.retain(|group| *group != Pid::from_child(&self.janitor));
+        ranks.retain(|group| *group != Pid::from_child(&self.janitor) && !self.spared.contains(group));
         end_groups(&ranks);
         (self.followed, self.store, self.lifeline) = (None, None, None);
         self.janitor.wait().ok();

@@ -330,7 +330,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     if code != 0 && !holdfast_rank::recording() {
         return code;
     }
-    children::finish(code == 0);
+    let code = if children::finish(code == 0) { code } else { 1 };
     let code = if !filters::close_all() && code == 0 { 1 } else { code };
     enter().map_or(code, |mut files| {
         let code = if code == 0 && !(files.finish_scratch() && files.finish_strays()) { 1 } else { code };

@@ -53,7 +53,11 @@ pub(super) struct Destination {
 
 impl Destination {
     pub fn is_stderr(&self) -> bool {
-        self.file.is_none() && self.numbers[0] == 2
+        self.stream() == Some(2)
+    }
+
+    pub fn stream(&self) -> Option<RawFd> {
+        self.file.is_none().then(|| self.numbers[0])
     }
 
     pub fn path(&self) -> Option<&[u8]> {
@@ -373,5 +377,12 @@ pub(super) fn close_channels(pipes: &BTreeSet<u64>) {
         {
             monitor::close(number);
         }
+    }
+}
+
+/// Keeps the program's descriptors from what an exit starts.
+pub(super) fn close_all_on_exec() {
+    for (number, ..) in open_descriptors() {
+        on_placeholder(libc::SYS_fcntl, [number, libc::F_SETFD, libc::FD_CLOEXEC]).ok();
     }
 }

@@ -4,6 +4,7 @@
 //! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`guard::Guard`].
 
 mod decoy;
+mod exit;
 mod guard;
 mod inheritance;
 mod monitor;
@@ -27,17 +28,10 @@ use monitor::Monitor;
 use starts::{ENDED, KEYS, TRANSCRIPT, announce};
 use transcript::{Observation, Transcript};
 
+pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(super) use writes::{before_call, before_process};
-
-/// About five seconds.
-const PAUSES_UNSAID: u64 = 20_000;
-/// An exit looks at what is left running every 50 ms, until it has found that idle so often.
-const IDLE_LOOKS_MAX: u32 = 200;
-/// However busy it is, since a daemon may never rest.
-const LOOKS_MAX: u32 = 600;
-const WAITING: &str = "holdfast: a rank has ended, and waits for a child process that it has left running\n";
 
 #[derive(Default)]
 struct Children {
@@ -419,69 +413,4 @@ pub(super) fn note_request() {
 
 pub(super) fn say(text: &str) {
     super::borrowed(2).and_then(|stderr| super::write_all(stderr, text.as_bytes())).ok();
-}
-
-/// Passes on what is left of the children's output. A rank that ends well waits, as `mpiexec` does, while any has its stdout or stderr.
-pub(super) fn finish(waits: bool) {
-    if is_entered() {
-        return;
-    }
-    let mut all = with_children(|children| {
-        children.transcript = None;
-        std::mem::take(&mut children.all)
-    });
-    all.retain(|child| child.monitor.is_some());
-    let has_handled_ends = waits && with_children(|children| children.has_handled_ends);
-    if has_handled_ends || waits && !all.is_empty() {
-        inheritance::close_channels(&with_children(|children| children.pipes.clone()));
-    }
-    let mut pauses = 0u64;
-    let mut pause = || {
-        monitor::pause();
-        pauses += 1;
-        // Not by a request, since timing decides this.
-        if pauses == PAUSES_UNSAID {
-            say(WAITING);
-        }
-    };
-    let monitors = Vec::from_iter(all.iter().flat_map(|child| &child.monitor).map(|monitor| monitor.pid));
-    while has_handled_ends && has_real_children() && starts::has_printing_child(&monitors) {
-        (0..100).for_each(|_| pause());
-    }
-    for child in &mut all {
-        while waits && child.monitor.as_mut().is_some_and(Monitor::has_printers) {
-            pause();
-        }
-    }
-    if waits && has_started() {
-        await_redirected(&monitors);
-    }
-    if waits {
-        decoy::check();
-    }
-    all.iter_mut().for_each(Child::pass_on_output);
-    // The monitors may still be on their stacks.
-    std::mem::forget(all);
-}
-
-/// What has neither stream would outlive `mpiexec`, but ends with the rank's group. So the rank waits while it works, but not
-/// for ever, and not for long while it is idle, since it may be a daemon.
-fn await_redirected(monitors: &[pid_t]) {
-    let (mut looks, mut idle_looks, mut last_ticks) = (0, 0, 0);
-    while let Some((ticks, is_at_disk)) = starts::work_left_running(monitors) {
-        idle_looks += u32::from(std::mem::replace(&mut last_ticks, ticks) == ticks && !is_at_disk);
-        if idle_looks == IDLE_LOOKS_MAX {
-            return say("holdfast: a child process that a rank has left running is idle, and is killed now\n");
-        }
-        if looks == LOOKS_MAX {
-            return say("holdfast: a child process that a rank has left running has not ended, and is killed now\n");
-        }
-        match looks {
-            0 => inheritance::close_channels(&with_children(|children| children.pipes.clone())),
-            100 => say(WAITING),
-            _ => {}
-        }
-        looks += 1;
-        let _ = rustix::thread::nanosleep(&rustix::thread::Timespec { tv_sec: 0, tv_nsec: 50_000_000 });
-    }
 }

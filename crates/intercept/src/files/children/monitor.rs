@@ -4,9 +4,10 @@
 //! sees it. It has no thread-local storage of its own, so it must not call libc, not even by dropping a descriptor.
 
 use libc::{c_int, c_void, pid_t, pollfd};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::cell::UnsafeCell;
-use std::os::fd::RawFd;
+use std::os::fd::{OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use super::guard::{self, Guard};
@@ -90,6 +91,8 @@ struct Shared {
     outputs: Vec<Output>,
     /// How often the monitor has emptied the pipes on request.
     emptied: AtomicU32,
+    /// It is to end at the next request.
+    is_dismissed: AtomicBool,
     own: UnsafeCell<Own>,
 }
 
@@ -106,6 +109,7 @@ struct Own {
 pub(super) struct Monitor {
     pub pid: pid_t,
     has_ended: bool,
+    has_guard: bool,
     shared: Box<Shared>,
     _stack: Vec<u128>,
 }
@@ -117,15 +121,16 @@ impl Monitor {
         kept.extend(outputs.iter().any(|output| output.is_stderr).then_some(2));
         kept.extend(guard.iter().flat_map(|(_, socket)| RUNTIME.chain([*socket])));
         kept.sort_unstable();
+        let has_guard = guard.is_some();
         let own = Own { guard, kept, watched: Vec::with_capacity(outputs.len() + 2) }.into();
-        let shared = Box::new(Shared { outputs, emptied: 0.into(), own });
+        let shared = Box::new(Shared { outputs, emptied: 0.into(), is_dismissed: false.into(), own });
         let mut stack = Vec::<u128>::with_capacity(STACK / size_of::<u128>());
         let (top, signals) = (stack.spare_capacity_mut().as_mut_ptr_range().end, mask(libc::SIG_BLOCK, !0));
         // SAFETY: the stack and the argument outlast the process, which takes no signal.
         let pid = unsafe { libc::clone(run, top.cast(), libc::CLONE_VM, (&raw const *shared).cast_mut().cast()) };
         let started = if pid < 0 { Err(kernel::last_error()) } else { Ok(pid) };
         mask(libc::SIG_SETMASK, signals);
-        Ok(Monitor { pid: started?, has_ended: false, shared, _stack: stack })
+        Ok(Monitor { pid: started?, has_ended: false, has_guard, shared, _stack: stack })
     }
 
     /// After a restore it has.
@@ -179,6 +184,31 @@ impl Monitor {
         self.shared.outputs.iter().any(|output| output.is_stream && output.is_open.load(SeqCst)) && !self.has_ended()
     }
 
+    pub fn is_guarding(&mut self) -> bool {
+        self.has_guard && !self.has_ended()
+    }
+
+    /// Ends it, and gives the pipes that some process may still write to, with their indices.
+    pub fn dismiss(&mut self) -> Vec<(usize, Result<OwnedFd>)> {
+        Monitor::empty_pipes([&mut *self]);
+        if self.has_ended() {
+            return Vec::new();
+        }
+        let (files, pid) = (crate::files::order::enter_out_of_turn(), self.pid);
+        let reopen =
+            |it: &Output| rustix::fs::open(format!("/proc/{pid}/fd/{}", it.pipe), OFlags::CLOEXEC, Mode::empty());
+        let open = self.shared.outputs.iter().enumerate().filter(|(_, output)| output.is_open.load(SeqCst));
+        let mut pipes = Vec::from_iter(open.map(|(index, output)| (index, reopen(output))));
+        drop(files);
+        self.shared.is_dismissed.store(true, SeqCst);
+        on_placeholder(libc::SYS_kill, [pid, EMPTY, 0]).ok();
+        while !self.has_ended() {
+            pause();
+        }
+        pipes.retain(|(index, _)| self.shared.outputs[*index].is_open.load(SeqCst));
+        pipes
+    }
+
     pub fn is_spent(&mut self) -> bool {
         self.has_ended() && self.shared.outputs.iter().all(|output| output.with_bytes(|bytes| bytes.is_empty()))
     }
@@ -210,6 +240,9 @@ extern "C" fn run(shared: *mut c_void) -> c_int {
         }
         if is_asked || watched[2..].iter().any(|it| it.revents != 0) {
             shared.outputs.iter().for_each(|output| output.gather(&mut buffer));
+        }
+        if is_asked && shared.is_dismissed.load(SeqCst) {
+            return 0;
         }
         shared.emptied.fetch_add(is_asked.into(), SeqCst);
         match guard {

@@ -29,7 +29,7 @@ static LAST_START: AtomicU64 = AtomicU64::new(0);
 /// With it, that of the first of those which have followed each other while a child lived, as a pool's workers do.
 static FIRST_START: AtomicU64 = AtomicU64::new(0);
 
-fn nanoseconds(clock: ClockId) -> u64 {
+pub(super) fn nanoseconds(clock: ClockId) -> u64 {
     Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64
 }
 
@@ -97,20 +97,11 @@ pub(super) fn have_left_processes() -> bool {
     living.is_empty() || living.iter().any(|it| it.id != rank && it.parent != rank)
 }
 
-/// The processor time, in ticks, of what the rank has left running in its group besides these `monitors`, and whether any of
-/// that waits for a disk. None if there is nothing.
-pub(super) fn work_left_running(monitors: &[i32]) -> Option<(u64, bool)> {
-    /// After the name, in a line of `/proc/PID/stat`.
-    const USER_TIME: usize = 11;
-    let (_files, rank) = (enter_out_of_turn()?, getpid().as_raw_pid());
-    let left =
-        processes().filter(|it| it.group == rank && it.id != rank && !it.is_zombie && !monitors.contains(&it.id));
-    let work = |it: Process| {
-        let fields = || it.status.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let ticks: u64 = fields().skip(USER_TIME).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
-        (ticks, fields().next() == Some("D"))
-    };
-    left.map(work).reduce(|sum, next| (sum.0 + next.0, sum.1 || next.1))
+/// Whether anything besides these `monitors` lives in the rank's group.
+pub(super) fn has_left_running(monitors: &[i32]) -> bool {
+    let (files, rank) = (enter_out_of_turn(), getpid().as_raw_pid());
+    files.is_some()
+        && processes().any(|it| it.group == rank && it.id != rank && !it.is_zombie && !monitors.contains(&it.id))
 }
 
 /// Whether a child other than these `monitors` has the rank's stdout or stderr for one of its own.

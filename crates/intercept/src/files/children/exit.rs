@@ -1,0 +1,120 @@
+//! What becomes of the children that a rank leaves running.
+//!
+//! As under `mpiexec` they outlive it, and the agent waits while any has its stdout or stderr. But a guard cannot outlive the
+//! rank, and on a machine without the job's directory only the rank would find what they have written.
+
+use libc::pid_t;
+use rustix::fs::{Mode, OFlags};
+use rustix::io::Result;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use super::inheritance::{self, Destination};
+use super::monitor::Monitor;
+use super::{Child, decoy, has_real_children, has_started, say, starts, with_children};
+use crate::files::names::shown;
+use crate::files::{Files, borrowed, enter, is_entered};
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
+/// Children that end within this time have all their output passed on by the rank.
+const GRACE: Duration = Duration::from_secs(2);
+const UNSAID: Duration = Duration::from_secs(5);
+/// For what cannot outlive the rank, and may be a daemon.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Passes on what is left of the children's output. False if a rank that `ends_well` must cut some of them off.
+pub(in crate::files) fn finish(ends_well: bool) -> bool {
+    if is_entered() || !has_started() {
+        return true;
+    }
+    let mut all = with_children(|children| {
+        children.transcript = None;
+        std::mem::take(&mut children.all)
+    });
+    all.retain(|child| child.monitor.is_some());
+    let is_whole = !ends_well || await_children(&mut all);
+    let mut open = Vec::new();
+    if ends_well {
+        decoy::check();
+        for Child { monitor, destinations, .. } in &mut all {
+            let pipes = monitor.iter_mut().flat_map(Monitor::dismiss);
+            open.extend(pipes.map(|(index, pipe)| (pipe, destinations[index].clone())));
+        }
+    }
+    all.iter_mut().for_each(Child::pass_on_output);
+    // The monitors may still be on their stacks.
+    std::mem::forget(all);
+    is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)))
+}
+
+fn await_children(all: &mut [Child]) -> bool {
+    let mut monitors = Vec::from_iter(all.iter_mut().flat_map(|child| &mut child.monitor));
+    let ids: Vec<pid_t> = monitors.iter().map(|monitor| monitor.pid).collect();
+    let (pipes, has_handled_ends) = with_children(|children| (children.pipes.clone(), children.has_handled_ends));
+    inheritance::close_channels(&pipes);
+    let scratch = holdfast_rank::scratch_dir();
+    let lacks_directory =
+        rustix::process::getcwd([]).is_ok_and(|it| it.as_bytes().starts_with(scratch.as_os_str().as_bytes()));
+    let now = || Duration::from_nanos(starts::nanoseconds(rustix::time::ClockId::Monotonic));
+    let (began, mut is_said) = (now(), false);
+    loop {
+        let has_printers = monitors.iter_mut().any(|monitor| monitor.has_printers())
+            || has_handled_ends && has_real_children() && starts::has_printing_child(&ids);
+        if !has_printers && !starts::has_left_running(&ids) {
+            return true;
+        }
+        let (waited, is_guarded) = (now() - began, monitors.iter_mut().any(|monitor| monitor.is_guarding()));
+        if waited > GRACE && !is_guarded && !lacks_directory {
+            say(
+                "holdfast: a rank has ended, and leaves a child process running. The job waits while that has its stdout or stderr\n",
+            );
+            return true;
+        }
+        if waited > PATIENCE && !has_printers {
+            let why = if is_guarded { "a replay has run it again" } else { "its machine lacks the job's directory" };
+            say(&format!(
+                "holdfast: a child process cannot outlive its rank, since {why}. It is killed now, and its work may be missing\n"
+            ));
+            return false;
+        }
+        if waited > UNSAID && !std::mem::replace(&mut is_said, true) {
+            // Not by a request, since timing decides this.
+            say("holdfast: a rank has ended, and waits for a child process that it has left running\n");
+        }
+        // A child that has closed its streams is most often about to end.
+        let pause = (waited / 4).clamp(Duration::from_micros(200), BETWEEN_LOOKS);
+        let _ = rustix::thread::nanosleep(&pause.try_into().expect("it is short"));
+    }
+}
+
+/// Has `cat` empty each pipe from now on, since a monitor would keep the rank's memory.
+fn hand_over(files: &mut Files, open: Vec<(Result<OwnedFd>, Destination)>) -> bool {
+    if open.iter().any(|(_, destination)| destination.stream().is_none()) {
+        // A replay that lacks this request stops, rather than write the same bytes again.
+        files.report("has left a child process that may write to its files. That is not protected from now on".into());
+        files.client.settle_all();
+    }
+    inheritance::close_all_on_exec();
+    open.into_iter().all(|(pipe, destination)| {
+        let output = match destination.stream() {
+            Some(number) => borrowed(number).and_then(|stream| rustix::io::fcntl_dupfd_cloexec(stream, 3)).ok(),
+            None => destination.path().and_then(|path| {
+                let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
+                let is_named = |error: &_| *error != rustix::io::Errno::ISDIR;
+                let file = rustix::fs::open(files.launchers_name(path), flags, Mode::empty());
+                if let Some(error) = file.as_ref().err().copied().filter(is_named) {
+                    say(&format!("holdfast: a child process cannot write to {} any more: {error}\n", shown(path)));
+                }
+                file.ok()
+            }),
+        };
+        let mut cat = Command::new("/bin/cat");
+        cat.env_clear().stdout(output.map_or_else(Stdio::null, Stdio::from)).stderr(Stdio::null());
+        let started = pipe.map_err(Into::into).and_then(|pipe| cat.stdin(pipe).spawn());
+        started
+            .inspect_err(|error| say(&format!("holdfast: a child process's further output is lost: {error}\n")))
+            .is_ok()
+    })
+}
