@@ -151,11 +151,13 @@ impl UndoFolder {
     }
 
     /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing, but repairs the logs' copies.
-    /// Returns a command whose changes would stay, if there is any.
+    /// Names a command or child whose changes would stay, if there is any.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
         let check = || {
-            let mut dry_run = self.dry_run(set, policy)?;
-            let unseen = dry_run.unseen.pop();
+            let dry_run = self.dry_run(set, policy)?;
+            let changed = || dry_run.children.find_change(self.0.parent()?, policy);
+            let child = || changed().map(|path| format!("a child process, which may have changed {},", path.display()));
+            let unseen = dry_run.unseen.last().map(|command| format!("`{command}`")).or_else(child);
             FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
         };
         let repaired = || self.back_to(set).filter(|number| UndoLog::repair(&self.log(*number))).count();

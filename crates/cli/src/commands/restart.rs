@@ -46,7 +46,7 @@ pub struct Restart {
     sync_files: Syncing,
     #[command(flatten)]
     telling: Telling,
-    /// Go on although the old job's launcher still holds its lock (be sure that it will never run again), or a command's changes cannot be undone
+    /// Go on although the old job's launcher still holds its lock (be sure that it will never run again), or the changes of a command or child cannot be undone
     #[arg(long)]
     force: bool,
     /// Vouch that the program gives the same bits on another kind of processor than it has run on
@@ -127,8 +127,8 @@ impl Restart {
     fn check_rollback(&self, folder: &UndoFolder, set: u64, legacy: &Legacy, policy: &Policy) -> Result<()> {
         let checked = folder.check_rollback(set, legacy, policy);
         match checked.context("nothing has changed; put this right, and restart again")? {
-            Some(command) if !self.force => bail!(
-                "not all that `{command}` has done to files can be undone, and it may run again. Nothing has changed; \
+            Some(process) if !self.force => bail!(
+                "not all that {process} has done to files can be undone, and it may run again. Nothing has changed; \
                  take back what it must not do twice, or let that be, and pass --force"
             ),
             _ => Ok(()),

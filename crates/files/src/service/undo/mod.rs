@@ -6,6 +6,7 @@
 //! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
+mod children;
 mod commands;
 mod dry_run;
 mod gone;
@@ -264,6 +265,7 @@ impl UndoLog {
             (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
                 self.before_command(String::from_utf8_lossy(command).into())
             }
+            (Request::BeforeChild, _) => self.append(Record::Child(children::now())),
             (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
             _ => Ok(()),
         }
