@@ -13,9 +13,10 @@ between machines, and so on a replay. A child gets its machine's file at the sam
 **Cost.** The requests for commands have a new field. A child's reads do not move the rank's position.
 
 **The `execv`.** A rank that has received no message passes its streams, its place in the journal and its first environment on to its own program (`intercept/src/files/exec.rs`). That begins with a determinant,
-so that a replay's first run does not read ahead into the second's records. If the call then fails, the job stops. Tests: `program-executes-itself.py` and `executed-again-and-lost.py`.
+so that a replay's first run does not read ahead into the second's records. If the call then fails, the job stops. It passes on its `umask` too, and the names and positions of its open files, which are opened again.
+Tests: `program-executes-itself.py`, `executed-again-and-lost.py`, `executes-itself-with-a-file.py` and `executed-again-keeps-files.py`.
 
-**Open.** Open files, threads, children, a `umask` and a waiting script are not passed on, so such a program still ends the job (`executes-itself-with-a-file.py`).
+**Open.** Threads, children, a waiting script, and open files that are locked, nameless, a standard stream or outside the job's directory are not passed on, so such a program still ends the job (`executes-itself-with-a-lock.py`).
 
 **Attacked** by replaying a rank that extends `LD_LIBRARY_PATH` and runs a command, which was right. By reading, a replay from the start would stop as "not deterministic" on a machine where that variable begins otherwise,
 as with Holdfast in another folder. A file without a name does not reach a child: [M53](m53-child-and-open-files.md).

@@ -6,7 +6,6 @@
 
 use holdfast_files::wire::script::Setting;
 use holdfast_rank::{Hooks, World, stack};
-use std::collections::BTreeMap;
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -21,7 +20,7 @@ use crate::{
 static SETTING: OnceLock<Setting> = OnceLock::new();
 
 /// That of the program's first run in this process, if it has executed itself again.
-static FIRST_ENVIRONMENT: OnceLock<BTreeMap<Vec<u8>, Vec<u8>>> = OnceLock::new();
+static LUGGAGE: OnceLock<files::exec::Luggage> = OnceLock::new();
 
 #[used]
 #[unsafe(link_section = ".init_array")]
@@ -69,7 +68,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         }
         return;
     }
-    let is_again = files::exec::first_environment().is_some_and(|first| FIRST_ENVIRONMENT.set(first).is_ok());
+    let is_again = files::exec::luggage().is_some_and(|luggage| LUGGAGE.set(luggage).is_ok());
     if is_again || wrappers::setting().is_some_and(|setting| SETTING.set(setting).is_ok()) || is_program() {
         holdfast_rank::attach();
         return;
@@ -129,9 +128,9 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
 
 fn after_attach(world: World) {
     // In a replay, the first run reads ahead no further than this record.
-    FIRST_ENVIRONMENT.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
+    LUGGAGE.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
     files::early::appends::conclude(world.rank);
-    let updates_machine_file = files::start(world.rank, SETTING.get().cloned(), FIRST_ENVIRONMENT.get().cloned());
+    let updates_machine_file = files::start(world.rank, SETTING.get().cloned(), LUGGAGE.get().cloned());
     updates_machine_file.then(files::machine_files::watch);
     let has_run_unjoined = wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M42. Expected to fail.
+# Bug M42.
 """A program may execute itself again before MPI_Init, and keep a file open. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -42,9 +42,10 @@ def restarted(folder, program, name, command):
 def test(folder):
     (source := folder / "child.c").write_text(SOURCE)
     program = build(folder, source)
-    again, cwd = restarted(folder, program, "appends", "echo line >> ran")
-    ran = (cwd / "ran").read_text()
-    if ran != "line\n" or again.returncode != 0 and f"may have changed {cwd / 'ran'}" not in again.stderr:
+    name = sys.argv[1] if sys.argv[1:] else "ran"
+    again, cwd = restarted(folder, program, "appends", f"echo line >> {name}")
+    ran = (cwd / name).read_text()
+    if ran != "line\n" or again.returncode != 0 and f"may have changed {(cwd / name).resolve()}" not in again.stderr:
         return False, f"`restart` exited with {again.returncode}, and the file has {ran!r}: {again.stderr[-300:]}"
     again, _ = restarted(folder, program, "harmless", "true")
     return again.returncode == 0, f"after a harmless child `restart` exited with {again.returncode}: {again.stderr[-300:]}"

@@ -10,7 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from subprocess import PIPE, Popen
 
 # The package is not needed here. Holdfast knows an MPI program by the words "import mpi4py", so this one joins as it starts.
@@ -223,6 +223,22 @@ def leaves_children():
 
 def daemon():
     yield Popen(["sh", "-c", 'while test -d "$PWD"; do sleep 0.2; done'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL).returncode
+
+
+def log_of_two_threads():
+    with open("log", "wb", buffering=0) as log, ThreadPoolExecutor(1) as pool:
+        child = Popen(["sh", "-c", "echo a; echo >&2; cat"], stdin=PIPE, stdout=log, stderr=PIPE)
+        child.stderr.read(1), pool.submit(log.write, b"A\n").result()
+        child.communicate()
+    yield child.returncode
+
+
+def signalled():
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGRTMIN])
+    if (child := os.fork()) == 0:
+        os.kill(os.getppid(), signal.SIGRTMIN)
+        os._exit(0)
+    yield signal.sigtimedwait([signal.SIGRTMIN], 3) is not None, os.waitpid(child, 0)[1]
 
 
 def hold():

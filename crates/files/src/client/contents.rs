@@ -109,6 +109,11 @@ impl<L: Link> Client<L> {
         self.request(&Request::Lock { handle, lock, waits }).map(drop)
     }
 
+    /// Whether a lock has ever been asked for through it.
+    pub fn was_locked(&mut self, handle: Handle) -> bool {
+        self.cached(handle).ever_locked
+    }
+
     /// For a rank that exits.
     pub fn unlock_all(&mut self) {
         Vec::from_iter(self.handles.keys().copied()).into_iter().for_each(|handle| self.unlock(handle));

@@ -207,11 +207,9 @@ impl Drop for Entered {
 }
 
 /// True if the process has a file of its machine's open for both reading and writing.
-pub(crate) fn start(
-    rank: u32,
-    setting: Option<Setting>,
-    first_environment: Option<BTreeMap<Vec<u8>, Vec<u8>>>,
-) -> bool {
+pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::Luggage>) -> bool {
+    let (first_environment, masks, kept) =
+        luggage.map_or_else(Default::default, |(first, masks, kept)| (Some(first), masks, kept));
     let variable = |name| std::env::var_os(name).unwrap_or_default().as_bytes().to_vec();
     let launched_in = variable("HOLDFAST_DIR");
     let here = rustix::process::getcwd([]).map(std::ffi::CString::into_bytes).unwrap_or_default();
@@ -234,7 +232,7 @@ pub(crate) fn start(
         scratch: Default::default(),
         doubts: BTreeMap::new(),
         taken: BTreeSet::new(),
-        masks: None,
+        masks,
         mappings: Vec::new(),
         rewound: BTreeSet::new(),
         script: None,
@@ -243,6 +241,7 @@ pub(crate) fn start(
     files.adopt_outputs();
     files.note_stray(strays::look(), true);
     let updates_machine_file = files.review_inherited(rank == 0);
+    files.open_again(kept);
     setting.into_iter().for_each(|setting| files.take_on(setting));
     *lock().expect("nothing has used files yet").files = Some(files);
     updates_machine_file
