@@ -15,6 +15,7 @@ use crate::keyed::KEYED;
 use crate::link::seconds;
 use crate::lock_order::LOCKED;
 use crate::runtime::Runtime;
+use crate::sole_thread::ELAPSED;
 use crate::takeovers::{self, TAKEOVER};
 use crate::unnumbered::UNNUMBERED;
 
@@ -94,7 +95,7 @@ impl Runtime {
         loop {
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER | LOCKED)
+            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER | LOCKED | ELAPSED)
                 || header.index > self.journal.index
             {
                 return Some(header);
@@ -112,6 +113,10 @@ impl Runtime {
             let mut record = file_order::Record::default();
             self.take_record(&mut record);
             self.file_order.set_aside(record);
+        } else if header.kind == ELAPSED {
+            let mut record = [0; 4];
+            self.take_record(&mut record);
+            self.replay_elapsed(record);
         } else if header.kind == KEYED {
             let mut record = vec![0; header.length as usize];
             self.take_record(&mut record);

@@ -24,6 +24,7 @@ mod rerun;
 mod runtime;
 mod sealing;
 mod snapshot;
+mod sole_thread;
 mod streams;
 mod takeovers;
 mod turns;

@@ -2,7 +2,7 @@
 //!
 //! Each poll keeps its index, and a record stands at either end of a *run*: the polls between two sends, waits or outcomes.
 //! A poll that a replay adds finds nothing and takes no index. Where it leaves a run early, the rest is passed over, and the
-//! messages that those polls took are owed to the next waits and polls. Under `MPI_THREAD_MULTIPLE` each poll is a turn instead.
+//! messages that those polls took are owed to the next waits and polls. Once two threads take turns, each poll is a turn instead.
 
 use std::collections::VecDeque;
 
@@ -12,6 +12,7 @@ use rustix::time::ClockId;
 use crate::journal::Past;
 use crate::link::seconds;
 use crate::runtime::Runtime;
+use crate::sole_thread::SECOND_THREAD;
 use crate::turns;
 
 /// The kinds of those records. The first has the count of messages sent, since a send takes no index.
@@ -35,16 +36,22 @@ pub(crate) struct PollRuns {
     added: (u64, f64, f64),
 }
 
+impl PollRuns {
+    pub fn close(&mut self) {
+        self.has_had_any |= std::mem::take(&mut self.is_open);
+    }
+}
+
 impl Runtime {
     /// Before a poll. False for one that a replay adds.
     #[inline]
     pub fn admit_poll(&mut self) -> bool {
-        if !holdfast_image::has_started_threads() || turns::is_recorded().is_some() {
+        if !holdfast_image::has_started_threads() || turns::is_recorded().is_some() && !self.has_sole_thread() {
             return true;
         }
         let is_admitted = match self.next_record() {
             next if self.poll_runs.is_open => {
-                next.is_none_or(|next| (next.index, next.kind) != (self.journal.index, END))
+                next.is_none_or(|next| next.index != self.journal.index || !matches!(next.kind, END | SECOND_THREAD))
             }
             None if self.journal.index >= self.link.ticket.polled => {
                 self.record(BEGINNING, &self.poll_runs.sent.to_le_bytes());
@@ -93,14 +100,14 @@ impl Runtime {
     /// the journal ends stays open, as it would in a first run.
     pub fn skip_polls(&mut self) {
         if (self.poll_runs.is_open || self.enter_recorded_run()) && self.pass_over_polls() {
-            (self.poll_runs.is_open, self.poll_runs.has_had_any) = (false, true);
+            self.poll_runs.close();
         }
         self.publish_choices();
         self.notice_end_of_replay();
     }
 
     fn leave_run(&mut self) {
-        (self.poll_runs.is_open, self.poll_runs.has_had_any) = (false, true);
+        self.poll_runs.close();
         if !self.pass_over_polls() {
             self.record(END, &[]);
         }
@@ -114,6 +121,8 @@ impl Runtime {
             } else if next.kind == END {
                 self.read_replayed(&mut []);
                 return true;
+            } else if next.kind == SECOND_THREAD {
+                return true;
             } else if let Past::Chose(port) = self.past_choice() {
                 self.poll_runs.owed.push_back(port);
                 self.note_message();
@@ -121,6 +130,13 @@ impl Runtime {
         }
         self.journal.index = self.journal.index.max(self.link.ticket.polled);
         false
+    }
+
+    /// Before a wait: [`Self::end_polls`], and then [`Self::owed_port`].
+    #[inline]
+    pub fn owed_after_polls(&mut self) -> Option<Port> {
+        self.end_polls();
+        self.owed_port()
     }
 
     /// The port of a message that one of the polls which were passed over has taken.

@@ -20,6 +20,7 @@ use crate::poll_runs::PollRuns;
 use crate::polling::BusyWait;
 use crate::readings::Readings;
 use crate::rerun::Rerun;
+use crate::sole_thread::SoleThread;
 use crate::streams::Ports;
 use crate::turns::{self, Call};
 use crate::unnumbered::Unnumbered;
@@ -51,6 +52,7 @@ pub(crate) struct Runtime {
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
     pub poll_runs: PollRuns,
+    pub sole_thread: SoleThread,
     pub snapshot_wanted: bool,
     /// What the wanted snapshot waits for.
     pub lull: Option<Lull>,
@@ -343,6 +345,7 @@ impl Runtime {
             rerun: Rerun::from_environment(link.ticket.rank),
             busy_wait: BusyWait::default(),
             poll_runs: PollRuns::default(),
+            sole_thread: SoleThread::default(),
             snapshot_wanted: false,
             lull: None,
             snapshots_barred: false,

@@ -273,8 +273,7 @@ impl Runtime {
     #[inline]
     pub fn wait_for(&mut self, port: Port, posted: &dyn Fn(Port) -> bool, began: &mut Option<f64>) -> Option<Port> {
         self.safe_point();
-        self.end_polls();
-        if let Some(owed) = self.owed_port() {
+        if let Some(owed) = self.owed_after_polls() {
             return Some(owed);
         }
         let source = self.ports.sources.index(port);
@@ -372,6 +371,10 @@ impl Runtime {
         if !self.poll_runs.owed.is_empty() || !block && !self.admit_poll() {
             return self.owed_port();
         }
+        self.make_choice(wanted, block)
+    }
+
+    fn make_choice(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
         loop {
             match self.past_choice() {
                 Past::Chose(port) => return Some(port),
@@ -402,8 +405,8 @@ impl Runtime {
 
     /// As [`Self::choose`] without blocking, but what needs no record is `usual`, if that has a message.
     pub fn choose_at_once(&mut self, usual: Option<Port>, wanted: &dyn Fn(Port) -> bool) -> Option<Port> {
-        let Some(usual) = usual else { return self.choose(wanted, false) };
         self.safe_point();
+        let Some(usual) = usual else { return self.make_choice(wanted, false) };
         let source = self.ports.sources.index(usual);
         self.receive_all(&|port| port == usual || wanted(port));
         let port = match self.past_choice() {

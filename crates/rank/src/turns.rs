@@ -5,7 +5,8 @@
 //! passing of a second. A thread
 //! that must wait for a message gives up both, and one such thread watches the ports for all.
 //!
-//! Nothing is recorded until the program has started a second thread, other than a worker of OpenBLAS.
+//! Nothing is recorded until the program has started a second thread, other than a worker of OpenBLAS. Turns are choices only
+//! once two threads have taken them ([`crate::sole_thread`]).
 
 use std::cell::Cell;
 use std::mem::ManuallyDrop;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use holdfast_shm::Port;
 use rustix::thread::futex;
 
+use crate::journal::Turn;
 use crate::runtime::{self, Entered, under_agent, visit};
 use crate::{deadlock, hooks, lock_order};
 
@@ -137,6 +139,9 @@ impl Drop for Call {
 /// Lets other threads have turns until `done` holds or a `wanted` port has a message, and gives that port. It records
 /// nothing if that is `usual` and no other thread came between.
 pub fn wait_among_threads(done: &dyn Fn() -> bool, usual: Option<Port>, wanted: &dyn Fn(Port) -> bool) -> Option<Port> {
+    if let Some(owed) = owed_port() {
+        return Some(owed);
+    }
     WAITERS.fetch_add(1, Relaxed);
     let wanted = |port| WAITERS.load(Relaxed) > 1 || Some(port) == usual || wanted(port);
     THREAD.with(|thread| {
@@ -151,6 +156,7 @@ pub fn wait_among_threads(done: &dyn Fn() -> bool, usual: Option<Port>, wanted: 
 /// Before a send. While the logs are full, lets other threads have turns, and has the messages of `wanted` ports delivered.
 pub fn wait_for_room_among_threads(wanted: &dyn Fn(Port) -> bool, deliver: impl Fn(Port)) {
     let wanted = |port| WAITERS.load(Relaxed) > 1 || wanted(port);
+    std::iter::from_fn(owed_port).for_each(&deliver);
     while under_agent() && visit().finds_logs_full() {
         WAITERS.fetch_add(1, Relaxed);
         SENDERS.fetch_add(1, Relaxed);
@@ -163,6 +169,10 @@ pub fn wait_for_room_among_threads(wanted: &dyn Fn(Port) -> bool, deliver: impl 
         WAITERS.fetch_sub(1, Relaxed);
         port.into_iter().for_each(&deliver);
     }
+}
+
+fn owed_port() -> Option<Port> {
+    under_agent().then(|| visit().owed_after_polls()).flatten()
 }
 
 /// Within an outermost [`Call`], lets the other threads in until one announces a reading, or for a moment. Where threads
@@ -252,7 +262,13 @@ impl Thread {
                 continue;
             }
             let mut runtime = visit();
-            match runtime.past_turn() {
+            let sole = runtime.sole_turn();
+            if let Some(turn) = sole.filter(|turn| turn.thread != me) {
+                self.join_sole_thread(runtime, turn);
+                continue;
+            }
+            let past = if sole.is_some() { sole.filter(|_| runtime.has_more_to_replay()) } else { runtime.past_turn() };
+            match past {
                 Some(turn) if turn.thread != me => {
                     let index = runtime.journal.index;
                     let is_deadlocked = runtime.elapsed.is_deadlocked(index, turn.elapsed, &CHANGES);
@@ -266,11 +282,30 @@ impl Thread {
                 None if !is_done && runtime.sources_of(wanted).all(|source| runtime.available(source) == 0) => {
                     self.watch(runtime, wanted);
                 }
-                past => break runtime.pass_turn_to(me, past),
+                past => match sole {
+                    Some(turn) => break runtime.take_sole_turn(turn),
+                    None => break runtime.pass_turn_to(me, past),
+                },
             }
         }
         self.has_turn.set(true);
         self.is_recorded.set(true);
+    }
+
+    /// Admits the caller as a second thread, or waits a little. The journal does not say how many calls the first has made
+    /// since its last index, so those must be repeated first, unless they cannot be without the caller.
+    fn join_sole_thread(&self, mut runtime: Entered, turn: Turn) {
+        let (is_replay, index) = (runtime.has_more_to_replay(), runtime.journal.index);
+        if (is_replay || runtime.may_be_repeating()) && !runtime.elapsed.is_deadlocked(index, turn.elapsed, &CHANGES) {
+            drop(runtime);
+            self.sleep_on(&CHANGES, futex::Timespec { tv_sec: 0, tv_nsec: 20_000_000 });
+        } else if is_replay {
+            drop(runtime);
+            let explanation = deadlock::explanation();
+            visit().abort(1, &explanation);
+        } else {
+            runtime.admit_second_thread();
+        }
     }
 
     /// Lets go of the lock until some turn ends, or for some seconds.
@@ -295,7 +330,7 @@ impl Thread {
         WATCHED.store(true, Relaxed);
         self.unlock();
         runtime.wait_unless_visited(WATCH, |runtime| sources.iter().any(|&source| runtime.available(source) > 0));
-        let is_restored = runtime.past_turn().is_some();
+        let is_restored = runtime.has_more_to_replay();
         let has_room = SENDERS.load(Relaxed) > 0 && !runtime.link.arena.is_full();
         drop(runtime);
         runtime::let_visitors_in();

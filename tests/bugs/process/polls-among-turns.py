@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M75. Expected to fail.
+# Bug M75.
 """A master thread that tests its requests until the team is done must replay under `MPI_THREAD_MULTIPLE` too."""
 import sys
 sys.dont_write_bytecode = True
