@@ -3,9 +3,11 @@
 //! That is certain if all threads are blocked. One that spins, or wakes on a timer, looks like one that computes or sleeps.
 //! But it cannot need much longer than the first run took from the checkpoint to that turn, so turns record that time.
 
+use std::os::fd::OwnedFd;
 use std::sync::atomic::AtomicU32;
 
 use rustix::fs::{Dir, Mode, OFlags};
+use rustix::thread::Pid;
 use rustix::time::ClockId;
 
 use crate::link::seconds;
@@ -117,27 +119,40 @@ pub(crate) fn all_others_wait(turns: &[&AtomicU32]) -> bool {
     other_threads(turns).iter().all(|state| *state == State::Blocked)
 }
 
-fn other_threads(turns: &[&AtomicU32]) -> Vec<State> {
-    let open = |path: &str| rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok();
-    let me = rustix::thread::gettid().as_raw_nonzero().to_string();
+pub(crate) fn all_others_are_idle() -> bool {
+    !other_threads(&[]).contains(&State::Runnable)
+}
+
+/// Whether `thread` waits on some futex with no time limit.
+pub(crate) fn is_blocked(thread: Pid) -> bool {
+    state(&thread.as_raw_nonzero().to_string(), &[]) == Some(State::Blocked)
+}
+
+fn open(path: &str) -> Option<OwnedFd> {
+    rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()
+}
+
+fn state(thread: &str, turns: &[&AtomicU32]) -> Option<State> {
     let is_for_turn = |address: &str| turns.iter().any(|futex| format!("{:p}", *futex) == address);
-    let state = |thread: &str| {
-        let mut text = [0; 256];
-        let length = rustix::io::read(open(&format!("/proc/self/task/{thread}/syscall"))?, &mut text).ok()?;
-        match str::from_utf8(&text[..length]).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
-            ["running"] => Some(State::Runnable),
-            [call, address, _, _, timeout, ..] if call.parse() == Ok(libc::SYS_futex) => {
-                (is_for_turn(address) || timeout == "0x0").then_some(State::Blocked)
-            }
-            _ => None,
+    let mut text = [0; 256];
+    let length = rustix::io::read(open(&format!("/proc/self/task/{thread}/syscall"))?, &mut text).ok()?;
+    match str::from_utf8(&text[..length]).ok()?.split_whitespace().collect::<Vec<_>>()[..] {
+        ["running"] => Some(State::Runnable),
+        [call, address, _, _, timeout, ..] if call.parse() == Ok(libc::SYS_futex) => {
+            (is_for_turn(address) || timeout == "0x0").then_some(State::Blocked)
         }
-    };
+        _ => None,
+    }
+}
+
+fn other_threads(turns: &[&AtomicU32]) -> Vec<State> {
+    let me = rustix::thread::gettid().as_raw_nonzero().to_string();
     let Some(threads) = open("/proc/self/task").and_then(|folder| Dir::new(folder).ok()) else {
         return vec![State::Other];
     };
     let threads: Vec<String> = threads.flatten().map(|entry| entry.file_name().to_string_lossy().into()).collect();
     let others = threads.iter().filter(|name| !name.starts_with('.') && **name != me);
-    others.map(|thread| state(thread).unwrap_or(State::Other)).collect()
+    others.map(|thread| state(thread, turns).unwrap_or(State::Other)).collect()
 }
 
 pub(crate) fn explanation() -> String {

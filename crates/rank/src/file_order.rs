@@ -113,7 +113,9 @@ impl Runtime {
         if !insist && known.map_or(needs_record && is_early, |(action, _)| action != call.action) {
             // This call would have a record, had an earlier process made it.
             let (passed, ahead) = (&self.file_order.passed, self.file_order.ahead.iter());
-            if source == 0 && is_replay && ahead.chain([passed]).all(|calls| calls.range(number..).next().is_none()) {
+            let is_last = ahead.chain([passed]).all(|calls| calls.range(number..).next().is_none());
+            let has_polls_left = is_replay || !self.poll_runs.owed.is_empty();
+            if is_last && has_polls_left && (source == 0 || self.has_stopped_polling()) {
                 self.skip_polls();
             }
             return false;

@@ -20,7 +20,7 @@ use crate::takeovers::{self, TAKEOVER};
 use crate::unnumbered::UNNUMBERED;
 
 /// The kind of a record that names a port.
-const CHOICE: u8 = 0;
+pub(crate) const CHOICE: u8 = 0;
 /// The kind of a record that names a thread.
 const TURN: u8 = 254;
 /// What a choice records that has found no message, where finding one is usual.

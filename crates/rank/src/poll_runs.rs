@@ -4,16 +4,18 @@
 //! A poll that a replay adds finds nothing and takes no index. Where it leaves a run early, the rest is passed over, and the
 //! messages that those polls took are owed to the next waits and polls. Once two threads take turns, each poll is a turn instead.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::Ordering::SeqCst;
 
 use holdfast_shm::{OutcomeHeader, Port};
+use rustix::thread::Pid;
 use rustix::time::ClockId;
 
-use crate::journal::Past;
+use crate::journal::{CHOICE, Past};
 use crate::link::seconds;
 use crate::runtime::Runtime;
 use crate::sole_thread::SECOND_THREAD;
-use crate::turns;
+use crate::{deadlock, turns};
 
 /// The kinds of those records. The first has the count of messages sent, since a send takes no index.
 const BEGINNING: u8 = 246;
@@ -22,6 +24,9 @@ const END: u8 = 247;
 const PATIENCE: f64 = 600.0;
 /// No pause between two counts for longer, since the whole process may have stood still.
 const PAUSE_MAX: f64 = 1.0;
+/// A thread has left its loop if it has stopped at so many looks, so many seconds apart.
+const LOOKS: u32 = 20;
+const LOOK_EVERY: f64 = 0.1;
 
 #[derive(Default)]
 pub(crate) struct PollRuns {
@@ -29,11 +34,15 @@ pub(crate) struct PollRuns {
     /// From then on the count of polls may decide whether an operation is unfinished, which must not decide what takes an index.
     pub has_had_any: bool,
     pub sent: u64,
+    /// The thread that polls, if the process has been restored. Otherwise it is taken to be the first.
+    pub thread: Option<Pid>,
     pub owed: VecDeque<Port>,
     /// The next message is one of those, which were counted for the clocks where the first run had taken them.
     pub is_counted: bool,
     /// The index at which polls were last added: for how long, and when.
     added: (u64, f64, f64),
+    /// The index at which that thread was last found to have stopped: how often in a row, and when.
+    stopped: (u64, u32, f64),
 }
 
 impl PollRuns {
@@ -104,6 +113,51 @@ impl Runtime {
         }
         self.publish_choices();
         self.notice_end_of_replay();
+        // The program may take the owed messages only after the call that waits. Their arrival binds their senders as well.
+        if !self.poll_runs.owed.is_empty() && !self.has_more_to_replay() && self.has_owed_messages() {
+            self.link.berth().is_replaying.store(false, SeqCst);
+        }
+    }
+
+    /// Whether the thread that polls has long been waiting for another, with no time limit, while none computes.
+    pub fn has_stopped_polling(&mut self) -> bool {
+        let ((index, looks, at), now) = (self.poll_runs.stopped, seconds(ClockId::Monotonic));
+        if (at..at + LOOK_EVERY).contains(&now) {
+            return false;
+        }
+        let thread = self.poll_runs.thread.unwrap_or_else(rustix::process::getpid);
+        let is_blocked = index == self.journal.index && deadlock::is_blocked(thread);
+        let looks = if is_blocked { looks + u32::from(deadlock::all_others_are_idle()) } else { 0 };
+        self.poll_runs.stopped = (self.journal.index, looks, now);
+        looks >= LOOKS
+    }
+
+    /// How many messages the first run took in the polls of this run that the replay has yet to make.
+    pub fn messages_left_in_run(&mut self) -> u64 {
+        let index = self.journal.index;
+        if !self.poll_runs.is_open
+            && self.next_record().is_none_or(|next| (next.index, next.kind) != (index, BEGINNING))
+        {
+            return 0;
+        }
+        let (arena, mut replay, mut messages) = (&self.link.arena, self.link.ticket.replay, 0);
+        while replay.available(arena) > 0 {
+            let header = OutcomeHeader::read(&mut replay, arena);
+            if matches!(header.kind, END | SECOND_THREAD) {
+                break;
+            }
+            replay.read_to_vec(arena, header.length as usize);
+            messages += u64::from(header.kind == CHOICE);
+        }
+        messages
+    }
+
+    fn has_owed_messages(&self) -> bool {
+        let mut counts = BTreeMap::new();
+        self.poll_runs.owed.iter().for_each(|port| *counts.entry(*port).or_insert(0) += 1);
+        counts
+            .into_iter()
+            .all(|(port, count)| self.ports.sources.find(port).is_some_and(|end| end.has(&self.link.arena, count)))
     }
 
     fn leave_run(&mut self) {

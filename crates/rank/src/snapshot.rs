@@ -150,6 +150,7 @@ impl Runtime {
         std::mem::forget(std::mem::replace(&mut self.link, link));
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
         self.journal.early = 0;
+        self.poll_runs.thread = Some(rustix::thread::gettid());
         self.read_takeovers();
         self.read_lock_order();
         self.resume_readings();

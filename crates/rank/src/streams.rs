@@ -40,6 +40,13 @@ impl End {
         self.cursor.map(|cursor| if cursor.offset < self.offset { catch_up(cursor) } else { cursor })
     }
 
+    /// Whether so many messages have at least begun to arrive on the tape.
+    pub fn has(&self, arena: &Arena, messages: usize) -> bool {
+        let cursor = self.place(arena).filter(|cursor| cursor.offset == self.offset);
+        cursor
+            .is_some_and(|cursor| cursor.tape.scanning(arena, || envelopes(arena, cursor).nth(messages - 1).is_some()))
+    }
+
     /// How many of the next bytes are on the tape.
     #[inline]
     fn on_tape(&self, arena: &Arena) -> u64 {
@@ -465,24 +472,19 @@ impl Runtime {
         end.place(arena).filter(|cursor| cursor.offset == end.offset).is_some_and(|cursor| {
             cursor.available(arena) >= BACKLOG
                 || end.port.lane != Lane::Data
-                || cursor.tape.scanning(arena, || has_synchronous(arena, cursor))
+                || cursor.tape.scanning(arena, || envelopes(arena, cursor).any(|envelope| envelope.token != 0))
         })
     }
 }
 
-/// Whether any message from `cursor` on is a synchronous send.
-fn has_synchronous(arena: &Arena, mut cursor: Cursor) -> bool {
-    let mut header = [0; Envelope::SIZE];
-    while cursor.available(arena) >= header.len() as u64 {
+/// Those of the messages from `cursor` on.
+fn envelopes(arena: &Arena, cursor: Cursor) -> impl Iterator<Item = Envelope> {
+    let (mut header, mut next) = ([0; Envelope::SIZE], Some(cursor));
+    std::iter::from_fn(move || {
+        let mut cursor = next.filter(|cursor| cursor.available(arena) >= header.len() as u64)?;
         cursor.read(arena, &mut header);
         let envelope = Envelope::decode(&header).1;
-        if envelope.token != 0 {
-            return true;
-        }
-        if envelope.length > cursor.available(arena) {
-            break;
-        }
-        cursor = cursor.at(arena, cursor.offset + envelope.length);
-    }
-    false
+        next = (envelope.length <= cursor.available(arena)).then(|| cursor.at(arena, cursor.offset + envelope.length));
+        Some(envelope)
+    })
 }

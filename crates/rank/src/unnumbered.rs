@@ -9,6 +9,8 @@
 //! recorded reading, a new one is held at the next recorded one, and a recorded one waits for other threads' earlier ones.
 //! Once one of those has failed to come, a thread that does not communicate is held at them instead.
 
+mod after_polls;
+
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::c_void;
@@ -422,6 +424,7 @@ impl Runtime {
             self.unnumbered.forget(key..(key.0, key.1, key.2, u64::MAX));
             return false;
         }
+        self.bring_readings_forward(key);
         let (thread, messages, site @ (kind, number, is_shared, _), _) = key;
         if let Some((value, repeats_left)) = self.unnumbered.take(key) {
             self.unnumbered.repeated.remove(&(kind, number));

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R114. Expected to fail.
+# Bug R114.
 """As file-after-fewer-polls.py, but the polls that the replay leaves out had taken a message, or a helper makes the file call."""
 import sys
 sys.dont_write_bytecode = True

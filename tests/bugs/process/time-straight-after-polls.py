@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R111. Expected to fail.
+# Bug R111.
 """A replay that leaves a loop of polls early must be given the same time, also before any other call."""
 import sys
 sys.dont_write_bytecode = True

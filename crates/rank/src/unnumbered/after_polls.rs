@@ -1,0 +1,31 @@
+//! Readings that follow a loop of polls which a replay has left early.
+//!
+//! The first run knew them by a count that includes the messages of the remaining polls. A replay counts those only when it
+//! next sends or waits ([`crate::poll_runs`]), since until then it may still be in the loop.
+
+use super::{Key, MPI_THREAD, series};
+use crate::runtime::Runtime;
+
+impl Runtime {
+    /// If the first run made no reading at this site before its next message, moves those to `key` that it made there
+    /// after one of those messages.
+    pub(super) fn bring_readings_forward(&mut self, key @ (thread, messages, site, made): Key) {
+        let is_polling_thread = thread == MPI_THREAD || self.journal.last_turn.is_some_and(|it| it.thread == thread);
+        if made > 0 || !is_polling_thread || self.unnumbered.unread.contains_key(&key) {
+            return;
+        }
+        let last = messages + self.messages_left_in_run();
+        self.search_journal(|known| known.has_unread(thread, last + 1));
+        let known = &mut self.unnumbered;
+        let Some(count) = (messages + 1..=last).find(|&count| known.unread.contains_key(&(thread, count, site, 0)))
+        else {
+            return;
+        };
+        while let Some((&old, _)) = known.unread.range((thread, count, site, 0)..(thread, count, site, u64::MAX)).next()
+        {
+            let (new, reading) = ((thread, messages, site, old.3), known.take(old).expect("it has just been found"));
+            known.order.insert((series(new), i64::from_le_bytes(reading.0), new));
+            known.unread.insert(new, reading);
+        }
+    }
+}
