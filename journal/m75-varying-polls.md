@@ -16,6 +16,12 @@ Whether a send is a choice depended on whether an operation was unfinished ([M16
 **Cost.** In a program with threads, two more records for each run of polls, and a choice for each send. A replay that has truly gone astray, and polls for a message that it did not poll for at first, is stopped only after ten minutes.
 The journal has two new kinds of record.
 
-**What remains.** Under `MPI_THREAD_MULTIPLE` each poll is a turn (`polls-among-turns.py`, expected to fail). Other threads would have to learn that one has left its loop, and need not come for its remaining turns. That has not been tried.
+**Under `MPI_THREAD_MULTIPLE`,** which is mpi4py's default, each call was a turn with an index, so such a program still failed. Now turns take none for as long as only one thread has taken any
+(`rank/src/sole_thread.rs`), and its polls form runs as at the lower levels. When a second thread comes, one record says how many turns the first has had since the last index. If the journal ends before that record,
+the second thread waits for the roll call, since the first may have calls to repeat. The tests are `polls-among-turns.py` and `second-thread-after-polls.py`. The journal has two more kinds of record,
+and such a program makes fewer choices than before.
 
-**Attacked** with polls of synchronous sends and collectives, beside windows, and beside threads that use files or clocks. A time that is read straight after the polls does not replay: [R111](r111-time-after-varying-polls.md).
+**What remains.** Once two threads have taken turns, each poll is one (`polls-beside-second-thread.py`, expected to fail). A thread that has called `MPI_Wtime` also takes turns for its file calls.
+Other threads would have to learn that one has left its loop, and need not come for its remaining turns. That has not been tried.
+
+**Attacked** with polls of synchronous sends and collectives, beside windows, and beside threads that use files or clocks. A time that is read straight after the polls did not replay: [R111](r111-time-after-varying-polls.md).

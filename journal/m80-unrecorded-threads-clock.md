@@ -10,6 +10,12 @@ and is given its recorded, earlier time. The code is 0. That breaks P25.
 But a worker that spins on the clock until the first thread is done then raised the time that the first thread sends ([M81](m81-raised-time-is-sent.md)): that job was stopped in three of four runs, and in none of four before.
 Replays also stood still for 30 s, and three threads took 7.7 s for 0.3 s to read a timer a million times each.
 
-**Open.** Holding such a thread's clock at the next recorded reading has not been built. It must be let go for a thread that waits for the clock, so it would only cover short delays, and deadlines that it works out would come early.
+**No replay can be right for every such program.** Let helpers share out items by a dynamic schedule, and spin on the clock for a millisecond in each. The first thread then reads a time *t* and sends it.
+A replay may give one helper all the items, and its clock must then pass *t*, or it never ends. The first thread can now be given *t*, which goes back, or a later time, which is not what its receiver has acted on.
+Only a record of every race between threads would avoid the choice. The runtime can see that it has to choose, but not whether the program compares the two threads' times.
+To raise the time, or to stop the job there, would end the many jobs that never do, and that are right today: any with a progress bar's thread and a printed time. So *t* is given.
+
+**Rejected.** Holding such a thread's clock at the next recorded reading would cover a helper that is merely late. But the deadlines that it works out would come early, and a sleep would seem shorter than it was,
+in programs that are right today.
 
 **Test.** `tests/bugs/process/unrecorded-thread-goes-back.py` is expected to fail.

@@ -6,12 +6,15 @@
 
 **Fix.** Such a call passes over them too, if the thread uses MPI and the journal has no later file call (`rank/src/file_order.rs`).
 
-**Test.** `tests/bugs/process/file-after-fewer-polls.py`.
+If those polls had taken messages, the replay ends once these have arrived, though the program takes them later. Another thread's call passes over the polls once the polling thread has been blocked for two seconds,
+with no time limit, while none computed. Any sooner it might merely be ahead, in a program whose results depend on how often it has polled.
 
-**Cost.** None.
+**Tests.** `file-after-fewer-polls.py` and `file-after-polls-hangs.py` in `tests/bugs/process`.
 
-**What remains.** The replay still hangs if those polls had taken a message, or if another thread makes the call and the polling one waits for it (`file-after-polls-hangs.py`, expected to fail).
-Both hung before this fix too, and both finish without a fault. No fix has been tried.
+**Cost.** Those two seconds.
+
+**What remains.** A thread that waits for the other by spinning or sleeping looks like one that is between two polls, and the replay still hangs (`file-while-poller-sleeps.py`, expected to fail).
+By the code, so it does if the polls had taken more from one sender than flow control lets arrive unread.
 
 **Attacked** with five kills in each job, one straight after another, with and without checkpoints: a thread that polls until a helper has computed or written, and a write before or after the last wait.
-All held, with each line once in the file. The two hangs showed only with a kill that was aimed at the loop.
+All held, with each line once in the file. The hangs showed only with a kill that was aimed at the loop.

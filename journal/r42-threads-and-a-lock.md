@@ -23,6 +23,9 @@ A replay that gives the order up has stood still for about a second, or for 30 s
 **What remains.** Dynamic schedules (`dynamic-calls-end-job.py`, expected to fail), queues whose lock is released before the call, and other locks, Python's among them.
 A wait on a condition variable is not seen, so several consumers of one queue in unoptimised C++, where all mutexes are taken at one place, failed in one of four runs.
 
+**Rejected, for all replays that differ.** Another try seldom helps, since each race since the checkpoint would have to end as at first. A halt with `--go-back` would not either: the ranks must
+then still repeat all that has been published, from the same determinants, and every rank replays instead of one. It would also keep a program that truly is not deterministic from being named and stopped (P27).
+
 **Attacked** with five kills in each job: recursive, error-checking and robust mutexes, an allocator in the program, condition variables, cancellation, `fork`, signal handlers, locks held at a snapshot,
 C++ at `-O0` and `-O2`, Fortran's I/O under `critical`, and Python's threads. That found [M120](m120-lock-is-cancellation-point.md) and [M122](m122-two-locks-at-one-place.md), which remains for mutexes that are not static
 (`heap-locks-at-one-place.py`, expected to fail), and [M150](m150-lock-without-call.md).

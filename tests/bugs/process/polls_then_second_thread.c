@@ -1,11 +1,12 @@
 /* Under `MPI_THREAD_MULTIPLE` only the first thread calls MPI at first, and polls until a helper is done. From step argv[1] on, it
  * and a second thread draw numbers from one queue of messages that are already here, and who got which is sent back.
- * It ends once there is a file named `enough`. */
+ * If argv[2] is "early", a second thread calls MPI before all that. It ends once there is a file named `enough`. */
 #include <mpi.h>
 #include <pthread.h>
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <unistd.h>
 
 enum { EACH = 8 };
@@ -15,6 +16,8 @@ static int other;
 /* A replay does not repeat that counter. */
 static void work(void) { usleep(__builtin_ia32_rdtsc() / 64 % 1000); }
 static void *help(void *unused) { return work(), done = 1, unused; }
+
+static void *meet(void *unused) { return MPI_Barrier(MPI_COMM_WORLD), unused; }
 
 static void *draw(void *drawn) {
     for (int count = 0, number; count < EACH; count++) {
@@ -32,6 +35,7 @@ int main(int argc, char **argv) {
     for (int step = 0, go_on = 1; go_on; step++) {
         int drawn[2] = {0, 0}, theirs[2];
         pthread_t thread;
+        if (step == 0 && !strcmp(argv[2], "early")) pthread_create(&thread, NULL, meet, NULL), pthread_join(thread, NULL);
         for (int number = 0; number < 2 * EACH; number++) MPI_Send(&number, 1, MPI_INT, other, 0, MPI_COMM_WORLD);
         done = 0, pthread_create(&thread, NULL, help, NULL);
         while (usleep(100), !done) MPI_Iprobe(other, 9, MPI_COMM_WORLD, &arrived, MPI_STATUS_IGNORE);

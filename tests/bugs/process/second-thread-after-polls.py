@@ -5,4 +5,4 @@ import sys
 sys.dont_write_bytecode = True
 from calls_under_locks import main, replay_all
 
-main(lambda folder: replay_all(folder, ("20", "multiple", "600s"), source="polls_then_second_thread.c"))
+main(lambda folder: replay_all(folder, ("20", "late", "600s"), source="polls_then_second_thread.c"))

@@ -1,5 +1,7 @@
 /* Rank 1 polls until `hold` is gone, which it learns in a way that does not replay, and then writes a file.
- * With the argument "message" its polls take one meanwhile, and with "helper" another thread writes the file. */
+ * With the argument "message" its polls take one meanwhile, and with "helper" another thread writes the file.
+ * With "sleeper" the first thread waits for that by sleeping. */
+#define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
 #include <pthread.h>
@@ -35,6 +37,7 @@ int main(int argc, char **argv) {
             if (polls == 9) puts("polling");
         }
         if (!strcmp(way, "helper")) pthread_create(&thread, NULL, save, "second"), pthread_join(thread, NULL);
+        else if (!strcmp(way, "sleeper")) for (pthread_create(&thread, NULL, save, "second"); pthread_tryjoin_np(thread, NULL);) usleep(1000);
         else save("second");
         if (!strcmp(way, "message")) MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     }
