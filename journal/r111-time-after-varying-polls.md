@@ -8,8 +8,10 @@ so it looked for the reading under a lower count, and made a new one.
 **Fix.** Those messages count from when their polls are passed over (`rank/src/poll_runs.rs`), which is at the next send, outcome, or wait that needs a message.
 Until then the replay may still be in the loop. So a thread that comes to a place at which the journal has no reading under its count is given those that were made there after one of the
 remaining messages of that run (`rank/src/unnumbered/after_polls.rs`). A replay that polls as at first finds each reading under its own count, and is not affected.
+That alone failed in one of forty runs on a busy host: where the journal ended, a replay that polled for longer took a message afresh, and so passed the last reading by.
+Such polls now find nothing while a reading is left, until the roll call has found every replay at its end.
 
-**Tests.** `time-after-fewer-polls.py` and `time-straight-after-polls.py` in `tests/bugs/process`.
+**Tests.** `time-after-fewer-polls.py`, `time-after-more-polls.py` and `time-straight-after-polls.py` in `tests/bugs/process`.
 
 **Cost.** For such a reading a replay looks through the rest of the run. If the loop reads the clock at the same place, that is [M79](m79-shared-timer.md).
 

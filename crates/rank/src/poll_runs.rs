@@ -30,7 +30,7 @@ const LOOK_EVERY: f64 = 0.1;
 
 #[derive(Default)]
 pub(crate) struct PollRuns {
-    is_open: bool,
+    pub is_open: bool,
     /// From then on the count of polls may decide whether an operation is unfinished, which must not decide what takes an index.
     pub has_had_any: bool,
     pub sent: u64,

@@ -378,7 +378,8 @@ impl Runtime {
         if !self.poll_runs.owed.is_empty() || !block && !self.admit_poll() {
             return self.owed_port();
         }
-        self.make_choice(wanted, block)
+        let must_find_none = self.poll_runs.is_open && self.has_reading_to_repeat();
+        self.make_choice(if must_find_none { &|_| false } else { wanted }, block)
     }
 
     fn make_choice(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {

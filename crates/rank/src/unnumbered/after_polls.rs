@@ -1,12 +1,19 @@
-//! Readings that follow a loop of polls which a replay has left early.
+//! Readings that follow a loop of polls which a replay leaves sooner or later than the first run.
 //!
-//! The first run knew them by a count that includes the messages of the remaining polls. A replay counts those only when it
+//! If sooner, the first run knew them by a count that includes the messages of the remaining polls. A replay counts those only when it
 //! next sends or waits ([`crate::poll_runs`]), since until then it may still be in the loop.
 
 use super::{Key, MPI_THREAD, series};
 use crate::runtime::Runtime;
 
 impl Runtime {
+    /// Whether an earlier process made a reading before the caller's next message, which somebody may have seen. A poll
+    /// that the replay makes afresh must then take none, or that reading would be sought under another count.
+    pub fn has_reading_to_repeat(&mut self) -> bool {
+        self.may_be_repeating()
+            && self.with_own_reader(|runtime, thread, messages, _| runtime.unnumbered.has_unread(thread, messages))
+    }
+
     /// If the first run made no reading at this site before its next message, moves those to `key` that it made there
     /// after one of those messages.
     pub(super) fn bring_readings_forward(&mut self, key @ (thread, messages, site, made): Key) {
