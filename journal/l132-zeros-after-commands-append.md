@@ -8,4 +8,6 @@
 
 **Test.** `appended_bytes_that_a_power_cut_has_zeroed_are_still_the_commands`, in that file. In 61 more power cuts no log was wrong. One restart failed in a command, as did three of 12 with more sets: in the two looked at, the set had begun amid that command ([L40](l40-restart-repeats-commands.md)).
 
+**Attacked** by reading, which found nothing: a file that is shorter than its note, or has zeros in part, is cut back, and a lost note counts in full. Zeros that others have written since are now kept in a copy ([L120](l120-restart-and-names-not-seen-free.md)).
+
 **Cost.** Zeros that others have put just where a command's append was are cut off with it.

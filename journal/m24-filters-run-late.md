@@ -12,6 +12,8 @@ has taken it. The exception for gnuplot is gone. A launcher that does not know t
 **Cost.** A round trip for each flush, or 256 KiB. Three new requests. The command's output is printed when it ends.
 A write to one that has ended fails with `EPIPE`, but raises no signal.
 
+**Narrowed for `restart`.** A set waits for filters to be closed, until they or its wait are 30 s old (`restart-amid-filter.py`). That delays the sets of a job whose filter stays open by 30 s, once.
+
 **Open.** A filter that is open when its launcher is lost used to survive that, and no longer does (`filter-lost-with-launcher.py`). Starting it again would double
 what it has appended, or give a shell the second half of its script.
 

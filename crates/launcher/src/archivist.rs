@@ -24,7 +24,7 @@ use crate::undo_folder::{CHECKPOINT, UndoFolder};
 /// For so long at least a set waits for a moment between commands.
 const PATIENCE: Duration = Duration::from_secs(30);
 
-/// A set that waits, since a restart from it would run commands again on files that they have changed.
+/// A set that waits, since a restart from it would run commands again on files that they have changed, or lose a filter.
 struct Delay {
     since: Instant,
     /// Those of that time. It waits for them however long they take.
@@ -142,10 +142,13 @@ impl Archivist {
         Ok(number)
     }
 
-    /// Whether a set must wait for these `half_done` commands. Ranks may run them in turns without end, and then a set
+    /// Whether a set must wait for commands or filters. Ranks may run them in turns without end, and then a set
     /// that needs `--force` is better than none.
-    fn must_wait(&mut self, half_done: Vec<u64>) -> bool {
-        if half_done.is_empty() {
+    fn must_wait(&mut self, files: &FileService) -> bool {
+        // An older filter may well be open until the job's end.
+        let (half_done, has_filter) =
+            (files.half_done_commands(), files.last_filter().is_some_and(|it| it.elapsed() < PATIENCE));
+        if half_done.is_empty() && !has_filter {
             return false;
         }
         let new = || Delay { since: Instant::now(), commands: half_done.clone(), is_told: false };
@@ -154,10 +157,10 @@ impl Archivist {
             return true;
         }
         let waits = delay.commands.iter().any(|it| half_done.contains(it));
-        if !waits {
+        if !waits && !half_done.is_empty() {
             let text = "the job's commands overlap without a pause; a restart from a set amid them needs --force";
             self.warnings.push(text.into());
-        } else if !std::mem::replace(&mut delay.is_told, true) {
+        } else if waits && !std::mem::replace(&mut delay.is_told, true) {
             self.warnings.push("nothing is archived until a command that has changed files has ended".into());
         }
         waits
@@ -167,7 +170,7 @@ impl Archivist {
     pub fn follow(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
         let Some((id, job)) = launcher.job() else { return Ok(()) };
         let is_new = self.seen.replace(job.generation).is_some_and(|seen| seen != job.generation);
-        if !self.is_due || !is_new && self.delay.is_none() || self.must_wait(files.half_done_commands()) {
+        if !self.is_due || !is_new && self.delay.is_none() || self.must_wait(files) {
             return Ok(());
         }
         self.delay = None;

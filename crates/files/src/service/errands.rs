@@ -5,6 +5,7 @@ use std::fs::File;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
+use std::time::Instant;
 
 use holdfast_sandbox::{Policy, Sandbox};
 use rustix::io::Errno;
@@ -28,6 +29,8 @@ pub(super) struct Errands {
     /// set that is taken in between runs the command again.
     awaited: HashMap<u32, (u64, Vec<Event>)>,
     due: VecDeque<(u64, Event)>,
+    /// When each filter was opened, by its rank and number, until that rank is told of its end.
+    pub filters: HashMap<(u32, u64), Instant>,
     scripts: Waiting,
     commands: Arc<Commands>,
 }
@@ -70,6 +73,7 @@ impl Errands {
             last_command: 0,
             awaited: HashMap::new(),
             due: VecDeque::new(),
+            filters: HashMap::new(),
             scripts: Waiting::default(),
             commands,
         }
@@ -119,6 +123,7 @@ impl Errands {
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, false));
+                self.filters.insert((rank, filter), Instant::now());
                 self.start(rank, move || commands.open_filter((rank, filter), shell, terms).map(|()| Answer::Done));
             }
             Request::Feed { filter, bytes } => {

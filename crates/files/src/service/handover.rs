@@ -148,6 +148,11 @@ impl FileService {
         self.files.unlogged.half_done(self.files.undo_log.as_ref())
     }
 
+    /// When the youngest of the filters that ranks write to was opened. A restart would go on without those.
+    pub fn last_filter(&self) -> Option<Instant> {
+        self.errands.filters.values().max().copied()
+    }
+
     /// Logs what commands are about to change, and lets them go on.
     pub(super) fn follow_commands(&mut self) {
         while let Some((id, event)) = self.errands.poll_event() {

@@ -212,6 +212,9 @@ impl FileService {
         {
             return self.actions.push_back(Action::Failed(reason));
         }
+        if let Some(Request::CloseFilter { filter }) = request {
+            self.errands.filters.remove(&(rank, filter));
+        }
         self.input.observe();
         self.follow_commands();
         self.files.unsynced.is_anywhere |=
