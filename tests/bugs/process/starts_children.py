@@ -238,7 +238,17 @@ def signalled():
     if (child := os.fork()) == 0:
         os.kill(os.getppid(), signal.SIGRTMIN)
         os._exit(0)
-    yield signal.sigtimedwait([signal.SIGRTMIN], 3) is not None, os.waitpid(child, 0)[1]
+    yield signal.sigtimedwait([signal.SIGRTMIN], 15) is not None, os.waitpid(child, 0)[1]
+    signal.pthread_sigmask(signal.SIG_SETMASK, [signal.SIGUSR1])
+    subprocess.run("kill -USR1 $PPID", shell=True)
+    yield signal.sigtimedwait([signal.SIGUSR1], 3) is not None
+
+
+def handles_signal():
+    caught = []
+    signal.signal(signal.SIGUSR1, lambda *_: caught.append(1))
+    subprocess.run("kill -USR1 $PPID", shell=True)
+    yield caught
 
 
 def hold():

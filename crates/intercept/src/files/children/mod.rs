@@ -96,6 +96,16 @@ fn is_blocked(signal: c_int) -> bool {
     mask(libc::SIG_BLOCK, 0) >> (signal - 1) & 1 == 1
 }
 
+const USERS_SIGNALS: [c_int; 2] = [libc::SIGUSR1, libc::SIGUSR2];
+
+fn real_time() -> impl Iterator<Item = c_int> {
+    libc::SIGRTMIN()..=libc::SIGRTMAX()
+}
+
+fn is_expected(signal: c_int) -> bool {
+    action(signal).0 > libc::SIG_IGN || is_blocked(signal)
+}
+
 /// A handler of `SIGCHLD` may have interrupted anything. The output of a child that it collects is passed on at the exit.
 fn may_be_in_handler() -> bool {
     let (handler, flags) = action(libc::SIGCHLD);
@@ -131,8 +141,7 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     // A handler would collect it at no point that a replay repeats.
     let on_end = action(libc::SIGCHLD).0;
     let mut inventory = Inventory::take(&files, &with_input, guard.as_ref(), on_end == libc::SIG_DFL);
-    let is_expected = |signal| action(signal).0 > libc::SIG_IGN || is_blocked(signal);
-    inventory.has_other_channels |= way == Way::Fork && [libc::SIGUSR1, libc::SIGUSR2].into_iter().any(is_expected);
+    inventory.has_other_channels |= way == Way::Fork && USERS_SIGNALS.into_iter().chain(real_time()).any(is_expected);
     let is_plain = on_end == libc::SIG_DFL && (way != Way::Fork || !inheritance::has_shared_memory());
     let (is_skipped, streams) = with_children(|children| children.admit(key, past, &inventory, is_plain));
     let destinations = inventory.destinations(streams);
@@ -379,6 +388,10 @@ fn end_transcript_if_last() {
     for pid in stand_ins {
         // SAFETY: the call is given no pointer.
         rustix::io::retry_on_intr(|| unsafe { kernel::call(libc::SYS_wait4, [pid as usize, 0, 0, 0, 0, 0]) }).ok();
+    }
+    // Only now, since Python blocks all signals as it starts a program. A handler of the first two is mostly for a scheduler.
+    if IS_TRANSCRIBING.load(Relaxed) && (USERS_SIGNALS.into_iter().any(is_blocked) || real_time().any(is_expected)) {
+        note_other_channel();
     }
     // The program may read the rest later, when there is no transcript.
     if IS_TRANSCRIBING.load(Relaxed) {
