@@ -146,6 +146,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L12: the fence's unsynced copy could lose a whole file](l12-fence-copy-unsynced.md)
 - [L13: `attach` exited with 0 after writing part of the output](l13-attach-exits-0-with-part.md)
 - [L14: after `attach`, a script's last commands are not run, and a pipe ends the job](l14-script-lost-with-launcher.md)
+- [L200: `attach` refuses if the launcher was lost during a command](l200-command-blocks-attach.md)
 - [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
 - [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
 - [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)
@@ -303,3 +304,4 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H104: a seat believed two refusals though other seats reached the machine](h104-refusal-outweighs-reached.md)
 - [H105: an accusation that came late had a healthy machine given up](h105-late-accusation.md)
 - [H106: the launcher said "job 0 has 0 ranks"](h106-job-0-has-0-ranks.md)
+- [H200: a pause for full coordinators' disks does not name them](h200-full-seats-not-named.md)

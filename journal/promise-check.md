@@ -164,6 +164,41 @@ Those two had been started in the background, and each had processes frozen when
 as a stopped `sleep` showed. In one run three frozen etcd died of it and were started again, so there was no outage and no pause. In the other a frozen agent died in silence and never
 rejoined; its signal was not recorded, but the moment fits. Run the checks in the foreground. Two attempts to repeat the agent's death (620183, 340884) were ended once the cause was known.
 
+## 64d145c, 786106c and 5a0a0ee
+
+These are all the runs that were made, up to ten at a time on four saturated cores. Every seed was fresh. **None gave a wrong answer with code 0.**
+
+| Commit | Run | Verdict |
+| --- | --- | --- |
+| 64d145c | `make promise-check`, whole: 573452 (55 faults, 168 restores) | Held. 51 of 51 forgeries were noticed. |
+| 64d145c | Random 897333, aimed 263788, archives 786703, without outcomes 252206, halts 858070, consented 23154, disks with a site's etcd 756293, ledgers 877584 and 834201, feigned loans 212757 | Held. Only 2 of 8 loans came in time. |
+| 64d145c | Zones 882807, disks 549399 | **Failed;** see below. Under other seeds, 349994 and 37171, they held. |
+| 64d145c | `power/random-cuts.py`: 330929564, 221128736, 3110116931 | Held: 216 real power cuts in 36 jobs, and one more after each end |
+| 786106c | Four workloads of `make promise-check` without the controls 416779, random 101194, archives 852607, halts 651849 | Held |
+| 786106c | Aimed 18920 | **Failed;** see below |
+| 5a0a0ee | `power/random-cuts.py`: 25977, 471 | Held: 24 cuts |
+
+- **882807.** Three seats had been lost in 7 s, and were still being refilled when `kill_during_a_save` destroyed two more for good. By the agents' logs that left no majority. The job paused and said so,
+  as P6 asks, but the fault demands that it go on. Unlike some others, it does not ask `leaves_a_majority`.
+- **549399.** With no room anywhere, saves went on for 6.4 s, and the third etcd stopped after 9.4 s. The job paused 6 s after that, while its ranks still ran, and 0.4 s after the check had stopped waiting.
+  That keeps P10. But the pause named no disk, which breaks P20: [H200](h200-full-seats-not-named.md).
+- **18920.** A machine was given up just as a rank was restored on it. The launcher wrote `lost` 12 µs before that `restored`, so the checker took the rank's next restore for a survivor's. P4 held, and the output was right.
+
+The checks were left as they are, so the first and the last can recur.
+
+Seven new programs on four ranks were compared with stock MPICH, in stdout and every file. They were in C, C++, Fortran and Python, with OpenMP, threads, wildcards, both kinds of one-sided access, MPI-IO, HDF5, netCDF, SQLite,
+locks, commands and children. They are not in this repository.
+
+| Commit | Faults | Jobs with the same bytes | The others stopped with code 1 |
+| --- | --- | --- | --- |
+| 64d145c | 202 kills of ranks and machines, 78 pauses, 71 drains, 46 kills of the launcher, 116 restarts from an archive | 72 of 77 | Three by [L200](l200-command-blocks-attach.md), which was new; two by [L40](l40-restart-repeats-commands.md) |
+| 64d145c | 97 real power cuts, ten of them followed by a restart | 19 of 20 | L200 |
+| 786106c | As in the first row | 5 of 5 | |
+| 5a0a0ee | The same | 22 of 23 | L40: a command had outlived its launcher |
+
+Two more jobs under power cuts got no verdict, since the disks' images had filled the test's memory. A cut just after a job's end brings back its `.holdfast-*` folder, which then stays.
+The check also found [H106](h106-job-0-has-0-ranks.md).
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not

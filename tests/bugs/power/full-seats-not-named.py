@@ -1,0 +1,28 @@
+#!/usr/bin/env -S python3 -B
+# Bug H200. Expected to fail.
+"""Every disk of a pool fills, so that its coordinators stop at their next write. The job's pause should name the full disks."""
+import subprocess
+import powercut as pc
+
+
+def test(lab):
+    lab.start_pool(3)
+    program = lab.compile("scribbler.c")
+    job = lab.run("--checkpoint-every", "60s", "-n", "2", program, "100000", "-")
+    pc.wait_for("some lines", job.stdout)
+    for disk in lab.disks:
+        subprocess.run(["fallocate", "-l", "2G", disk.path / "filler"], capture_output=True)  # takes what there is
+        subprocess.run(["dd", "if=/dev/zero", f"of={disk.path}/rest", "bs=4k"], capture_output=True)
+    others = []
+    while not pc.poll(lambda: lab.events("paused"), 0.5):  # submissions make etcd's file grow
+        if len(others) == 40:
+            raise pc.CannotRun("the job has not paused")
+        others.append(lab.desk.spawn([lab.holdfast, "run", "--pool", lab.pool, "-n", "1", program, "1", "-"],
+                                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+    reason = lambda: lab.events("paused")[-1]["reason"]
+    pc.wait_for("etcd to lack room", lambda: sum(b"etcd waits for room" in pc.read(log) for log in lab.folder.glob("m?.log")) >= 2, 20)
+    pc.poll(lambda: "majority" in reason(), 10)
+    return bool(pc.poll(lambda: "full" in reason(), 3)), f"the job is paused with `{reason()}`, and status says {lab.ask('status').stderr!r}"
+
+
+pc.main(test)
