@@ -27,9 +27,15 @@ and the job halted, took its survivors back, and then waited for the destroyed m
 
 The simulator's `to_a_machine_for_good_whose_…` test both. They cost no new entry or frame; the first takes a repair, and so 5 s.
 
-Now no timing loses the job, and one in 40 halts it (`recovery/syncing-machine-is-destroyed-while-its-holders-are-away.sh`). There the machine was heard after its second holder was given up, and was destroyed
-2 ms later. Its batch may then have passed on the new holders' answers to an empty one, so survivors may indeed depend on what nobody has. Holding those messages for one more batch would close that, but
-the rescue would need a new proof of it. That has not been built.
+Then no timing lost the job, and one in 40 halted it (`recovery/syncing-machine-is-destroyed-while-its-holders-are-away.sh`). There the machine was heard after its second holder was given up, and was destroyed
+2 ms later. Its batch may then have passed on the new holders' answers to an empty one, so survivors could indeed depend on what nobody had.
+
+**One more batch.** In a job that syncs, a batch that a departed holder has not answered now passes only with the next, which brings the new holders the logs (`Gate::missed`).
+So if a recipient is back without the last batch, and no holder has had a later one, nothing has been done on it, whenever the machine was last heard (`Inquest::is_last`).
+That script passes, and `to_a_machine_for_good_whose_last_batch_…` allows no halt where it had five in 40. It costs such a job one round trip and one write when a holder is lost.
+
+**What is left there.** Of 600 timings aimed at those milliseconds 6 still halt, and none breaks a promise. In each the destroyed machine was also the one holder left to a rank that had been restored from it a moment before,
+so the rescue needs disks for that rank and memory for the others (`recovery/syncing-machine-is-destroyed-as-it-restores-its-holders.sh`). The new rule does not reach those.
 
 **Attacked** with 600 simulated seeds in which the machine and one holder pause or restart, and the other is destroyed during the restore, half of them with a power cut. 22 lost the job ([S15](s15-log-on-one-disk.md)), and pass now.
 

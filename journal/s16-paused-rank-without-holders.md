@@ -17,4 +17,8 @@ copy the last saved checkpoint from the machine's [own copy](s11-last-checkpoint
 `recovery/rank-loses-both-holders-while-another-is-stranded.sh` and two scripts in the simulator's `own_copies` test that.
 
 **What is left.** A machine without room for own copies, of which the job has warned. Its live process could still be copied, but only as a [last checkpoint](s11-last-checkpoint.md), which may depend on
-the stranded rank's lost outcomes and must not be passed on. That has not been built.
+the stranded rank's lost outcomes and must not be passed on (`recovery/stranded-job-without-room-for-own-copies.sh`).
+
+**Tried and undone:** running such a rank to a snapshot although another is stranded, and saving that alone if it depends only on stable outcomes, as a move does. In the simulator the job then
+survived 3 of 20 timings instead of 2, even with a program that reads no clock and has no wildcards. Where a snapshot falls is itself an outcome, and none becomes stable while a rank is stranded, since no roll call is made.
+So the copy would have to count as a last checkpoint does, on a machine that is not the rank's, and cease to count if the rank goes on in the same epoch. That has not been built.

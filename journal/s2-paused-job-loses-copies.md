@@ -51,6 +51,10 @@ A hint lacks the determinants that were not yet settled, so a job that is rescue
 **What is left.** Only members hand copies on. A machine that has yet to join has no address that others know, and one that has restarted has a disk that no current log has reviewed.
 So once no running member has a rank, its copies are not replaced any more (`recovery/newcomers-pass-no-hints-on.sh`).
 
+**Tried and undone:** letting newcomers hand copies on as members do. All 8 timings of that script still lost the job, since a newcomer hears only from the members that it has called.
+Members could introduce newcomers to each other, but not those that start after the last member is gone. Such a machine knows the addresses in its `--join` and in the cluster log, which cannot be written.
+If all of those are dead, it and the machine with the copy have no way to find each other, whatever the protocol.
+
 **Attacked again** with 5,000 seeds that add forks, old and damaged disks, and later rollbacks and rescues while hints are about. That gave no wrong answer; two outages in a row, and a spare, showed [S110](s110-stale-hints.md) and [S111](s111-spare-takes-too-few.md).
 On real processes a machine with another secret got nothing, hints were gone after the job, and with every hint damaged the job waited. A hint is read only by a restore, so until then a damaged one passes for a copy.
 Power cuts 3 to 11 s apart trip the simulator's check of progress (7 of 700 seeds). In the one that was read nothing hangs: the launcher takes 4 s to notice each cut, the next comes before the job gets further, and the check adds those up.

@@ -60,6 +60,9 @@ pub(crate) struct Gate {
     recipients: Vec<MachineId>,
     /// The recipients that have not acknowledged batch `sent`.
     awaited: BTreeSet<MachineId>,
+    /// In a job that syncs, the first and the last of a run of batches that a departed recipient has not acknowledged. They pass
+    /// only with the next, since new holders have answered them without the logs (`Inquest::cut_by_returners`).
+    missed: Option<(Batch, Batch)>,
     /// The write of that batch to this machine's own disk, until it is durable.
     unsynced: Option<u64>,
     unsynced_arrival: Option<u64>,
@@ -122,7 +125,7 @@ impl Gate {
     }
 
     pub fn has_passed(&self, barrier: Batch) -> bool {
-        barrier <= self.sent - Batch::from(self.is_in_flight())
+        barrier <= self.sent - Batch::from(self.is_in_flight()) && self.missed.is_none_or(|(first, _)| barrier < first)
     }
 
     fn is_in_flight(&self) -> bool {
@@ -291,6 +294,7 @@ impl Gate {
 
     fn note_passing(&mut self) {
         if self.awaited.is_empty() {
+            self.missed.take_if(|(_, last)| *last < self.sent);
             self.own.held = self.own_sent;
             self.forget(0);
             if self.warning {
@@ -318,7 +322,10 @@ impl Gate {
 
     /// A recipient may depart after it has ceased to be a holder, which changes no layout.
     pub fn forget_departed(&mut self, context: &Context) {
-        self.awaited.retain(|holder| context.members.is_live(*holder));
+        if self.awaited.extract_if(.., |holder| !context.members.is_live(*holder)).count() > 0 && self.syncs() {
+            self.missed = Some((self.missed.map_or(self.sent, |(first, _)| first), self.sent));
+            self.update_holders();
+        }
         self.note_passing();
     }
 

@@ -79,16 +79,34 @@ impl Inquest {
     }
 
     /// Likewise where no holder is ready. A recipient that is back without the last batch shows that nothing has been done
-    /// on it either, if nobody has heard from the machine since that recipient was given up.
+    /// on it either, if nobody has heard from the machine since that recipient was given up. In a job that syncs it is enough
+    /// that no holder has had a later batch, since the machine waits for one (`Gate::missed`).
     fn cut_by_returners(&self, job: &Job, members: &Members, heard_in: Option<View>) -> Batch {
         let last = self.heard.values().map(|testimony| testimony.batch).max().unwrap_or(0);
         let is_unheard = |recipient| heard_in.is_some() && heard_in < members.departed_in(recipient);
+        let has_no_source = self.posts(job).all(|post| post.sources(members).next().is_none());
+        let is_unused = |recipient| {
+            let waits = members.departed_in(recipient).is_some_and(|view| job.syncs_since(view));
+            is_unheard(recipient) && has_no_source || waits && self.is_last(last, job, members)
+        };
         let lacks_it =
             |recipient| self.heard.values().any(|said| said.received_as == recipient && said.batch + 1 == last);
         let mut recipients = self.heard.values().filter(|said| said.batch == last).flat_map(|said| &said.recipients);
-        let missed = recipients.any(|recipient| is_unheard(*recipient) && lacks_it(*recipient));
-        let has_no_source = self.posts(job).all(|post| post.sources(members).next().is_none());
-        if missed && has_no_source { last - 1 } else { self.cut() }
+        if recipients.any(|it| lacks_it(*it) && is_unused(*it)) { last - 1 } else { self.cut() }
+    }
+
+    /// Whether no batch after this one can have passed: every other holder has testified, and one that would have had to answer it
+    /// has never been given up.
+    fn is_last(&self, batch: Batch, job: &Job, members: &Members) -> bool {
+        let said = |holder: &Holder| self.heard.get(&members.heir_to_memory(holder.machine)?);
+        let has_stayed = |holder: &Holder| {
+            said(holder).is_some_and(|said| said.batch == batch && said.received_as == holder.machine)
+        };
+        let has_heard_all =
+            |post: &Post| post.holders.iter().all(|it| said(it).is_some() || post.place == Place::Lost(it.machine));
+        // A repair may have made a holder ready for what came with that batch (`Job::has_whole_log`).
+        self.posts(job).all(|post| !post.is_repaired() && has_heard_all(post))
+            && self.posts(job).any(|post| post.live_holders(members).any(has_stayed))
     }
 
     /// The holders that a rank with no ready one can be restored from after all. The machine might have sent later

@@ -35,6 +35,11 @@ impl Post {
         holder.ready || self.repairs.contains(&Repair { holder: holder.machine, is_done: true })
     }
 
+    /// Whether a repair has given any holder a copy in this epoch.
+    pub(super) fn is_repaired(&self) -> bool {
+        self.repairs.iter().any(|repair| repair.is_done)
+    }
+
     /// The live machines with such disks.
     pub fn disks_with_copy(&self, members: &Members) -> BTreeSet<MachineId> {
         self.holders.iter().filter(|it| self.has_copy(it)).filter_map(|it| members.heir_to_disk(it.machine)).collect()

@@ -173,13 +173,13 @@ fn to_a_machine_for_good_whose_new_holders_have_its_log_and_whose_old_ones_have_
     completes(40, "decree Repaired", |timing| destroy_a_synced_log(timing, 100));
 }
 
-/// The job still halts if the machine was heard after that, since it may then have acted on the batch.
+/// Also if the machine was heard after that: it does not act on a batch that only new holders have answered.
 #[test]
 fn to_a_machine_for_good_whose_last_batch_has_reached_no_holder() {
     let campaign = run_seeds(0..40, THREADS, |timing| destroy_a_synced_log(timing, 0));
     assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
     let halts = campaign.marks.get("decree Halt").copied().unwrap_or(0);
-    assert!(campaign.marks["a job completes"] == 40 && halts <= 5, "{halts} halts");
+    assert!(campaign.marks["a job completes"] == 40 && halts == 0, "{halts} halts");
 }
 
 /// Only that holder has the end of the rank's log, so nothing may rely on it before the rank has started.
