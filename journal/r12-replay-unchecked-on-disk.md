@@ -31,7 +31,9 @@ Bytecode counts as its source. `/etc`, `/var` and `/boot` are left out.
 **Before the checkpoint.** A rank that had imported one module of a package, and was saved and restored elsewhere, imported the next from another version (`module-differs-after-checkpoint.py`).
 Now its image has the size and checksum of each installed file that it has ever opened, and a machine with another version of one is passed over. So its run is one that it could have had on its last machine alone.
 A missing file does not count, nor does code that the loader has mapped, which the image has or names. The cost is that a restore reads those files, up to 1 GiB in all,
-and that after an upgrade of one on every machine a restore or `restart` waits until some machine has the old version again.
+and that after an upgrade of one on every machine since the checkpoint, a restore or `restart` waits until some machine has the old version again.
+
+**Attacked** with files that change while the job runs, which found [R300](r300-upgrade-holds-restore.md). The rank's process reads the files, not its agent.
 
 ## Processors
 

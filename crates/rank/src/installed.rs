@@ -5,9 +5,10 @@
 //! order, since what Python opens varies with the bytecode that a machine has cached.
 //!
 //! The rank also remembers all files that it has ever opened, and is restored on no machine that has another version of one.
-//! Otherwise what it reads later could come from a second installation.
+//! Otherwise what it reads later could come from a second installation. The version that its machine had at the snapshot
+//! will do too, since the rank would have gone on with that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
@@ -26,21 +27,49 @@ const PIECE: u64 = 64 << 10;
 /// A file's size and checksum.
 type Identity = [u8; 12];
 
-/// A restore reads no more than this to compare the files that its rank has opened.
+/// A restore reads no more than this to compare the files that its rank has opened. Each counts as a piece at least.
 const COMPARED_MAX: u64 = 1 << 30;
 
-/// The files that the rank has opened since its start, as they first were.
+struct Versions {
+    first: Identity,
+    latest: Identity,
+    /// When the latest was read.
+    stamp: Option<Stamp>,
+}
+
+/// A file's inode, size and time of change.
+type Stamp = (u64, i64, i64, u64);
+
+fn stamp(path: &[u8]) -> Option<Stamp> {
+    rustix::fs::stat(path).ok().map(|it| (it.st_ino, it.st_size, it.st_ctime, it.st_ctime_nsec))
+}
+
+/// The files that the rank has opened since its start.
 #[derive(Default)]
 pub(crate) struct Opened {
-    files: BTreeMap<Vec<u8>, Identity>,
+    files: BTreeMap<Vec<u8>, Versions>,
     compared: u64,
 }
 
 impl Opened {
-    /// A file that is missing here can give no other bytes.
-    fn find_difference(&self) -> Option<&Path> {
-        let mut files = self.files.iter().map(|(path, identity)| (Path::new(OsStr::from_bytes(path)), identity));
-        files.find(|(path, identity)| identify(path).is_some_and(|here| here != **identity)).map(|(path, _)| path)
+    /// Takes note of upgrades on this machine.
+    pub fn before_snapshot(&mut self) {
+        for (path, versions) in &mut self.files {
+            let stamp = stamp(path);
+            if stamp != versions.stamp
+                && let Some(latest) = identify(Path::new(OsStr::from_bytes(path)))
+            {
+                (versions.latest, versions.stamp) = (latest, stamp);
+            }
+        }
+    }
+
+    /// A file that is missing here can give no other bytes. Those that were `read_again` have been compared as they then were.
+    fn find_difference(&self, read_again: &BTreeSet<Vec<u8>>) -> Option<&Path> {
+        self.files.iter().filter(|(path, _)| !read_again.contains(*path)).find_map(|(path, versions)| {
+            let path = Path::new(OsStr::from_bytes(path));
+            (![versions.first, versions.latest].contains(&identify(path)?)).then_some(path)
+        })
     }
 }
 
@@ -70,10 +99,10 @@ pub fn note_opened(path: &[u8]) {
     let Opened { files, compared } = &mut runtime.opened;
     if *compared < COMPARED_MAX
         && !files.contains_key(path)
-        && let Some(identity) = identify(Path::new(OsStr::from_bytes(path)))
+        && let (stamp, Some(first)) = (stamp(path), identify(Path::new(OsStr::from_bytes(path))))
     {
-        *compared += u64::from_le_bytes(*identity.first_chunk().expect("its size")).min(PIECES * PIECE);
-        files.insert(path.into(), identity);
+        *compared += u64::from_le_bytes(*first.first_chunk().expect("its size")).clamp(PIECE, PIECES * PIECE);
+        files.insert(path.into(), Versions { first, latest: first, stamp });
     }
 }
 
@@ -92,7 +121,7 @@ pub fn note_installed(path: &[u8]) {
 /// Why this machine cannot replay the journal of `ticket`, if it has another file than the rank has used.
 pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket, opened: &Opened) -> Option<String> {
     let reason = |path: &Path| format!("its {} is not the one that rank {} has read", path.display(), ticket.rank);
-    let mut replay = ticket.replay;
+    let (mut replay, mut read_again) = (ticket.replay, BTreeSet::new());
     while replay.available(arena) > 0 {
         let header = OutcomeHeader::read(&mut replay, arena);
         if header.kind != INSTALLED {
@@ -101,11 +130,12 @@ pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket, opened: &Opened) -
         }
         let record = replay.read_to_vec(arena, header.length as usize);
         let (identity, path) = record.split_first_chunk().expect("it was recorded so");
+        read_again.insert(path.to_vec());
         let path = Path::new(OsStr::from_bytes(path));
         let copy = ticket.staged.join(path.file_name().unwrap_or_default());
         if ![path, &copy].into_iter().any(|path| identify(path) == Some(*identity)) {
             return Some(reason(path));
         }
     }
-    opened.find_difference().map(reason)
+    opened.find_difference(&read_again).map(reason)
 }

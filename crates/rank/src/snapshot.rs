@@ -104,6 +104,7 @@ impl Runtime {
         self.elapsed.total();
         self.installed.clear();
         let began = seconds(ClockId::ThreadCPUTime);
+        self.opened.before_snapshot();
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
             // The other threads stand still too, until the agent has noted where the output ends.
