@@ -86,6 +86,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R10: a machine with an old disk answered before it had caught up](r10-answers-from-an-old-disk.md)
 - [R11: a restored owner of a file was asked too early](r11-restored-owner.md)
 - [R12: a replay could differ unnoticed, beyond the first 2 MiB of a log on disk](r12-replay-unchecked-on-disk.md)
+- [R300: after an upgrade, no machine could restore a rank](r300-upgrade-holds-restore.md)
 - [R13: a replay counted as ended before the message of its last determinant had come](r13-last-determinant.md)
 - [R14: replays counted as ended while only a silent launcher knew better](r14-silent-launcher.md)
 - [R40: a replay runs the rebuilt program of a script](r40-scripts-program-rebuilt.md)
@@ -243,6 +244,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M31: a checkpoint filled a mapping beyond the end of its file](m31-oversized-mapping.md)
 - [M32: two jobs share scratch files in /dev/shm](m32-two-jobs-share-shm.md)
 - [M40: a shared mapping of a file misses later writes](m40-mapping-misses-writes.md)
+- [M301: each lock had a whole mapped file read again](m301-lock-copies-mapping-again.md)
 - [M41: rarer file calls differ from Linux's](m41-rare-file-calls.md)
 - [M42: commands and children lack their rank's environment and open files](m42-children-inherit-too-little.md)
 - [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)

@@ -19,3 +19,4 @@ A count of changes could take its place, but would have to outlast launchers.
 
 **Attacked** with writers on threads with and without MPI beside a stream of sends, one-sided calls and polled collectives, kills during the replay, `attach`, `restart` and `holdfast check`.
 The marks replayed, and each write was seen. `mapping-misses-relayed-writes.py` fails in all three ways if the middle rank does not pass the mark on.
+Commands of two ranks that take turns to write a mapped file, with three kills, left no byte stale.

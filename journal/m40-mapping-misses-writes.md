@@ -21,3 +21,6 @@ whose scheduling would decide the requests. The launcher cannot tell the rank in
 Read-only files were followed at first, and left out because a job then has no way to avoid the cost above.
 
 **Attacked** with a mapped input that never changes. That found the cost above, which it then had too, and that such a job [stood still without a launcher](m133-mapped-input-needs-launcher.md).
+
+Order by files was attacked with two ranks that take turns to write a file that both have mapped, beside threads that write and map, with kills before and after checkpoints, during the replay, and `attach`.
+No byte was stale. Locks on a mapped file showed [M301](m301-lock-copies-mapping-again.md).

@@ -70,7 +70,8 @@ impl OpenFiles {
         if is_free {
             self.locks(id).set(key, lock)?;
             // Its last holder may have been no rank.
-            self.files.entry(id).and_modify(|usage| usage.changes += u64::from(lock.mode != LockMode::Unlocked));
+            let is_in_doubt = lock.mode != LockMode::Unlocked && !self.has_stayed_quiet(id);
+            self.files.entry(id).and_modify(|usage| usage.changes += u64::from(is_in_doubt));
         } else if lock.family == LockFamily::Flock {
             self.locks(id).set(key, Lock { mode: LockMode::Unlocked, ..lock })?;
         }

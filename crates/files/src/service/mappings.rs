@@ -3,12 +3,18 @@
 use std::collections::HashMap;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::time::{Duration, SystemTime};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use serde::{Deserialize, Serialize};
 
 use super::open_files::{OpenFiles, Usage};
 use crate::wire::FileId;
+
+/// A mapped file up to this size is read again at every lock.
+const SMALL_MAX: u64 = 1 << 20;
+/// Above the steps of any file system's times.
+const QUIET_TIME: Duration = Duration::from_secs(3);
 
 /// What the launcher's records keep of that.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -26,6 +32,8 @@ pub(super) struct Mappings {
     pub state: Mapped,
     inotify: Option<OwnedFd>,
     watches: HashMap<i32, FileId>,
+    /// The files' times of modification, if those were old at their last lock.
+    quiet: HashMap<FileId, SystemTime>,
 }
 
 impl OpenFiles {
@@ -55,6 +63,15 @@ impl OpenFiles {
         }
     }
 
+    /// For a lock. Whether it is a large mapped file that nothing has written since the last, which is too slow to copy again.
+    pub(super) fn has_stayed_quiet(&mut self, id: FileId) -> bool {
+        let mapped = self.handles_of(id).next().filter(|_| self.files.get(&id).is_some_and(Usage::is_mapped));
+        let large = mapped.and_then(|opened| opened.file.metadata().ok()).filter(|it| it.len() > SMALL_MAX);
+        let time = large.and_then(|it| it.modified().ok()).filter(|it| it.elapsed().is_ok_and(|age| age > QUIET_TIME));
+        self.mappings.quiet.retain(|id, _| self.files.contains_key(id));
+        time.is_some_and(|time| self.mappings.quiet.insert(id, time) == Some(time))
+    }
+
     /// For a child, which may write on another computer.
     pub(super) fn doubt_mapped_files(&mut self) {
         if self.files.values().any(Usage::is_mapped) {
@@ -63,7 +80,7 @@ impl OpenFiles {
     }
 
     pub(super) fn may_mapped_file_have_changed(&mut self) -> bool {
-        let Mappings { state, inotify, watches } = &mut self.mappings;
+        let Mappings { state, inotify, watches, .. } = &mut self.mappings;
         if let Some(inotify) = inotify.as_ref().filter(|_| *state == Mapped::Watched) {
             let mut buffer = [MaybeUninit::uninit(); 1024];
             let mut events = inotify::Reader::new(inotify, &mut buffer);
