@@ -18,10 +18,12 @@ For Python, a hash of all that it has opened is still recorded as it joins, and 
 
 **Cost.** Such libraries and early reads pass through the launcher, and a file takes its size in memory while it is open. A long local listing is read again for each buffer.
 
-**Later.** A late process is [saved as it joins](r41-calls-that-bypass-the-launcher.md), so its modules and other unserved reads matter only if that fails (`early-actions-are-repeated.py`).
+**Later.** A late process is [saved as it joins](r41-calls-that-bypass-the-launcher.md), so its unserved reads matter only if that fails (`early-actions-are-repeated.py`).
 A library of the job's that the loader has opened for another is recorded [as installed files are](r12-replay-unchecked-on-disk.md), at the next output or `dlclose`. A replay passes over a machine where it differs (`needed-library-goes-unseen.py`).
 
-**Open.** So the job pauses if it has rebuilt that library (`needed-library-replays-newer-file.py`). A copy would not do: the loader would not know it by its name, and it has no `$ORIGIN`.
+Python's script and modules in the job's directory are read at the launcher too (`replay-runs-edited-modules.py`). An import is told that they have no bytecode, since its requests would depend on that; so they are compiled at each start.
+
+**Open.** The job pauses if it has rebuilt a library that is opened for another (`needed-library-replays-newer-file.py`). A copy would not do: the loader would not know it by its name, and it has no `$ORIGIN`.
 
 **Attacked** by running `dlopen` of a library that finds another by `$ORIGIN`; `time` and `strace` as wrappers; and `numpy.load`, also mapped, with a file left open across a restore. All work.
 Names with the time or an id, stored bytecode, written modules and `rmtree` did not, and a listing was the machine's once the process had written a log there: see [M46](m46-early-habits-stop-replay.md).

@@ -9,6 +9,8 @@ It stops the job if the file is gone, or if it goes on to open it for writing ag
 
 **Cost.** The file is read once through the launcher. A replay undoes what other ranks have written to it since.
 
-**Open.** The mapping is still refused where the stores would be lost in silence: if the machine lacks the launcher's file in the job's directory, or that has been renamed (`tests/bugs/process/renamed-store-cannot-be-mapped.sh`).
+**Second fix.** The descriptor follows a file that has been renamed (`renamed-store-cannot-be-mapped.sh`). A file that was opened for update is given back unread, and is never put back, since other ranks may map it too.
+
+**Open.** A replay that maps such a file again stops the job (`tests/bugs/process/mapped-store-stops-job.sh`): stores to a mapping cannot be recorded. The mapping is refused if the machine lacks the launcher's file in the job's directory, where they would be lost in silence.
 
 **Attacked** with a plain file and temporary ones, with and without a name, that are mapped, updated and read again before a kill. Each was updated once.

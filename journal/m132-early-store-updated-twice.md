@@ -15,8 +15,17 @@ Before, it replayed from the start until its first checkpoint, and so made the f
 or ask for its size (`intercept/src/files/machine_files.rs`). A rank that only writes it again goes on. The test is `changed-store-is-read-in-silence.py`.
 A snapshot waits 20 ms if such a file has changed since the last, and a rank is stopped even if what it would read is unchanged.
 
-**Open.** That job is lost (`tests/bugs/process/saved-store-is-updated-twice.sh`), and a rank that appends to the file, or opens it anew, is not stopped.
+**Third fix.** Such a file becomes the job's as the process joins, whatever its size and whoever has made it (`intercept/src/files/outputs.rs`). If the launcher has the same file, by inode and time, it is opened there as it is, so no contents
+are recorded and no other rank's write is undone. Its duplicates, position and locks go with it. A replay from the start makes a new one again in the agent's folder, and stops the job rather than open an old one that has changed.
+For a file that stays, a restored rank is also stopped as it appends to it or opens it anew.
+The tests are `saved-store-is-updated-twice.sh`, `early-files-are-handed-over.py` and `kept-store-is-updated-twice.py`.
+
+**Its cost.** The file's later calls go through the launcher, after one `fdatasync`. One more determinant. A lock is free for a moment; if another program takes it then, the job stops.
+
+**Open.** A file stays the machine's if it is mapped, renamed, opened twice or by another thread, or is open beside such a file or a running child. The job is then lost (`tests/bugs/process/kept-store-stops-job.sh`),
+and appends to one that is not open for reading are repeated.
 Putting back saved contents would undo what other ranks have written to a common file. Refusing all snapshots would leave a job with such a file without checkpoints, and would not help one that the rank has not made.
 
 **Attacked** with a log and an SQLite database that is only read, which go on, and with one that is written, which stopped the job before too.
-Some jobs that were right now stop, even at a drain: see [M170](m170-others-write-stops-moved-rank.md).
+Some jobs that were right then stopped, even at a drain: see [M170](m170-others-write-stops-moved-rank.md).
+The third fix was tried on three ranks with a kill: HDF5, zip and temporary files, a log as stdout, and one SQLite database for all. That found [M260](m260-saved-while-joining.md). In WAL mode a database is mapped, and stays.

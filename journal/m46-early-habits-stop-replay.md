@@ -20,8 +20,10 @@ with `rmtree`. A module that it had just written could not be imported, even wit
 
 **Rejected.** Listing again after each miss: whether a name is missed depends on the time too.
 
+**Second fix.** A replay that was told that a file was not there, and made it, found what the job had stored since, so that SQLite could not create its tables. Now it makes such a file in the agent's folder,
+and finds it there until it joins (`early/writes.rs`, `unsaved-store-stops-replay.sh`).
+
 **Open.** The rest needs a replay from the start, and so a rank that was not [saved as it joined](r41-calls-that-bypass-the-launcher.md) (`early-store-stops-replay.py` passes since).
 That still stops if a varying name has no digit or is that of an older file, or if a child runs in only one of the two processes. It misses a file with a digit that another rank made early and that the first process found
-without polling. One that is told that a file is not there, and opens it for reading and writing, finds what is in it by now, so that SQLite cannot create its tables
-(`tests/bugs/process/unsaved-store-stops-replay.sh`, expected to fail). Emptying it would lose what the job has stored there since.
-`python -m mpi4py` avoids all of it.
+without polling. An SQLite connection that stays open keeps random bytes and an inode number from before joining, which are not recorded
+(`tests/bugs/process/unsaved-connection-stops-replay.sh`, expected to fail). `python -m mpi4py` avoids all of it.

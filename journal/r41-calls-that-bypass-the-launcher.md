@@ -16,13 +16,22 @@ there, is not written again (`intercept/src/files/early.rs`). What is still open
 
 **Second fix.** Children's writes were still repeated, and `os.system("rm -rf out")` removed the job's results. Now a process that has run before joining waits as it joins until a checkpoint of it is saved
 (`await_checkpoint` in `rank/src/snapshot.rs`). `MPI_Init` synchronises, so no replay begins at the start once the job has gone on. The rank is saved alone, since another may be slow to join; under `--protect global`, in a generation.
-For a loss before that, the replay and its children are refused an append to a file that was last written between the launch and the replay's start, and the job stops (`files/early/appends.rs`).
+For a loss before that, the replay and its children are refused an append to a file that was last written between the launch and the replay's start, and the job stops (`files/early/changes.rs`).
 
 **Its cost.** A checkpoint and a decree for each such rank: about 0.3 s for a small Python on a local pool. A job may stop needlessly if a rank is lost while it starts and others have appended to the same log.
 
 **Its tests.** `early-command-is-doubled.py`, `early-actions-are-repeated.py` and `lost-before-joining.py`. The older ones hold a socket, so that they still replay from the start.
 
-**Open.** A rank that is lost before that checkpoint, or cannot be saved, repeats its children's other changes (`unsaved-rank-repeats-actions.sh`). So does a wrapper that is the program's parent, which a restore would lose.
+**Third fix.** A rank that could not be saved, or a wrapper's child, still lost its results to `rm -rf out`, with code 0. Now it records when it has joined. A replay and its children are refused removing, renaming, replacing
+or emptying a file that was last written between then and the replay's start, and the job stops (`replay-discards-results.py`). Files that the rank had open on its machine are exempt, since it writes them again;
+so is a wrapper's truncation, for `| tee log`. It costs a determinant, and stops a replay needlessly if a slower rank had replaced that file before joining.
+
+**Tried: every Python joins as it is loaded.** Nothing then runs before joining, and the open scripts of R41, M46, M132, M170 and S40 passed. But two kinds of program that work today failed without any fault:
+a wrapper in Python, whose child or successor finds the rank's place taken (`early-log-outlasts-replay.py`), and one that maps its file for writing (`early-store-cannot-be-mapped.py`).
+When a Python starts a child, nothing tells a command that must run once at the launcher from the MPI program, which must run here.
+
+**Open.** A rank that is lost before that checkpoint, or cannot be saved, still runs its children again, so the job may stop (`unsaved-rank-repeats-actions.sh`). So does a wrapper that is the program's parent, which a restore would lose.
+Their writes in place are not refused, nor is a change to a file that another rank has written since the replay began.
 A repeated append is missed if another process has just written the file, or the child has left the rank's group or environment. Calls without libc are not seen.
 
 **Attacked** with a write that only the first process makes, which stopped the replay ([M46](m46-early-habits-stop-replay.md)), and with `logging` and `tempfile`, which work.

@@ -12,7 +12,11 @@ appended to its contents, are recorded, since they may hold a time. So its later
 
 **Tests.** `early-log-voids-checkpoint.py` and `early-store-voids-checkpoint.py` in `tests/bugs/process`.
 
-**Open.** A file that is longer, lies elsewhere, has a duplicate descriptor, is mapped, or was opened to update what it had, which other ranks may be changing too (`tests/bugs/process/early-update-voids-checkpoint.sh`).
+**Second fix.** A longer file, or one that was made by opening it for update, is copied to the launcher if that has none of its name. One that the launcher shares is [opened there](m132-early-store-updated-twice.md). Duplicate descriptors go along.
+The tests are `large-early-file-is-copied.py` and `early-update-voids-checkpoint.sh`. It costs the copy, which leaves out zeros.
+
+**Open.** A file that only the machine has, if it was there before, lies elsewhere, is opened twice, or has a name that the launcher has too (`tests/bugs/process/kept-store-voids-checkpoint.sh`).
+Copying those would merge the files of different machines, or overwrite the launcher's.
 Refusing the snapshot would leave such jobs without checkpoints also where all machines share the file.
 
 **Attacked** with a log that is named by the process id and a replay from the start, which works.

@@ -52,6 +52,8 @@ enum Kind {
     Bound,
     Exec,
     ChildWrites,
+    OpenOutputs,
+    Joining,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

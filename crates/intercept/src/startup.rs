@@ -77,7 +77,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     redirect::install_for_writes();
     if wrappers::is_first_program() && redirect::install_early().is_ok() {
         files::early::start();
-    } else if files::early::appends::watch() && redirect::install_early().is_ok() {
+    } else if files::early::changes::watch() && redirect::install_early().is_ok() {
         files::early::start_checks();
     }
     // A rank's child has no ticket, and so nothing to tell it from the next.
@@ -127,9 +127,11 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
 });
 
 fn after_attach(world: World) {
+    // Another rank's wait may ask for one. A restored process would lack the files that this one has yet to read or hand over.
+    holdfast_rank::defer_snapshots(true);
     // In a replay, the first run reads ahead no further than this record.
     LUGGAGE.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
-    files::early::appends::conclude(world.rank);
+    files::early::changes::conclude(world.rank);
     let updates_machine_file = files::start(world.rank, SETTING.get().cloned(), LUGGAGE.get().cloned());
     updates_machine_file.then(files::machine_files::watch);
     let has_run_unjoined = wrappers::report();
@@ -147,6 +149,7 @@ fn after_attach(world: World) {
     early_files::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
+    holdfast_rank::defer_snapshots(false);
     // What it has done so far is unrecorded, so it must not be done again once the job has gone on.
     if has_run_unjoined {
         // But a restored process would read its own later updates, whereas a replay may make that file anew.

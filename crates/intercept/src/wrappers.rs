@@ -61,6 +61,8 @@ pub(crate) fn report() -> bool {
     let line = std::fs::read_to_string(first_wrapper()).unwrap_or_default();
     let Some((pid, name)) = line.split_once(' ') else { return false };
     drop(suspended);
+    let is_this_process = pid.parse() == Ok(rustix::process::getpid().as_raw_pid());
+    files::early::changes::record_joining(!is_this_process);
     if !IS_FIRST.load(Relaxed) {
         files::report(|| {
             format!(
@@ -73,7 +75,7 @@ pub(crate) fn report() -> bool {
         // Of Python it is known whether it wrote any.
         files::report(|| format!("joined the job only in MPI_Init; files that {name} wrote before are not protected"));
     }
-    pid.parse() == Ok(rustix::process::getpid().as_raw_pid())
+    is_this_process
 }
 
 /// The setting that the script gave the program, if this process is what [`meet`] made of the shell.

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug S40. Expected to fail.
+# Bug S40.
 exec "$(dirname "$0")/early-store-voids-checkpoint.py" a+

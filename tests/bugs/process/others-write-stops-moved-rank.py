@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M170. Expected to fail.
+# Bug M170.
 """A rank that only reads a file that it had opened before joining must outlast a drain, while another rank writes elsewhere in it."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M131. Expected to fail.
+# Bug M131.
 exec "$(dirname "$0")/early-store-cannot-be-mapped.py" renamed

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M46. Expected to fail.
+# Bug M46.
 UNSAVED=1 exec "$(dirname "$0")/early-store-stops-replay.py"

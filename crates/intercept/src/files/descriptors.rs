@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use super::Files;
 use super::mapping::map_copy;
 use super::names::NameOperation;
+use super::outputs::Adopted;
 use super::structures::{self, StatusInto};
 use crate::{Kind, kernel, random};
 
@@ -40,14 +41,14 @@ pub(super) struct Description {
     /// Whether opening it made or emptied the file.
     is_new: bool,
     /// It was opened on the machine, before the process joined.
-    pub is_adopted: bool,
+    pub adopted: Option<Adopted>,
 }
 
 impl Description {
     fn new(backing: Backing, flags: c_int) -> Rc<RefCell<Description>> {
         let is_new = flags & (libc::O_EXCL | libc::O_TRUNC) != 0;
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
-        Rc::new(Description { backing, flags, position: Some(0), is_new, is_adopted: false }.into())
+        Rc::new(Description { backing, flags, position: Some(0), is_new, adopted: None }.into())
     }
 
     fn handle(&self) -> Option<Handle> {
@@ -276,44 +277,15 @@ impl Files {
                 if is_shared_and_writable(access, flags)
                     && self
                         .path_of(descriptor)
-                        .is_some_and(|path| shared.borrow().is_adopted || self.places.is_in_memory(&path)) =>
+                        .is_some_and(|path| shared.borrow().adopted.is_some() || self.places.is_in_memory(&path)) =>
             {
-                self.hand_to_kernel(shared)?;
+                self.hand_to_kernel(descriptor, shared)?;
                 let arguments = [address, length, access as _, flags as _, descriptor as _, offset as _];
                 // SAFETY: this is the program's own call.
                 unsafe { kernel::call(libc::SYS_mmap, arguments) }
             }
             _ => self.operate_on(&mut shared.borrow_mut(), operation),
         }
-    }
-
-    /// Makes each descriptor of a file in `/dev/shm`, or of an adopted one, the kernel's.
-    fn hand_to_kernel(&mut self, shared: Rc<RefCell<Description>>) -> Result<()> {
-        let position = self.position(&mut shared.borrow_mut())?;
-        let file = match &*shared.borrow() {
-            Description { backing: Backing::Job { handle, path, .. }, flags, is_new, is_adopted, .. }
-                if flags & libc::O_ACCMODE == libc::O_RDWR =>
-            {
-                let file = if *is_adopted {
-                    self.give_back(*handle, path)
-                } else {
-                    self.move_to_machine(*handle, path, *is_new)
-                }?;
-                rustix::fs::fcntl_setfl(&file, OFlags::from_bits_retain((flags & libc::O_APPEND) as u32))?;
-                file
-            }
-            _ => return Err(Errno::ACCESS),
-        };
-        rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(position))?;
-        let duplicates = self.descriptors.iter().filter(|(_, other)| Rc::ptr_eq(other, &shared));
-        let duplicates: Vec<c_int> = duplicates.map(|(number, _)| *number).collect();
-        drop(shared);
-        for number in duplicates {
-            let flags = if rustix::io::fcntl_getfd(borrowed(number)?)?.is_empty() { 0 } else { libc::O_CLOEXEC };
-            on_placeholder(libc::SYS_dup3, [file.as_raw_fd(), number, flags])?;
-            self.forget(number as u32..=number as u32);
-        }
-        Ok(())
     }
 
     pub(super) fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {

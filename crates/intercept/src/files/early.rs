@@ -3,34 +3,34 @@
 //! Nothing can be recorded yet, but the launcher's replies replay. So the process borrows the rank's streams for each call.
 //! It may be a wrapper, whose child or successor joins. So all that it gets is the kernel's: a file is a copy in memory.
 
-pub(crate) mod appends;
+pub(crate) mod changes;
 mod folders;
+mod reads;
 mod writes;
 
 use holdfast_files::client::{Client, Direct, Link};
-use holdfast_files::wire::{Answer, Entry, Grant, Request, Status};
+use holdfast_files::wire::{Entry, Grant};
 use holdfast_rank::Borrowed;
 use libc::c_int;
-use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, Timespec, Timestamps, memfd_create};
-use rustix::io::{DupFlags, Errno, Result};
+use rustix::fs::{FileType, Mode, OFlags};
+use rustix::io::{Errno, Result};
 use rustix::process::{WaitId, WaitIdOptions};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
+use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
+use super::borrowed;
 use super::decode::Call;
-use super::names::{Name, NameOperation, put_link};
-use super::places::{Places, is_bytecode, is_within, tidy};
-use super::{borrowed, write_all};
+use super::names::{Name, NameOperation};
+use super::places::{Place, Places, is_bytecode, is_within, last_part, tidy};
+use crate::Kind;
 use crate::kernel::{self, Plain};
 use folders::{Folder, Listed};
-use writes::{has_written_outputs, is_output};
+pub(super) use writes::is_output;
+use writes::{has_written_outputs, is_for_writing};
 
-/// A longer file is read on the machine.
-const COPIED_MAX: u64 = 256 << 20;
-const PIECE: u64 = 1 << 20;
 /// A process that looks for a name so often waits for another to make it.
 const LOOKS_MAX: u32 = 16;
 
@@ -88,6 +88,10 @@ struct Early {
     /// What a replay has removed, or left to the job, which may have made it again; and what it has made there since.
     removed: BTreeSet<Vec<u8>>,
     remade: BTreeSet<Vec<u8>>,
+    /// What was not there when it last looked.
+    missing: BTreeSet<Vec<u8>>,
+    /// What a replay makes in the agent's folder, since the job has gone on with the first process's.
+    repeated: BTreeMap<Vec<u8>, Vec<u8>>,
     is_replay: Option<bool>,
     /// The job's start, in nanoseconds.
     launched: i64,
@@ -119,6 +123,8 @@ pub(crate) fn start() {
         looks: BTreeMap::new(),
         removed: BTreeSet::new(),
         remade: BTreeSet::new(),
+        missing: BTreeSet::new(),
+        repeated: BTreeMap::new(),
         is_replay: None,
         launched: (holdfast_rank::launched().unwrap_or_default() * 1e9) as i64,
         folders: BTreeMap::new(),
@@ -129,12 +135,12 @@ pub(crate) fn start() {
     })));
     SERVED.store(rustix::thread::gettid().as_raw_nonzero().get(), Relaxed);
     if EARLY.with_borrow_mut(|early| early.as_mut().is_some_and(|early| early.is_replay())) {
-        appends::mark_replay();
-        appends::watch();
+        changes::mark_replay(ask_runtime(|runtime| runtime.first_outcome(Kind::Joining as u8)));
+        changes::watch();
     }
 }
 
-/// For a later process of a replay: no thread is served, but its [`appends`] are checked.
+/// For a later process of a replay: no thread is served, but its [`changes`] are checked.
 pub(crate) fn start_checks() {
     SERVED.store(-1, Relaxed);
 }
@@ -150,9 +156,14 @@ pub(crate) fn is_on() -> bool {
 
 /// The result of the call, unless it is the kernel's.
 pub(super) fn serve(call: Call) -> Option<Result<usize>> {
-    let opening =
-        if let Call::OnName(name, NameOperation::Open { flags, .. }) = call { Some((name, flags)) } else { None };
-    serve_thread(call).or_else(|| opening.and_then(|(name, flags)| appends::check(name, flags).err()).map(Err))
+    use NameOperation::*;
+    let change = match call {
+        Call::OnName(name, Open { flags, mode }) => Some((name, Open { flags, mode })),
+        Call::OnName(name, Remove { folder }) => Some((name, Remove { folder })),
+        Call::OnName(name, Rename { from, flags }) => Some((name, Rename { from, flags })),
+        _ => None,
+    };
+    serve_thread(call).or_else(|| change.and_then(|(name, operation)| changes::check(name, &operation).err()).map(Err))
 }
 
 fn serve_thread(call: Call) -> Option<Result<usize>> {
@@ -176,12 +187,13 @@ fn on_machine(name: Name) -> Result<rustix::fs::Stat> {
 }
 
 fn open_on_machine(name: Name, flags: c_int, mode: u32) -> Result<usize> {
-    appends::check(name, flags)?;
+    changes::check(name, &NameOperation::Open { flags, mode })?;
     let (flags, mode) = (OFlags::from_bits_retain(flags as u32), Mode::from_bits_retain(mode & 0o7777));
     Ok(rustix::fs::openat(folder_of(name)?, name.text, flags, mode)?.into_raw_fd() as usize)
 }
 
 fn remove_on_machine(name: Name, is_folder: bool) -> Result<()> {
+    changes::check(name, &NameOperation::Remove { folder: is_folder })?;
     let flags = if is_folder { rustix::fs::AtFlags::REMOVEDIR } else { rustix::fs::AtFlags::empty() };
     rustix::fs::unlinkat(folder_of(name)?, name.text, flags)
 }
@@ -194,10 +206,15 @@ fn has_had_child() -> bool {
         .is_ok_and(|_| usage.ru_minflt > 0)
 }
 
-/// Runs `ask` with the rank's streams, unless a child may want them or has taken them.
-fn with_streams<T>(ask: impl FnOnce() -> Option<T>) -> Option<T> {
+/// Whether it has one that it has not collected.
+pub(super) fn has_child() -> bool {
     let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    if !matches!(rustix::process::waitid(WaitId::All, options), Err(Errno::CHILD)) {
+    !matches!(rustix::process::waitid(WaitId::All, options), Err(Errno::CHILD))
+}
+
+/// Runs `ask` with the rank's streams, unless a child may want them or has taken them, or the replay has failed.
+fn with_streams<T>(ask: impl FnOnce() -> Option<T>) -> Option<T> {
+    if has_child() || changes::has_refused() {
         return None;
     }
     STREAMS.try_with(|streams| streams.replace(Borrowed::new().map(Box::new))).ok()?;
@@ -210,7 +227,7 @@ fn ask_runtime<T>(ask: impl FnOnce(&Borrowed) -> Option<T>) -> Option<T> {
     with_streams(|| STREAMS.with_borrow(|streams| ask(streams.as_ref()?)))
 }
 
-/// Python reads a module's source or its bytecode, whichever is there; and the loader reads the machine's libraries.
+/// What Python may import.
 fn is_code(name: &[u8]) -> bool {
     is_bytecode(name) || [&b".py"[..], b".pyc", b".so"].iter().any(|end| name.ends_with(end))
 }
@@ -218,6 +235,11 @@ fn is_code(name: &[u8]) -> bool {
 impl Early {
     /// The launcher's path for it, if it is in the job's directory.
     fn job_path(&self, name: Name) -> Option<Vec<u8>> {
+        self.launchers_path(name).filter(|path| self.places.is_in_directory(path))
+    }
+
+    /// The launcher's path for it, if the launcher would serve that after joining.
+    fn launchers_path(&self, name: Name) -> Option<Vec<u8>> {
         let base = match name.folder {
             _ if name.text.starts_with(b"/") => Vec::new(),
             libc::AT_FDCWD => rustix::process::getcwd([]).ok()?.into_bytes(),
@@ -233,7 +255,7 @@ impl Early {
         };
         let name = tidy(&path);
         let is_in = |folder: &Vec<u8>| !folder.is_empty() && is_within(&name, folder);
-        (self.places.is_in_directory(&name) && !self.agents.iter().any(is_in)).then_some(path)
+        (self.places.of(&name) == Place::Job && !self.agents.iter().any(is_in)).then_some(path)
     }
 
     fn is_replay(&mut self) -> bool {
@@ -250,17 +272,41 @@ impl Early {
         self.removed.iter().any(is_removed) && !self.remade.contains(name) && !has_had_child()
     }
 
-    fn on_name(&mut self, given: Name, operation: NameOperation) -> Option<Result<usize>> {
+    fn on_name(&mut self, given: Name, mut operation: NameOperation) -> Option<Result<usize>> {
+        if self.is_import_of_bytecode(given.text, &operation) {
+            return Some(Err(Errno::NOENT));
+        }
         let source = match operation {
             NameOperation::Rename { from, .. } => self.job_path(from).map(|path| tidy(&path)),
             _ => None,
         };
+        source.iter().for_each(|source| _ = self.repeated.remove(source));
         self.changed.extend(source);
-        let path = self.job_path(given);
+        let anywhere = self.launchers_path(given)?;
+        let whole = tidy(&anywhere);
+        if let Some(result) = self.on_repeated(&whole, &mut operation) {
+            return Some(result);
+        }
+        let is_look = !operation.changes_something();
+        let result = self.on_path(given, anywhere, operation);
+        if is_look && result == Some(Err(Errno::NOENT)) {
+            self.missing.insert(whole);
+        } else {
+            self.missing.remove(&whole);
+        }
+        result
+    }
+
+    fn on_path(&mut self, given: Name, anywhere: Vec<u8>, operation: NameOperation) -> Option<Result<usize>> {
+        let (whole, path) = (tidy(&anywhere), self.places.is_in_directory(&anywhere).then_some(anywhere));
         let name = path.as_deref().map(tidy);
         if let Some(name) = &name {
             self.is_replay();
-            if is_code(name) {
+            // The loader reads the machine's libraries.
+            let is_read = !operation.changes_something() && !is_bytecode(name) && !name.ends_with(b".so");
+            if is_code(name) && is_read {
+                self.note_code(name.clone(), false);
+            } else if is_code(name) {
                 return self.on_code(given, name, &operation);
             }
             if self.is_gone(name) {
@@ -271,22 +317,20 @@ impl Early {
                     return Some(Err(Errno::NOENT));
                 }
                 self.remade.insert(name.clone());
-                if !is_output(flags) || !has_written_outputs() {
+                self.missing.insert(name.clone());
+                if !has_written_outputs() {
                     // All of it will be written again.
                     remove_on_machine(given, false).ok();
                 }
             }
         }
         if let NameOperation::Open { flags, mode } = operation
-            && is_output(flags)
+            && is_for_writing(flags)
         {
-            let temporary =
-                || Some(tidy(given.text)).filter(|it| given.text.starts_with(b"/") && self.places.is_workspace(it));
-            let is_shared_memory = |name| flags & libc::O_RDWR != 0 && self.places.is_in_memory(name);
-            let name = name.or_else(temporary)?;
-            (!is_bytecode(&name) && !is_shared_memory(&name)).then_some(())?;
-            self.changed.insert(name.clone());
-            return Some(self.open_output(given, name, flags, mode));
+            let is_shared_memory = flags & libc::O_RDWR != 0 && self.places.is_in_memory(&whole);
+            (!is_bytecode(&whole) && !is_shared_memory).then_some(())?;
+            self.changed.insert(whole.clone());
+            return Some(self.open_output(given, whole, flags, mode));
         }
         let (path, name) = path.zip(name)?;
         let is_changed = self.is_changed(&name);
@@ -312,6 +356,14 @@ impl Early {
             }
         }
         if is_changed { None } else { self.look(given, &path, operation) }
+    }
+
+    /// Python looks at a module's source, and reads that unless it finds bytecode. But a replay must make the same requests.
+    fn is_import_of_bytecode(&mut self, text: &[u8], operation: &NameOperation) -> bool {
+        let source = if text.ends_with(b".pyc") { std::mem::take(&mut self.looked_at) } else { return false };
+        let module = |path| last_part(path).split(|&byte| byte == b'.').next();
+        let is_read = matches!(operation, NameOperation::Open { .. }) && !operation.changes_something();
+        is_read && source.ends_with(b".py") && module(&source) == module(text)
     }
 
     fn on_code(&mut self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {
@@ -399,58 +451,5 @@ impl Early {
             self.removed.insert(name);
         }
         Some(result.map(|()| 0))
-    }
-
-    fn status(&mut self, path: &[u8], follow: bool) -> Result<Status> {
-        self.known_status(&tidy(path)).filter(|_| follow).map_or_else(|| self.client.status_at(path, follow), Ok)
-    }
-
-    fn ask(&mut self, given: Name, path: &[u8], operation: NameOperation) -> Result<Option<usize>> {
-        Ok(match operation {
-            NameOperation::Status { follow, into } => {
-                let status = self.status(path, follow)?;
-                Some(into.put(self.as_opened(given, &tidy(path), status)))
-            }
-            NameOperation::Access(0) => self.status(path, true).map(|_| Some(0))?,
-            NameOperation::Access(mode) => self.client.request(&Request::Access { path, mode }).map(|_| Some(0))?,
-            NameOperation::ReadLink(into) => match self.client.request(&Request::ReadLink { path })? {
-                Answer::Bytes(text) => Some(put_link(&text, into)),
-                other => unreachable!("{other:?} is no link"),
-            },
-            NameOperation::Open { flags, .. } if flags & libc::O_PATH == 0 => {
-                let status = self.status(path, true)?;
-                if status.is_folder() && on_machine(given).is_err() {
-                    let text = &self.stand_in(&tidy(path));
-                    return Ok(open_on_machine(Name { text, ..given }, flags, 0).ok());
-                }
-                let is_copied = FileType::from_raw_mode(status.mode).is_file() && status.size <= COPIED_MAX;
-                is_copied.then(|| self.copy(path, flags)).transpose()?
-            }
-            _ => None,
-        })
-    }
-
-    fn copy(&mut self, path: &[u8], flags: c_int) -> Result<usize> {
-        // It takes the number that the program expects.
-        let mut file = memfd_create(c"input", MemfdFlags::CLOEXEC)?;
-        let handle = self.client.open(path, flags as u32, 0)?;
-        let status = self.client.status(handle).and_then(|status| {
-            for offset in (0..status.size).step_by(PIECE as usize) {
-                let mut piece = vec![0; PIECE.min(status.size - offset) as usize];
-                let length = self.client.read(handle, offset, &mut piece)?;
-                write_all(&file, &piece[..length])?;
-            }
-            Ok(status)
-        });
-        self.client.close(handle);
-        let Status { mode, modified: (tv_sec, tv_nsec), .. } = status?;
-        let time = Timespec { tv_sec, tv_nsec };
-        rustix::fs::futimens(&file, &Timestamps { last_access: time, last_modification: time })?;
-        rustix::fs::fchmod(&file, Mode::from_raw_mode(mode) | Mode::RUSR)?;
-        let for_reading =
-            rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), OFlags::CLOEXEC, Mode::empty())?;
-        let kept = if flags & libc::O_CLOEXEC == 0 { DupFlags::empty() } else { DupFlags::CLOEXEC };
-        rustix::io::dup3(for_reading, &mut file, kept)?;
-        Ok(file.into_raw_fd() as usize)
     }
 }

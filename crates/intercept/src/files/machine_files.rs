@@ -1,5 +1,5 @@
 //! Files of the machine's that the process has open for both reading and writing. A checkpoint has only their names, so a
-//! restored process may find its own later updates there. It may write them again, but the job stops before it reads one.
+//! restored process may find its own later updates there. It may write them again, but the job stops before it reads one or appends to it.
 
 use libc::{c_int, c_long};
 use rustix::fs::{FileType, OFlags, Stat};
@@ -73,28 +73,47 @@ pub(crate) fn after_snapshot(restored: bool) {
     }
 }
 
-/// Stops the job if this system call would tell the program what such a changed file has, or how much.
+/// Stops the job if this system call would tell the program what such a changed file has, or how much, or would append to it.
 #[inline]
 pub(super) fn check(number: c_long, arguments: Arguments) {
     if !HAS_CHANGED.load(Relaxed) {
         return;
     }
+    let flags = || borrowed(arguments[0] as c_int).and_then(rustix::fs::fcntl_getfl);
+    let appends = || flags().is_ok_and(|flags| flags.contains(OFlags::APPEND));
     let descriptor = match number {
         libc::SYS_read | libc::SYS_pread64 | libc::SYS_readv | libc::SYS_preadv | libc::SYS_preadv2 => arguments[0],
         libc::SYS_fstat | libc::SYS_newfstatat | libc::SYS_statx => arguments[0],
         libc::SYS_copy_file_range | libc::SYS_splice => arguments[0],
         libc::SYS_lseek if arguments[2] as c_int >= libc::SEEK_END => arguments[0],
+        libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 | libc::SYS_pwritev | libc::SYS_pwritev2
+            if appends() =>
+        {
+            arguments[0]
+        }
         libc::SYS_sendfile => arguments[1],
         libc::SYS_mmap if arguments[3] as c_int & libc::MAP_ANONYMOUS == 0 => arguments[4],
         _ => return,
     };
     if crate::from_program() && examine(descriptor).is_some_and(|status| is_changed(&status)) {
         let path = std::fs::read_link(format!("/proc/self/fd/{}", descriptor as c_int)).unwrap_or_default();
-        let name = shown(path.as_os_str().as_bytes());
-        let problem = format!(
-            "a restored rank cannot read {name}, which has changed since its checkpoint. It was opened before the rank joined \
-             the job, and so is not protected. If it is Python, start it with `python -m mpi4py`"
-        );
-        holdfast_rank::abort(1, &problem);
+        stop(path.as_os_str().as_bytes());
     }
+}
+
+/// Likewise if the program opens it anew to read it, and so at the launcher, whose file may be the same.
+pub(super) fn check_opening(path: &[u8], flags: c_int) {
+    let reads = flags & libc::O_TRUNC == 0 && flags & libc::O_ACCMODE != libc::O_WRONLY;
+    if HAS_CHANGED.load(Relaxed) && reads && rustix::fs::stat(path).is_ok_and(|status| is_changed(&status)) {
+        stop(path);
+    }
+}
+
+fn stop(path: &[u8]) -> ! {
+    let problem = format!(
+        "a restored rank cannot use {}, which has changed since its checkpoint. It was opened before the rank joined \
+         the job, and so is not protected. If it is Python, start it with `python -m mpi4py`",
+        shown(path)
+    );
+    holdfast_rank::abort(1, &problem)
 }

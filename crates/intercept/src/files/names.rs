@@ -239,6 +239,7 @@ impl Files {
                 if flags & libc::O_ACCMODE != libc::O_RDONLY {
                     self.check_not_rewound(path);
                 }
+                super::machine_files::check_opening(path, flags);
                 let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
                 self.note_opened(given, handle, flags, mode);
                 let backing = Backing::Job { handle, path: given.to_vec(), entries: None };

@@ -1,38 +1,82 @@
-//! Files that a process has opened only for writing, or made anew, before it joined, such as logs. Those that are still open then become the job's,
-//! until they are mapped for writing.
+//! Files that a process has opened for writing before it joined, such as logs and databases. Those that are still open then
+//! become the job's, until they are mapped for writing.
+//!
+//! A small one that the process has written alone is written again at the launcher. Any other is opened there as it is, if
+//! that is the same file; or is copied there, if the process has made it and the launcher has none of that name.
 
-use holdfast_files::wire::{frame, script};
+use holdfast_files::wire::{Handle, Lock, LockFamily, LockMode, Request, Timestamp, frame, script};
 use libc::c_int;
-use rustix::fs::{FileType, Mode, OFlags};
-use rustix::io::Result;
+use rustix::fs::{FileType, FlockOperation, Mode, OFlags, Stat};
+use rustix::io::{Errno, FdFlags, Result};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
 
 use super::descriptors::Operation;
-use super::names::NameOperation;
-use super::{Files, borrowed};
+use super::names::{NameOperation, shown};
+use super::places::last_part;
+use super::{Files, borrowed, early};
 use crate::Kind;
 
-/// What has been written so far is recorded, so a longer file stays the machine's.
+/// What has been written so far is recorded, unless it is longer.
 const RECORDED_MAX: u64 = 256 << 10;
+const PIECE: u64 = 1 << 20;
 
 /// Programs have few files open by then, and the lowest numbers are given out first.
-const DESCRIPTORS_MAX: c_int = 256;
+pub(super) const DESCRIPTORS_MAX: c_int = 256;
 
-struct Opened {
-    path: Vec<u8>,
-    flags: c_int,
-    id: Option<(u64, u64)>,
+/// How a file has become the job's.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Adopted {
+    /// All that it held was the rank's own work.
+    Own,
+    /// Other ranks may be changing it too.
+    Common,
 }
 
-/// With their descriptors. Each may have been closed since.
-static OPENED: Mutex<Vec<(c_int, Opened)>> = Mutex::new(Vec::new());
+/// As the file was last opened.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Opened {
+    pub path: Vec<u8>,
+    pub flags: c_int,
+    /// The process has made or emptied it.
+    pub is_new: bool,
+    pub is_in_workspace: bool,
+}
 
-/// A descriptor with its path, flags, mode and position, and unless it only appends, the file's contents.
-type Output = (c_int, Vec<u8>, c_int, u32, u64, Vec<u8>);
+/// By device and inode. Each may have been closed since.
+static OPENED: Mutex<BTreeMap<(u64, u64), Opened>> = Mutex::new(BTreeMap::new());
 
-pub(super) fn decode(recorded: &[u8]) -> Vec<Output> {
-    script::receive(recorded).unwrap_or_default()
+/// A file that is open as the process joins.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Output {
+    pub opened: Opened,
+    pub modified: Timestamp,
+    /// They are duplicates. Each is true if an `exec` closes it.
+    descriptors: Vec<(c_int, bool)>,
+    mode: u32,
+    position: u64,
+    size: u64,
+    bytes: Option<Vec<u8>>,
+    locks: Vec<Lock>,
+}
+
+impl Output {
+    fn is_written_again(&self) -> bool {
+        self.opened.is_in_workspace && early::is_output(self.opened.flags) && self.bytes.is_some()
+    }
+
+    fn on_machine(&self) -> Result<Stat> {
+        borrowed(self.descriptors[0].0).and_then(rustix::fs::fstat)
+    }
+}
+
+/// Those that an earlier process of the rank has handed over, from its two records.
+pub(super) fn adopted(open: &[u8], verdicts: &[u8]) -> impl Iterator<Item = Output> + use<> {
+    let outputs: Vec<Output> = script::receive(open).unwrap_or_default();
+    outputs.into_iter().zip(verdicts.to_vec()).filter_map(|(output, verdict)| (verdict == 1).then_some(output))
 }
 
 fn only_appends(flags: c_int) -> bool {
@@ -50,27 +94,101 @@ fn id_of(descriptor: c_int) -> Option<(u64, u64)> {
     FileType::from_raw_mode(status.st_mode).is_file().then_some((status.st_dev, status.st_ino))
 }
 
-pub(super) fn note(descriptor: c_int, path: Vec<u8>, flags: c_int) {
-    let (mut opened, id) = (OPENED.lock().expect("a panic aborts"), id_of(descriptor));
-    opened.retain(|(number, earlier)| (*number, earlier.id) != (descriptor, id));
-    opened.push((descriptor, Opened { path, flags, id }));
+fn modified(status: &Stat) -> Timestamp {
+    (status.st_mtime, status.st_mtime_nsec as i64)
 }
 
-fn examine(descriptor: c_int, Opened { path, flags, id }: Opened) -> Option<Output> {
-    id.filter(|_| id == id_of(descriptor))?;
-    // A duplicate, such as stdout, would no longer share its position.
-    (0..DESCRIPTORS_MAX).all(|other| other == descriptor || id_of(other) != id).then_some(())?;
-    let name = format!("/proc/self/fd/{descriptor}");
+pub(super) fn note(descriptor: c_int, mut opened: Opened) {
+    let Some(id) = id_of(descriptor) else { return };
+    let mut all = OPENED.lock().expect("a panic aborts");
+    opened.is_new |= all.get(&id).is_some_and(|earlier| earlier.is_new && earlier.path == opened.path);
+    all.insert(id, opened);
+}
+
+fn flags_of(descriptor: c_int) -> Result<OFlags> {
+    borrowed(descriptor).and_then(rustix::fs::fcntl_getfl)
+}
+
+/// Duplicates share their flags, and this one means nothing to a file.
+fn are_duplicates(descriptors: &[c_int]) -> Result<bool> {
+    let (first, flags) = (borrowed(descriptors[0])?, flags_of(descriptors[0])?);
+    let all_have = |flags| descriptors.iter().all(|it| flags_of(*it) == Ok(flags));
+    let were_alike = all_have(flags);
+    rustix::fs::fcntl_setfl(first, flags ^ OFlags::NONBLOCK)?;
+    let are_alike = all_have(flags ^ OFlags::NONBLOCK);
+    rustix::fs::fcntl_setfl(first, flags).map(|()| were_alike && are_alike)
+}
+
+/// From a line such as `lock: 1: FLOCK ADVISORY WRITE 359 00:13:11691 0 EOF`.
+fn lock_in(line: &str) -> Option<Lock> {
+    let ["lock:", _, family, _, mode, _, _, start, last] = Vec::from_iter(line.split_whitespace())[..] else {
+        return None;
+    };
+    let family = match family {
+        "FLOCK" => LockFamily::Flock,
+        "POSIX" => LockFamily::Process,
+        "OFDLCK" => LockFamily::Description,
+        _ => return None,
+    };
+    let mode = if mode == "WRITE" { LockMode::Exclusive } else { LockMode::Shared };
+    Some(Lock { family, mode, start: start.parse().ok()?, end: last.parse().map_or(u64::MAX, |last: u64| last + 1) })
+}
+
+fn open_to_read(descriptor: c_int) -> Result<OwnedFd> {
+    rustix::fs::open(format!("/proc/self/fd/{descriptor}"), OFlags::CLOEXEC, Mode::empty())
+}
+
+fn examine(descriptors: &[c_int], opened: Opened) -> Option<Output> {
+    let (first, flags) = (descriptors[0], opened.flags);
+    (are_duplicates(descriptors).ok()? && (flags_of(first).ok()?.bits() as c_int ^ flags) & libc::O_ACCMODE == 0)
+        .then_some(())?;
     // It may have been renamed or removed; or be what a replay has in its place.
-    let last = |path: &[u8]| path.rsplit(|&byte| byte == b'/').next().map(<[u8]>::to_vec);
-    let now = rustix::fs::readlink(&name, []).ok()?.into_bytes();
-    (last(&now) == last(&path) || now.starts_with(b"/memfd:")).then_some(())?;
-    let file = borrowed(descriptor).ok()?;
+    let now = rustix::fs::readlink(format!("/proc/self/fd/{first}"), []).ok()?.into_bytes();
+    (last_part(&now) == last_part(&opened.path) || now.starts_with(b"/memfd:")).then_some(())?;
+    let file = borrowed(first).ok()?;
     let status = rustix::fs::fstat(file).ok().filter(|it| flags & libc::O_RDWR == 0 || !is_mapped(it.st_ino))?;
+    let locks = std::fs::read_to_string(format!("/proc/self/fdinfo/{first}")).unwrap_or_default();
     let size = if only_appends(flags) { 0 } else { status.st_size as u64 };
-    let mut bytes = vec![0; (size <= RECORDED_MAX).then_some(size)? as usize];
-    rustix::io::pread(rustix::fs::open(name, OFlags::CLOEXEC, Mode::empty()).ok()?, &mut bytes[..], 0).ok()?;
-    Some((descriptor, path, flags, status.st_mode & 0o777, rustix::fs::tell(file).ok()?, bytes))
+    let mut bytes =
+        (size <= RECORDED_MAX && (opened.is_new || early::is_output(flags))).then(|| vec![0; size as usize]);
+    if let Some(bytes) = &mut bytes {
+        // Closing another descriptor would release its locks.
+        let other = (flags & libc::O_RDWR == 0).then(|| open_to_read(first)).transpose().ok()?;
+        rustix::io::pread(other.as_ref().map_or(file, std::os::fd::AsFd::as_fd), &mut bytes[..], 0).ok()?;
+    }
+    let closes = |it| borrowed(it).and_then(rustix::io::fcntl_getfd).is_ok_and(|it| it.contains(FdFlags::CLOEXEC));
+    Some(Output {
+        opened,
+        modified: modified(&status),
+        descriptors: descriptors.iter().map(|it| (*it, closes(*it))).collect(),
+        mode: status.st_mode & 0o777,
+        position: rustix::fs::tell(file).ok()?,
+        size,
+        bytes,
+        locks: locks.lines().filter_map(lock_in).collect(),
+    })
+}
+
+/// Those that can be handed over. Also whether they include all in the workspace that a replay could leave unwritten.
+fn still_open(mut opened: BTreeMap<(u64, u64), Opened>) -> (Vec<Output>, bool) {
+    let ids = Vec::from_iter((0..DESCRIPTORS_MAX).filter_map(|number| Some((number, id_of(number)?))));
+    let (mut outputs, mut is_complete, mut has_others) = (Vec::new(), true, early::has_child());
+    for (_, id) in ids.iter().filter(|(number, _)| flags_of(*number).is_ok_and(|it| it.bits() & 3 != 0)) {
+        let Some(opened) = opened.remove(id) else { continue };
+        let descriptors = Vec::from_iter(ids.iter().filter(|it| it.1 == *id).map(|it| it.0));
+        let is_needed = may_be_left_unwritten(&opened);
+        let output = examine(&descriptors, opened);
+        (is_complete, has_others) = (is_complete && (output.is_some() || !is_needed), has_others || output.is_none());
+        outputs.extend(output);
+    }
+    // A child, or a mapped index such as SQLite's, would go on using the machine's file, which lags behind the job's.
+    let stays = |it: &mut Output| has_others && !(it.is_written_again() && it.descriptors.len() == 1);
+    is_complete &= outputs.extract_if(.., stays).filter(|it| may_be_left_unwritten(&it.opened)).count() == 0;
+    (outputs, is_complete)
+}
+
+fn may_be_left_unwritten(opened: &Opened) -> bool {
+    opened.is_in_workspace && (opened.is_new || early::is_output(opened.flags))
 }
 
 impl Files {
@@ -80,41 +198,121 @@ impl Files {
         if opened.is_empty() && !crate::early_files::has_opened() {
             return;
         }
-        let is_open = |it: &Opened| it.id.is_some() && (0..DESCRIPTORS_MAX).any(|number| id_of(number) == it.id);
-        let still_open = opened.into_iter().filter(|(_, it)| is_open(it));
-        let outputs: Vec<_> = still_open.map(|(number, it)| examine(number, it)).collect();
+        let open = holdfast_rank::outcome_bytes(Kind::OpenOutputs as u8, || frame(&still_open(opened)));
+        let (outputs, is_complete): (Vec<Output>, bool) = script::receive(&open[..]).expect("it was recorded so");
+        let found = Vec::from_iter(outputs.iter().map(|it| (!it.is_written_again()).then(|| self.find(it))));
+        let live = || found.iter().map(|it| it.is_none_or(|it| it.is_ok_and(|it| it.is_usable)).into()).collect();
+        let verdicts = holdfast_rank::outcome_bytes(Kind::AdoptedOutputs as u8, live);
+        let stays =
+            outputs.iter().zip(&verdicts).any(|(it, verdict)| *verdict == 0 && may_be_left_unwritten(&it.opened));
         // Tells a replay that it need write none of them on its machine.
-        holdfast_rank::outcome(Kind::EarlyOutputs as u8, || [outputs.iter().all(Option::is_some).into()]);
-        let found = || frame(&Vec::from_iter(outputs.into_iter().flatten()));
-        let recorded = holdfast_rank::outcome_bytes(Kind::AdoptedOutputs as u8, found);
-        for output in decode(&recorded) {
-            // The folder may be the machine's alone.
-            self.adopt(output).ok();
+        holdfast_rank::outcome(Kind::EarlyOutputs as u8, || [(is_complete && !stays).into()]);
+        for ((output, found), verdict) in outputs.iter().zip(found).zip(verdicts) {
+            let adopted = match found {
+                // The folder may be the machine's alone.
+                None => self.write_again(output).or(Ok(())),
+                Some(Ok(found)) if verdict == 1 => self.take_over(output, found),
+                Some(found) => Ok(_ = found.map(|it| self.operate(it.descriptor, Operation::Close))),
+            };
+            if let Err(error) = adopted {
+                let (rank, name) = (self.rank, shown(&output.opened.path));
+                holdfast_rank::abort(1, &format!("rank {rank} cannot hand {name} over to the launcher: {error}"));
+            }
         }
     }
 
-    fn adopt(&mut self, (descriptor, path, flags, mode, position, bytes): Output) -> Result<()> {
-        let flags = match flags & !libc::O_EXCL | libc::O_CREAT {
+    fn write_again(&mut self, output: &Output) -> Result<()> {
+        let flags = match output.opened.flags & !libc::O_EXCL | libc::O_CREAT {
             flags if only_appends(flags) => flags & !libc::O_TRUNC,
             flags if flags & libc::O_APPEND != 0 => flags | libc::O_TRUNC,
             flags => flags,
         };
-        let opened = self.at_launcher(&path, NameOperation::Open { flags, mode })? as c_int;
-        self.descriptors[&opened].borrow_mut().is_adopted = true;
+        let opened = self.at_launcher(&output.opened.path, NameOperation::Open { flags, mode: output.mode })? as c_int;
+        let from = Vec::from_iter(output.bytes.as_deref());
+        self.operate(opened, Operation::Write { from, at: None, flags: 0 })?;
+        self.put_in_place(output, opened, Adopted::Own)
+    }
+
+    /// Opens the launcher's file of that name.
+    fn find(&mut self, output: &Output) -> Result<Found> {
+        // A network file system may not have had the writes yet.
+        borrowed(output.descriptors[0].0).and_then(rustix::fs::fdatasync).ok();
+        let (Opened { path, flags, is_new, is_in_workspace }, before) = (&output.opened, output.on_machine());
+        let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_APPEND);
+        let (opened, is_made) = match self.at_launcher(path, NameOperation::Open { flags, mode: 0 }) {
+            Err(Errno::NOENT) if *is_new && *is_in_workspace => {
+                let flags = flags | libc::O_CREAT | libc::O_EXCL;
+                (self.at_launcher(path, NameOperation::Open { flags, mode: output.mode }), true)
+            }
+            opened => (opened, false),
+        };
+        let descriptor = opened? as c_int;
+        let handle = self.handle_of(descriptor).ok_or(Errno::BADF)?;
+        let status = self.client.status(handle)?;
+        // Machines that were made from one image have the same inodes. Another rank may be writing meanwhile.
+        let is_same = before.ok().zip(output.on_machine().ok()).is_some_and(|(before, after)| {
+            before.st_ino == status.id.inode && (modified(&before)..=modified(&after)).contains(&status.modified)
+        });
+        Ok(Found { descriptor, handle, is_made, is_usable: is_made || is_same })
+    }
+
+    fn take_over(&mut self, output: &Output, Found { descriptor, handle, is_made, .. }: Found) -> Result<()> {
+        if is_made {
+            self.copy_to_launcher(output, handle)?;
+        }
+        self.operate(descriptor, Operation::SetFlags(output.opened.flags))?;
+        let is_emptied = output.opened.flags & (libc::O_TRUNC | libc::O_EXCL) != 0;
+        self.put_in_place(output, descriptor, if is_made || is_emptied { Adopted::Own } else { Adopted::Common })
+    }
+
+    /// What was too long to record a replay has written again, or else its requests differ.
+    fn copy_to_launcher(&mut self, output: &Output, handle: Handle) -> Result<()> {
+        self.client.resize(handle, output.size, false)?;
+        if let Some(bytes) = &output.bytes {
+            self.client.write(handle, Some(0), bytes)?;
+        } else {
+            let file = open_to_read(output.descriptors[0].0)?;
+            for offset in (0..output.size).step_by(PIECE as usize) {
+                let mut piece = vec![0; PIECE.min(output.size - offset) as usize];
+                rustix::io::pread(&file, &mut piece[..], offset)?;
+                if piece.iter().any(|&byte| byte != 0) {
+                    self.client.write(handle, Some(offset), &piece)?;
+                }
+            }
+        }
+        self.client.request(&Request::Settle).map(drop)
+    }
+
+    /// Gives the program's descriptors the job's file that is `opened`, with their position and their locks.
+    fn put_in_place(&mut self, output: &Output, opened: c_int, how: Adopted) -> Result<()> {
+        self.descriptors[&opened].borrow_mut().adopted = Some(how);
+        let first = output.descriptors[0].0;
         // In the agent's folder it would be taken for a lost file.
-        let local = rustix::fs::readlink(format!("/proc/self/fd/{descriptor}"), []).unwrap_or_default();
+        let local = rustix::fs::readlink(format!("/proc/self/fd/{first}"), []).unwrap_or_default();
         if local.as_bytes().starts_with(holdfast_rank::scratch_dir().join("").as_os_str().as_bytes()) {
             rustix::fs::unlink(local).ok();
         }
-        self.operate(opened, Operation::Write { from: vec![&bytes], at: None, flags: 0 })?;
-        self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
-        if opened != descriptor {
-            self.operate(
-                opened,
-                Operation::DuplicateTo { target: descriptor, close_on_exec: flags & libc::O_CLOEXEC != 0 },
-            )?;
+        // A child may share that lock.
+        borrowed(first).and_then(|file| rustix::fs::flock(file, FlockOperation::Unlock)).ok();
+        self.operate(opened, Operation::Seek { offset: output.position as i64, from: libc::SEEK_SET })?;
+        for &(target, close_on_exec) in &output.descriptors {
+            self.operate(opened, Operation::DuplicateTo { target, close_on_exec })?;
+        }
+        if output.descriptors.iter().all(|it| it.0 != opened) {
             self.operate(opened, Operation::Close)?;
         }
-        Ok(())
+        let handle = self.handle_of(first).ok_or(Errno::BADF)?;
+        output.locks.iter().try_for_each(|lock| self.client.lock(handle, *lock, false))
     }
+}
+
+/// The launcher's file for an [`Output`].
+#[derive(Clone, Copy)]
+struct Found {
+    descriptor: c_int,
+    handle: Handle,
+    /// It had none.
+    is_made: bool,
+    /// Only this may differ in a replay.
+    is_usable: bool,
 }

@@ -14,6 +14,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::names::{Verdict, shown};
+use super::outputs::Adopted;
 use super::{Files, SHARED_MEMORY_NOTICE};
 use crate::Kind;
 
@@ -77,7 +78,7 @@ impl Files {
 
     /// The machine's file for one that was adopted as the process joined. Stores to it must not be lost in silence: so that is
     /// the launcher's own file, or has no name, or lies in a temporary folder.
-    pub(super) fn give_back(&mut self, handle: Handle, given: &[u8]) -> Result<File> {
+    pub(super) fn give_back(&mut self, handle: Handle, given: &[u8], how: Adopted) -> Result<File> {
         self.note_read(given);
         let path = self.launchers_name(given);
         // The answer follows all that the rank has written.
@@ -87,7 +88,14 @@ impl Files {
         let own = here.as_ref().ok().and_then(|file| rustix::fs::fstat(file).ok());
         let is_same = own.is_some_and(|own| own.st_ino == status.id.inode);
         let is_usable = is_same || own.is_some() && !self.places.is_in_directory(&path);
-        if status.links > 0 && !(named.is_ok_and(|named| named.id == status.id) && recorded(is_usable)) {
+        let mut is_first = false;
+        let mut usable_at_first = || {
+            holdfast_rank::outcome(Kind::MachineFile as u8, || {
+                is_first = true;
+                [is_usable.into()]
+            })
+        };
+        if status.links > 0 && !(named.is_ok_and(|named| named.id == status.id) && usable_at_first() == [1]) {
             return Err(self.refuse_mapping(given));
         }
         self.report(format!(
@@ -95,6 +103,17 @@ impl Files {
             shown(given)
         ));
         super::machine_files::watch();
+        if how == Adopted::Common && status.links > 0 {
+            // The record is durable by this answer, and so before any store. Putting the file back would undo other ranks'.
+            self.client.request(&Request::Settle)?;
+            let (rank, name) = (self.rank, shown(given));
+            return here.ok().filter(|_| is_first && is_same).ok_or_else(|| {
+                holdfast_rank::abort(
+                    1,
+                    &format!("rank {rank} cannot map {name} again for writing, since it is not protected"),
+                )
+            });
+        }
         let pieces = self.read_pieces(handle, status.size)?;
         let file = match here {
             _ if status.links == 0 => rustix::fs::memfd_create(c"shared", MemfdFlags::CLOEXEC)?.into(),

@@ -2,9 +2,13 @@
 
 use holdfast_files::wire::Creation;
 use libc::c_int;
+use rustix::fs::OFlags;
+use rustix::io::{Errno, Result};
 use std::cell::RefCell;
+use std::os::fd::AsRawFd;
+use std::rc::Rc;
 
-use super::{Backing, Description, Operation};
+use super::{Backing, Description, Operation, borrowed, on_placeholder};
 use crate::files::Files;
 use crate::files::names::shown;
 use crate::files::places::tidy;
@@ -30,6 +34,37 @@ impl Files {
             _ => return,
         };
         self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), creation));
+    }
+
+    /// Makes each descriptor of a file in `/dev/shm`, or of an adopted one, the kernel's.
+    pub(super) fn hand_to_kernel(&mut self, descriptor: c_int, shared: Rc<RefCell<Description>>) -> Result<()> {
+        if shared.borrow().adopted.is_some() {
+            self.follow_renaming(descriptor);
+        }
+        let position = self.position(&mut shared.borrow_mut())?;
+        let file = match &*shared.borrow() {
+            Description { backing: Backing::Job { handle, path, .. }, flags, is_new, adopted, .. }
+                if flags & libc::O_ACCMODE == libc::O_RDWR =>
+            {
+                let file = match *adopted {
+                    Some(how) => self.give_back(*handle, path, how),
+                    None => self.move_to_machine(*handle, path, *is_new),
+                }?;
+                rustix::fs::fcntl_setfl(&file, OFlags::from_bits_retain((flags & libc::O_APPEND) as u32))?;
+                file
+            }
+            _ => return Err(Errno::ACCESS),
+        };
+        rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(position))?;
+        let duplicates = self.descriptors.iter().filter(|(_, other)| Rc::ptr_eq(other, &shared));
+        let duplicates: Vec<c_int> = duplicates.map(|(number, _)| *number).collect();
+        drop(shared);
+        for number in duplicates {
+            let flags = if rustix::io::fcntl_getfd(borrowed(number)?)?.is_empty() { 0 } else { libc::O_CLOEXEC };
+            on_placeholder(libc::SYS_dup3, [file.as_raw_fd(), number, flags])?;
+            self.forget(number as u32..=number as u32);
+        }
+        Ok(())
     }
 
     /// Has the descriptors of `name` lead to the file that is this rank's by that name now, which is made if need be.

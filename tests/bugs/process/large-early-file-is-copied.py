@@ -1,0 +1,32 @@
+#!/usr/bin/env python3
+# Bug S40.
+"""A large file that was made before joining, in a folder that each machine has for itself, must outlast that machine."""
+import sys
+sys.dont_write_bytecode = True
+from harness import *
+
+PYTHON = "/usr/bin/python3" if Path("/usr/bin/python3").exists() else sys.executable
+PROGRAM = """store, contents = open("{}/store", "w+b", 0), b"a" * 20000000 + bytes(3000000) + b"z" + bytes(3000000)
+store.write(contents)
+if "twice" in __import__("sys").argv: other = open(store.name)
+exec(open("{}/reads_before_joining.py").read())
+store.seek(0)
+print(store.read() == contents)
+"""
+
+
+def test(folder):
+    cwd, local = fresh(folder, "run"), fresh(folder, "local")
+    for name, text in {"restart": "0", "hold": "", "model.py": PROGRAM.format(local, HERE)}.items():
+        (cwd / name).write_text(text)
+    pool = Pool(folder, machines=4, slots=1, setup=lambda _: f"mount -t tmpfs local {local}")
+    job = Job(cwd, "-n", 1, "--checkpoint-every", "1s", PYTHON, "model.py", *sys.argv[1:], pool=pool)
+    job.until("it holds, and is saved", lambda: "holding" in job.stdout and job.events("saved"))
+    pool.crash(job.where(0)["machine"])
+    job.until_event("lost")
+    (cwd / "hold").unlink()
+    wait_for("the job's end, or a refusal", lambda: job.process.poll() is not None or "cannot open" in job.stderr)
+    return (job.wait(0), job.stdout) == (0, "holding\ntotal 10\nTrue\n"), f"exit code {job.wait(0)}; {job.last_words()}"
+
+
+main(test)
