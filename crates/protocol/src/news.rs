@@ -46,6 +46,8 @@ pub(crate) struct News {
     unstarted: BTreeMap<(Rank, Epoch), (MachineId, Origin)>,
     /// Moves that were told without their machine's word, which may still come.
     presumed: BTreeSet<(Rank, Epoch)>,
+    /// Processes whose machine was said to be lost before they were said to run. Its word may still come, and is too late.
+    overtaken: BTreeSet<(Rank, Epoch)>,
     /// Restored processes that have not been said to have caught up.
     replaying: BTreeMap<Rank, (Epoch, MachineId)>,
     held: BTreeMap<(Rank, Epoch), (Millis, MachineId, Vec<RankEvent>)>,
@@ -73,8 +75,9 @@ impl News {
 
     pub fn lost(&mut self, lost: MachineId, now: Millis) {
         self.presume_moves(.., |machine| machine == lost, now);
-        self.unstarted.retain(|_, (machine, _)| *machine != lost);
+        let untold: Vec<_> = self.unstarted.extract_if(.., |_, (machine, _)| *machine == lost).map(|it| it.0).collect();
         self.release(now);
+        self.overtaken.extend(untold);
         self.ready.push_back(Event::Lost(lost));
     }
 
@@ -124,6 +127,9 @@ impl News {
             }
             self.unstarted.extract_if(earlier, |_, _| true).for_each(drop);
             for what in events.drain(..) {
+                if matches!(what, RankEvent::Restored { .. }) && self.overtaken.remove(&(rank, epoch)) {
+                    continue;
+                }
                 if matches!(what, RankEvent::Started { .. } | RankEvent::Restored { .. } | RankEvent::Moved { .. }) {
                     self.unstarted.remove(&(rank, epoch));
                     self.ready.extend(self.rollback.before_start(rank, epoch));
@@ -200,6 +206,16 @@ mod tests {
         news.rolled_back(&[Rank(5)], 0);
         news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Moved { pid: 9 }, 1);
         assert_eq!(told(&mut news), ["1 Moved { pid: 0 }", "RolledBack([Rank(5)])"]);
+    }
+
+    #[test]
+    fn a_restore_is_not_told_after_the_loss_of_its_machine() {
+        let mut news = News::default();
+        news.unstarted.insert((Rank(0), Epoch(1)), (MachineId(1), Origin::Failure));
+        news.lost(MachineId(1), 0);
+        news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::Restored { pid: 7, checkpoint: CheckpointId(4) }, 1);
+        news.report(Rank(0), Epoch(1), MachineId(1), RankEvent::CaughtUp, 1);
+        assert_eq!(told(&mut news).len(), 1);
     }
 
     #[test]
