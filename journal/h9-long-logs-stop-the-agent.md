@@ -20,8 +20,9 @@ The bytes of a journal over 256 KiB now go ahead of its packet in frames of thei
 does not copy them, and the receiver does as they come. The start copies them once, not twice. The test is `long_journals_go_ahead_of_their_packet_…`.
 `tests/bugs/replay/journal-without-checkpoint.py` then held in its one run, with a longest standstill of 0.6 s.
 
-**What remains.** The rank's new machine still writes the whole journal to the replay tape in one turn (`tape_of` in `agent/src/job/processes.rs`), and
-a journal that goes to disk is still encoded at once. So a longer journal, or a slower machine, can still show the bug, and the script stays marked as expected to fail.
+That standstill was the rank's new machine writing the whole journal to the replay tape in one turn, so a longer journal or a slower machine could still show the bug. The thread that starts processes
+now writes it, just before the start (`agent/src/spawner.rs`); other starts on that machine wait meanwhile. The longest standstill fell from 776 ms to under the 300 ms from which one is logged.
+The script is now an ordinary test, and also fails if that agent works for half a second in one turn. A journal that goes to disk is encoded by the thread that writes it.
 
 **Attacked** with transfers that lack their first or last frames, which found [X114](x114-cut-transfer-of-a-journal.md). As before, nothing bounds what is kept of an unfinished packet.
 But only a peer with the pool's secret can send one, and it is freed when that peer is forgotten.

@@ -1,9 +1,10 @@
 //! Starts ranks' processes, on a thread of its own: a start on a busy core can take longer than a machine may be silent.
 
 use holdfast_files::RankSupervisor;
+use holdfast_protocol::rope::Rope;
 use holdfast_protocol::{JobId, MachineId};
 use holdfast_sandbox::{Access, Grants, Sandbox, Support};
-use holdfast_shm::descriptors;
+use holdfast_shm::{Arena, Cursor, Pressure, descriptors};
 use holdfast_wire::Program;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, setrlimit};
@@ -40,6 +41,22 @@ pub(crate) struct Spawn {
     pub replays: bool,
     /// Whether the snapshot buffer holds an image to go on from.
     pub restored: bool,
+    pub replay: Replay,
+}
+
+/// What a process is to replay, and the empty tape for it. A long journal takes longer to copy than the event loop may stand still.
+pub(crate) struct Replay {
+    pub arena: Arc<Arena>,
+    pub tape: Cursor,
+    pub journal: Rope,
+}
+
+impl Replay {
+    fn write(&mut self) {
+        let pieces = std::mem::take(&mut self.journal).into_pieces();
+        pieces.for_each(|piece| self.tape.write(&self.arena, &piece, Pressure::Spill));
+        self.tape.publish(&self.arena);
+    }
 }
 
 #[derive(Clone)]
@@ -76,7 +93,8 @@ impl Spawner {
             if let Err(error) = check_confinement(&installation, &confinement) {
                 tracing::warn!("{error}");
             }
-            for spawn in receiver {
+            for mut spawn in receiver {
+                spawn.replay.write();
                 let (job, serial) = (spawn.job, spawn.serial);
                 mailbox.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
             }

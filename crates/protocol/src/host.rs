@@ -11,6 +11,7 @@ use crate::journal::Piece;
 use crate::manifest::{Manifest, Parcel, Seed, Snapshot};
 use crate::pool::{Change, Crash, Decree, JobSpec, MachineSpec, Pool};
 use crate::provenance::Provenance;
+use crate::rope::Rope;
 use crate::write_numbers::Writes;
 
 /// Links to other nodes, and the ledger.
@@ -97,8 +98,8 @@ pub struct Start<'a> {
     pub manifest: &'a Manifest,
     /// What was fetched before that, if anything: the first part of the same logs.
     pub earlier: Option<&'a Manifest>,
-    /// The outcomes after the manifest's, in pieces.
-    pub replay: &'a [&'a [u8]],
+    /// The outcomes after the manifest's.
+    pub replay: Rope,
     /// As [`Mark::polled`](crate::journal::Mark::polled).
     pub polled: u64,
     /// The rank has run before, so its receive buffers may hold what it has yet to cause again. It must then serve no

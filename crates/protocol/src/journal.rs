@@ -76,12 +76,12 @@ impl Journal {
 
     /// The outcomes from an offset that it [`covers`](Journal::covers).
     pub fn bytes_from(&self, offset: Offset) -> Vec<u8> {
-        self.slices_from(offset).concat()
+        self.bytes.slices((offset - self.start) as usize).collect::<Vec<_>>().concat()
     }
 
     /// The same without a copy.
-    pub fn slices_from(&self, offset: Offset) -> Vec<&[u8]> {
-        self.bytes.slices((offset - self.start) as usize).collect()
+    pub fn rope_from(&self, offset: Offset) -> Rope {
+        self.bytes.suffix((offset - self.start) as usize)
     }
 
     /// For a transport that carries them apart from the rest, and puts them back.

@@ -33,7 +33,9 @@ impl Rope {
         self.chunks.into_iter().map(move |chunk| Bytes::from_owner(Shared(chunk)).slice(std::mem::take(&mut skip)..))
     }
 
-    pub(crate) fn len(&self) -> usize {
+    /// In bytes.
+    #[expect(clippy::len_without_is_empty, reason = "nobody asks")]
+    pub fn len(&self) -> usize {
         self.chunks.last().map_or(0, |last| (self.chunks.len() - 1) * CHUNK + last.len()) - self.skipped
     }
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Bug H9. Expected to fail.
-"""A rank that cannot be checkpointed is restored with 1.1 GB of determinants. An agent may stand still to copy them, and be given up in turn.
+# Bug H9.
+"""A rank that cannot be checkpointed is restored with 1.1 GB of determinants. No agent must stand still to copy them, and be given up in turn.
 
 It takes about two minutes, and needs 10 GB of memory and 6 GB of disk.
 """
@@ -26,6 +26,10 @@ def test():
         longest = f"the longest standstill of an agent was {max(stalls, default=0)} ms"
         if others():
             return False, f"{victim} was destroyed, and then the healthy {', '.join(others())} given up too; {longest}"
+        # Whether that is long enough to be given up depends on the host. Processor time does not count the waits of a busy one.
+        turns = re.findall(r"stood still milliseconds=\d+ ran=(\d+)", pool.log(job.place(0)["machine"]))
+        if (work := max(map(int, turns), default=0)) >= 500:
+            return False, f"the rank's new agent worked for {work} ms in one turn"
     return True, f"only the destroyed machine was given up; {longest}"
 
 

@@ -4,7 +4,7 @@ use holdfast_protocol::host::{Exit, Gauges, LogLimits, Processes, Report, Space,
 use holdfast_protocol::manifest::Snapshot;
 use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
-use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port, Pressure, Ticket, collect_outcomes};
+use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port, Ticket, collect_outcomes};
 use holdfast_wire::encode;
 use mio::Interest;
 use mio::unix::SourceFd;
@@ -24,7 +24,7 @@ use crate::child::{Child, Dying};
 use crate::idleness::{idle_time, user_time};
 use crate::log::Log;
 use crate::runnable::Runnable;
-use crate::spawner::Spawn;
+use crate::spawner::{Replay, Spawn};
 
 /// The lanes that the agent writes for a rank.
 const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
@@ -41,12 +41,11 @@ fn received(to: Rank, port: Port) -> Stream {
     Stream { from: Rank(port.peer), to, lane: port.lane }
 }
 
-fn tape_of(arena: &Arena, pieces: &[&[u8]]) -> Cursor {
-    let head = Cursor::new_tape(arena, 0);
-    let mut writer = head;
-    pieces.iter().for_each(|piece| writer.write(arena, piece, Pressure::Spill));
-    writer.publish(arena);
-    head
+/// Tells a process where the logs end that it writes itself.
+fn post_logs(arena: &Arena, process: &mut Process, logs: &[(Stream, Log)]) {
+    for (stream, log) in logs.iter().filter(|(stream, _)| !AGENTS_LANES.contains(&stream.lane)) {
+        process.post(arena, &Mail::Log(Port { peer: stream.to.0, lane: stream.lane }, log.tail));
+    }
 }
 
 fn file_of(ticket: &Ticket) -> io::Result<OwnedFd> {
@@ -82,8 +81,8 @@ impl Job {
             mail: Channel::new(&arena),
             notes: Channel::new(&arena),
             journal: Cursor::new_tape(&arena, 0),
-            journal_end: start.manifest.journal + start.replay.iter().map(|piece| piece.len() as u64).sum::<u64>(),
-            replay: tape_of(&arena, start.replay),
+            journal_end: start.manifest.journal + start.replay.len() as u64,
+            replay: Cursor::new_tape(&arena, 0),
             connections: Default::default(),
             sockets_channel: sockets_channel.into(),
             sockets_are_watched: false,
@@ -105,9 +104,7 @@ impl Job {
             unfit: None,
             own_signal: None,
         };
-        for (stream, log) in logs.iter().filter(|(stream, _)| !AGENTS_LANES.contains(&stream.lane)) {
-            process.post(&arena, &Mail::Log(Port { peer: stream.to.0, lane: stream.lane }, log.tail));
-        }
+        post_logs(&arena, &mut process, &logs);
         if !start.manifest.exited {
             let ticket = Ticket {
                 rank: rank.0,
@@ -137,6 +134,7 @@ impl Job {
                 output: [stdout?, stderr?],
                 replays: start.replays,
                 restored: start.manifest.image.is_some(),
+                replay: Replay { arena, tape: process.replay, journal: start.replay.clone() },
             });
             self.spawning += 1;
         }

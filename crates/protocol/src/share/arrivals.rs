@@ -57,7 +57,7 @@ impl Share {
             epoch: post.epoch,
             manifest,
             earlier,
-            replay: &journal.slices_from(manifest.journal),
+            replay: journal.rope_from(manifest.journal),
             polled: tip.polled,
             replays: Tenant::replays(context, post.epoch),
         };

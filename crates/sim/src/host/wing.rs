@@ -151,7 +151,7 @@ impl Wing {
 
 impl Processes for Wing {
     fn start(&mut self, Start { rank, epoch, manifest, earlier, replay, polled, .. }: Start<'_>) -> Result<(), String> {
-        let replay = &replay.concat();
+        let replay = &replay.into_pieces().collect::<Vec<_>>().concat();
         let fetched = self.fetched.remove(&rank).unwrap_or_default();
         // Some find out at once, and some only when the process starts.
         if self.unfit && rank.0.is_multiple_of(2) {
