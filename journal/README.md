@@ -213,6 +213,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X114: a journal whose transfer was cut could pass for a whole one](x114-cut-transfer-of-a-journal.md)
 - [X220: a shortage could leave the home folder unguarded](x220-account-lookup-fails.md)
 - [X221: the start of a long packet could take the next packet for its end](x221-cut-transfer-of-a-packet.md)
+- [X310: in the home folder, a child that outlived its agent could write no file](x310-child-outlives-agent.md)
+- [X311: in the home folder, a signal made a restored rank's `open` fail](x311-open-interrupted-in-home.md)
 
 **Legal programs went wrong**
 

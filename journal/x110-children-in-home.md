@@ -15,6 +15,9 @@ its calls are passed to the guard first. Its descendants are told by their `RLIM
 once with the job's directory for a home folder. 22 held; the others need a socket, or a name after the launcher's end, which X40 refuses.
 
 **Cost,** only for a job that may write in a home folder itself. A thread for each rank. A call that makes a name on the rank's machine waits for it, and once the rank has been
-restored so does each `open` there. A signal can interrupt such a call as in [L112](l112-command-calls-interrupted.md). In a process that outlives its agent they fail with `ENOSYS`.
+restored so does each `open` there. A signal can interrupt such a call of a child or of the loader, as in [L112](l112-command-calls-interrupted.md).
 
 **Rejected.** A filter that each child installs would miss all that happens before the rank joins.
+
+**Attacked** as root and without privileges: links, renames and exchanges of hidden files, paths through `/proc`, devices, and races on the caller's memory, folders and descriptors.
+None got through, and modes and owners were right. Ordinary jobs met [X310](x310-child-outlives-agent.md) and [X311](x311-open-interrupted-in-home.md).

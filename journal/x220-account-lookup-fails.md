@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/security/account-lookup-fails.py`.
 
 **Cost.** None.
+
+**Attacked** by reading. No lookup is left once a policy is made. An error other than a shortage still counts as no account, but a job cannot cause one.

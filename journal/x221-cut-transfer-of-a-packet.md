@@ -9,3 +9,5 @@
 **Test.** `the_start_of_a_long_packet_…` in `wire/src/transport.rs`.
 
 **Cost.** Eight bytes for a packet of over 8 MiB. The wire format of those changed.
+
+**Attacked** by reading. Two packets could be mixed only if the end of one and the start of the next were both lost while the receiver kept its part, but it drops that when it forgets a peer.

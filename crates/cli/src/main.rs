@@ -52,6 +52,9 @@ fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|word| word == holdfast_files::KEEPER_ARGUMENT) {
         return holdfast_files::keep_locks(keeper::follow).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
     }
+    if std::env::args_os().nth(1).is_some_and(|word| word == holdfast_files::RELAY_ARGUMENT) {
+        return holdfast_files::relay_calls().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    }
     let outline = Arguments::command().ignore_errors(true).try_get_matches().unwrap_or_default();
     for (name, value) in outline.subcommand().into_iter().flat_map(current_pool::variables) {
         // SAFETY: there is no other thread yet.

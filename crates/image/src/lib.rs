@@ -23,11 +23,12 @@ pub mod stack;
 mod threads;
 
 use std::ops::Range;
-use std::os::fd::{BorrowedFd, RawFd};
+use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
 pub use holdfast_image_format::addresses::RESERVED;
 pub use holdfast_image_format::kernel::RESTORE_FAILED;
 use holdfast_image_format::syscall;
+use rustix::fs::{Mode, OFlags};
 
 use crate::attributes::Attributes;
 use crate::draft::Draft;
@@ -139,4 +140,9 @@ fn give_up(failure: Failure) -> ! {
             let _ = syscall!(libc::SYS_exit_group, RESTORE_FAILED);
         }
     }
+}
+
+/// As `rustix::fs::open`, for what is no pipe. Under a seccomp supervisor, a signal can interrupt any `open`.
+pub fn open(path: impl rustix::path::Arg, flags: OFlags, mode: Mode) -> rustix::io::Result<OwnedFd> {
+    path.into_with_c_str(|path| rustix::io::retry_on_intr(|| rustix::fs::open(path, flags, mode)))
 }

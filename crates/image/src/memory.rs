@@ -216,7 +216,7 @@ impl Saver<'_, '_> {
     /// Saves the file behind a private mapping of which there is no [`unwritten_view`]. Gives its length.
     fn save_behind_written(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<u64, Failure> {
         const STEP: u64 = BOUNCE_BYTES as u64 / 2;
-        let memory = rustix::fs::open(c"/proc/self/mem", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok();
+        let memory = crate::open(c"/proc/self/mem", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).ok();
         let (start, mut done) = (mapping.addresses.start, mapping.addresses.start);
         let in_file = |address: u64| mapping.offset + (address - start);
         pages.each_written(mapping.addresses, &mut |run| {

@@ -11,7 +11,7 @@ use rustix::io::{Errno, Result};
 pub const PATH_MAX: usize = 4096;
 
 pub fn open(path: impl rustix::path::Arg) -> Result<OwnedFd> {
-    rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
+    crate::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty())
 }
 
 /// Reads as much of a file as fits.

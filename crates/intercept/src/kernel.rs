@@ -11,7 +11,41 @@ pub(crate) type Arguments = [usize; 6];
 /// # Safety
 /// The arguments must be valid for the call.
 #[inline]
-pub(crate) unsafe fn call(number: c_long, [a, b, c, d, e, f]: Arguments) -> Result<usize> {
+pub(crate) unsafe fn call(number: c_long, arguments: Arguments) -> Result<usize> {
+    loop {
+        // SAFETY: the caller says so.
+        match unsafe { call_once(number, arguments) } {
+            Err(Errno::INTR) if waits_only_for_supervisor(number, arguments) => {}
+            result => return result,
+        }
+    }
+}
+
+/// Whether no signal would interrupt this call, but for the seccomp supervisor that a job in the home folder has.
+#[cold]
+fn waits_only_for_supervisor(number: c_long, [a, b, ..]: Arguments) -> bool {
+    use libc::*;
+    #[rustfmt::skip]
+    const CHANGES: [c_long; 14] = [
+        SYS_mkdir, SYS_mkdirat, SYS_mknodat, SYS_symlink, SYS_symlinkat, SYS_link, SYS_linkat, SYS_rename,
+        SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat, SYS_rmdir, SYS_truncate,
+    ];
+    let (folder, path) = match number {
+        libc::SYS_open | libc::SYS_creat => (AT_FDCWD as usize, a),
+        libc::SYS_openat | libc::SYS_openat2 => (a, b),
+        _ => return CHANGES.contains(&number),
+    };
+    let mut status = <stat as Plain>::zeroed();
+    // SAFETY: the kernel checks the path, and writes one structure.
+    unsafe { call_once(SYS_newfstatat, [folder, path, &raw mut status as usize, 0, 0, 0]) }.ok();
+    // A pipe waits for its other end, and a program may limit that wait by an alarm.
+    status.st_mode & S_IFMT != S_IFIFO
+}
+
+/// # Safety
+/// As for [`call`].
+#[inline]
+unsafe fn call_once(number: c_long, [a, b, c, d, e, f]: Arguments) -> Result<usize> {
     let result: isize;
     // SAFETY: this is Linux's convention on x86-64, and the caller vouches for the rest.
     unsafe {

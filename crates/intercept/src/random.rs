@@ -30,7 +30,7 @@ pub(crate) fn derive_from(seed: impl Hash) {
     // A process that has not attached passes its ticket on, and may start the same helper many times.
     let starts = holdfast_rank::scratch_dir().join(format!("starts-{seed:016x}"));
     let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE | OFlags::CLOEXEC;
-    let starts = rustix::fs::open(starts, flags, Mode::RUSR | Mode::WUSR);
+    let starts = holdfast_rank::open(starts, flags, Mode::RUSR | Mode::WUSR);
     let count = starts.and_then(|file| rustix::io::write(&file, &[0]).and_then(|_| rustix::fs::tell(&file)));
     DERIVED.store(mix((seed, count.unwrap_or(1))) | 1, Relaxed);
 }

@@ -100,7 +100,7 @@ fn greeting() -> io::Result<Greeting> {
         libraries: loaded::own_folder().into(),
         stack_limit: process::getrlimit(Resource::Stack).current,
     };
-    let listing = rustix::fs::open(c"/proc/self/fd", OFlags::CLOEXEC, rustix::fs::Mode::empty())?;
+    let listing = holdfast_rank::open(c"/proc/self/fd", OFlags::CLOEXEC, rustix::fs::Mode::empty())?;
     let numbers =
         rustix::fs::Dir::new(listing)?.filter_map(|entry| entry.ok()?.file_name().to_str().ok()?.parse().ok());
     let descriptors = numbers.filter_map(examine).collect();

@@ -42,7 +42,7 @@ pub(crate) fn meet() {
     if SHELLS.contains(&&*name) && std::env::var_os("HOLDFAST_SCRIPTS").is_none_or(|place| place != "machine") {
         hand_to_launcher();
     }
-    let noted = rustix::fs::open(first_wrapper(), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR);
+    let noted = holdfast_rank::open(first_wrapper(), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR);
     let line = format!("{} {name}", rustix::process::getpid().as_raw_pid());
     IS_FIRST.store(noted.and_then(|file| files::write_all(file, line.as_bytes())).is_ok(), Relaxed);
 }
@@ -139,7 +139,7 @@ fn use_copy_if_changed(invocation: &mut Invocation, program: &[u8], is_replay: b
         let copy = folder.join(path.file_name().unwrap_or_default());
         std::fs::create_dir(folder)?;
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC;
-        files::write_all(rustix::fs::open(&copy, flags, Mode::RWXU)?, program)?;
+        files::write_all(holdfast_rank::open(&copy, flags, Mode::RWXU)?, program)?;
         invocation.executable = copy.into_os_string().into_vec().into();
     }
     Ok(())

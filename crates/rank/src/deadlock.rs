@@ -129,7 +129,7 @@ pub(crate) fn is_blocked(thread: Pid) -> bool {
 }
 
 fn open(path: &str) -> Option<OwnedFd> {
-    rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()
+    crate::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 
 fn state(thread: &str, turns: &[&AtomicU32]) -> Option<State> {

@@ -76,7 +76,7 @@ impl Opened {
 /// None unless it is a regular file that can be read.
 fn identify(path: &Path) -> Option<Identity> {
     let status = rustix::fs::stat(path).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
-    let file = rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let file = crate::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
     let size = status.st_size as u64;
     let (mut hasher, mut piece) = (crc32fast::Hasher::new(), vec![0; size.min(PIECE) as usize]);
     let (count, last) = (size.div_ceil(PIECE).min(PIECES), size.saturating_sub(PIECE));

@@ -34,7 +34,7 @@ mod waiting;
 pub use exec::{Borrowed, luggage, prepare_exec, prepare_exec_again};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
-pub use holdfast_image::{entry_point, has_started_threads, parent_name, stack, thread_name};
+pub use holdfast_image::{entry_point, has_started_threads, open, parent_name, stack, thread_name};
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
@@ -308,7 +308,7 @@ pub fn scratch_dir() -> PathBuf {
 
 /// [`scratch_dir`] and [`launched`], also for a child that has not inherited the rank's descriptors.
 pub fn scratch_dir_and_launch_of_group() -> Option<(PathBuf, f64)> {
-    use rustix::fs::{Mode, OFlags, open};
+    use rustix::fs::{Mode, OFlags};
     let leaders = || format!("/proc/{}/fd/{}", rustix::process::getpgrp().as_raw_pid(), descriptors::TICKET);
     let ticket = link::read_ticket()
         .or_else(|| link::ticket_in(open(leaders(), OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok()?))?;

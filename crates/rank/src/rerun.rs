@@ -8,9 +8,10 @@
 //! At its end a rank leaves a file there whose name sums up all that it has sent and how many readings it has made. If the
 //! folder has a file `replay`, it then kills itself, once, so that all of its run is replayed.
 
+use holdfast_image::open;
 use holdfast_protocol::Lane;
 use holdfast_shm::Port;
-use rustix::fs::{Mode, OFlags, open};
+use rustix::fs::{Mode, OFlags};
 use rustix::process::{Signal, getpid, kill_process};
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};

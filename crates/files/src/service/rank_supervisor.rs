@@ -17,9 +17,11 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
 use rustix::io::{Errno, Result};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
+use rustix::process::{WaitOptions, waitpgid};
 
 use super::making::Maker;
-use super::supervisor::{NOTIFICATION, RECEIVE, check, install, receive, send};
+use super::relay;
+use super::supervisor::{NOTIFICATION, check, install, receive, send};
 use super::system_calls::{self, Calls};
 use crate::wire::guard::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, MARK};
 
@@ -30,7 +32,8 @@ const WAITING_MAX: usize = 4096;
 
 /// The way to a thread that serves one rank's processes, until the last of them has ended.
 pub struct RankSupervisor {
-    socket: OwnedFd,
+    /// What is sent on the first reaches the thread, and on the second the [`relay`].
+    sockets: [OwnedFd; 2],
     filter: Vec<sock_filter>,
 }
 
@@ -42,25 +45,35 @@ impl RankSupervisor {
         }
         let ((socket, other), (report, result)) = (socket_pair()?, channel());
         let (number, policy) = (other.as_raw_fd(), policy.clone());
+        let group = relay::start(socket.try_clone()?)?;
         std::thread::Builder::new().name("supervisor".into()).spawn(move || {
             let (other, outcome) = match keep_only(number) {
                 Ok(other) => (Some(other), Ok(())),
                 Err(error) => (None, Err(error)),
             };
             report.send(outcome).ok();
-            if let Some(Ok(listener)) = other.map(|other| receive(other.as_fd(), RecvFlags::empty())) {
-                Server { maker: Maker::new(policy, listener), guards: BTreeMap::new() }.serve();
+            if let Some((Ok(listener), relay)) = other.map(|it| (receive(it.as_fd(), RecvFlags::empty()), it)) {
+                Server { maker: Maker::new(policy, listener), relay, guards: BTreeMap::new() }.serve();
             }
+            rustix::io::retry_on_intr(|| waitpgid(group, WaitOptions::empty())).ok();
         })?;
         result.recv().map_err(io::Error::other)??;
         let filter = system_calls::filter(if replays { Calls::Guarded } else { Calls::Making });
-        Ok(Some(RankSupervisor { socket, filter }))
+        Ok(Some(RankSupervisor { sockets: [socket, other], filter }))
     }
 
     /// For the rank's process, once it is in its sandbox. Only makes system calls.
     pub fn enter(&mut self) -> io::Result<()> {
         // Under another supervisor it is merely refused those names.
-        install(&mut self.filter).map_or(Ok(()), |listener| send(&self.socket, listener.as_fd()))
+        let Ok(listener) = install(&mut self.filter) else { return Ok(()) };
+        self.sockets.iter().try_for_each(|socket| send(socket, listener.as_fd()))
+    }
+}
+
+impl Drop for RankSupervisor {
+    /// If no listener has been sent, the thread and the relay must not wait for one.
+    fn drop(&mut self) {
+        self.sockets.iter().for_each(|it| _ = net::send(it, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT));
     }
 }
 
@@ -79,7 +92,7 @@ fn keep_only(number: RawFd) -> io::Result<OwnedFd> {
 }
 
 /// What tells the processes of one guard from all others.
-fn mark_of(process: u32) -> Option<u64> {
+pub(super) fn mark_of(process: u32) -> Option<u64> {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: the kernel writes one limit.
     (unsafe { libc::prlimit(process as i32, MARK, std::ptr::null(), &raw mut limit) } == 0).then_some(limit.rlim_max)
@@ -133,6 +146,7 @@ impl Guard {
 
 struct Server {
     maker: Maker,
+    relay: OwnedFd,
     /// By their marks.
     guards: BTreeMap<u64, Guard>,
 }
@@ -143,7 +157,7 @@ impl Server {
         let mut looked = Instant::now();
         loop {
             let sockets = || self.guards.iter().filter_map(|(mark, it)| Some((*mark, it.socket.as_ref()?)));
-            let all = [&self.maker.listener].into_iter().chain(sockets().map(|(_, socket)| socket));
+            let all = [&self.relay].into_iter().chain(sockets().map(|(_, socket)| socket));
             let mut watched = Vec::from_iter(all.map(|it| PollFd::new(it, PollFlags::IN)));
             poll(&mut watched, Timespec::try_from(LOOK).ok().filter(|_| !self.guards.is_empty()).as_ref()).ok();
             let ready = sockets().zip(&watched[1..]).filter(|(_, it)| !it.revents().is_empty());
@@ -165,12 +179,12 @@ impl Server {
     }
 
     fn take_call(&mut self) {
-        // SAFETY: it consists of integers.
-        let mut call: seccomp_notif = unsafe { std::mem::zeroed() };
-        // SAFETY: the kernel writes one notification.
-        if unsafe { libc::ioctl(self.maker.listener.as_raw_fd(), RECEIVE as _, &raw mut call) } != 0 {
+        let mut bytes = [0; NOTIFICATION];
+        if rustix::io::read(&self.relay, &mut bytes) != Ok(NOTIFICATION) {
             return;
         }
+        // SAFETY: it consists of integers.
+        let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
         let mark = mark_of(call.pid);
         if i64::from(call.data.nr) == libc::SYS_seccomp {
             let added = mark.ok_or(Errno::SRCH).and_then(|mark| self.add_guard(&call, mark));

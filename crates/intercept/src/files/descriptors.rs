@@ -176,7 +176,7 @@ impl Files {
     /// Gives `backing` a descriptor.
     pub(super) fn install(&mut self, backing: Backing, flags: c_int) -> Result<usize> {
         let close_on_exec = OFlags::from_bits_retain(flags as u32) & OFlags::CLOEXEC;
-        let placeholder = rustix::fs::open(c"/dev/null", close_on_exec, Mode::empty())?.into_raw_fd();
+        let placeholder = holdfast_rank::open(c"/dev/null", close_on_exec, Mode::empty())?.into_raw_fd();
         self.bind(placeholder, Description::new(backing, flags))
     }
 

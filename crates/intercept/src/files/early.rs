@@ -12,12 +12,13 @@ use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::{Entry, Grant};
 use holdfast_rank::Borrowed;
 use libc::c_int;
-use rustix::fs::{FileType, Mode, OFlags};
+use rustix::fs::FileType;
 use rustix::io::{Errno, Result};
 use rustix::process::{WaitId, WaitIdOptions};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::os::fd::{BorrowedFd, IntoRawFd};
+use std::ffi::CString;
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
@@ -188,14 +189,16 @@ fn on_machine(name: Name) -> Result<rustix::fs::Stat> {
 
 fn open_on_machine(name: Name, flags: c_int, mode: u32) -> Result<usize> {
     changes::check(name, &NameOperation::Open { flags, mode })?;
-    let (flags, mode) = (OFlags::from_bits_retain(flags as u32), Mode::from_bits_retain(mode & 0o7777));
-    Ok(rustix::fs::openat(folder_of(name)?, name.text, flags, mode)?.into_raw_fd() as usize)
+    let (folder, path) = (folder_of(name)?.as_raw_fd() as usize, CString::new(name.text).or(Err(Errno::INVAL))?);
+    let arguments = [folder, path.as_ptr() as usize, flags as usize, mode as usize, 0, 0];
+    // SAFETY: the path is a C string.
+    unsafe { crate::kernel::call(libc::SYS_openat, arguments) }
 }
 
 fn remove_on_machine(name: Name, is_folder: bool) -> Result<()> {
     changes::check(name, &NameOperation::Remove { folder: is_folder })?;
     let flags = if is_folder { rustix::fs::AtFlags::REMOVEDIR } else { rustix::fs::AtFlags::empty() };
-    rustix::fs::unlinkat(folder_of(name)?, name.text, flags)
+    rustix::io::retry_on_intr(|| rustix::fs::unlinkat(folder_of(name)?, name.text, flags))
 }
 
 /// Such a child may have made files on this machine.

@@ -57,7 +57,8 @@ pub(super) fn map_copy(
     let start = map(address, length, libc::PROT_READ | libc::PROT_WRITE, placed | libc::MAP_SHARED, copy.as_raw_fd())?;
     let sharing = if flags & libc::MAP_SHARED == 0 { libc::MAP_PRIVATE } else { libc::MAP_SHARED };
     // Through this, `mprotect` cannot make a shared mapping writable, whose stores would never reach the file.
-    let read_only = || rustix::fs::open(format!("/proc/self/fd/{}", copy.as_raw_fd()), OFlags::CLOEXEC, Mode::empty());
+    let read_only =
+        || holdfast_rank::open(format!("/proc/self/fd/{}", copy.as_raw_fd()), OFlags::CLOEXEC, Mode::empty());
     // A database maps far more than its file has, and a snapshot would give memory to each such page of the copy. A writer
     // may yet make the file longer, so it gets zeros there, which take none until they are written.
     let finish = |size: usize| {

@@ -201,7 +201,9 @@ impl Files {
             return Ok(Verdict::Kernel);
         }
         let (folder, mut entries) = (borrowed(descriptor)?, Vec::new());
-        let Ok(listing) = rustix::fs::Dir::read_from(folder) else { return Ok(Verdict::Kernel) };
+        let Ok(listing) = rustix::io::retry_on_intr(|| rustix::fs::Dir::read_from(folder)) else {
+            return Ok(Verdict::Kernel);
+        };
         for entry in listing {
             entries.push(Entry::from(entry?));
         }

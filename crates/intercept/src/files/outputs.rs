@@ -135,7 +135,7 @@ fn lock_in(line: &str) -> Option<Lock> {
 }
 
 fn open_to_read(descriptor: c_int) -> Result<OwnedFd> {
-    rustix::fs::open(format!("/proc/self/fd/{descriptor}"), OFlags::CLOEXEC, Mode::empty())
+    holdfast_rank::open(format!("/proc/self/fd/{descriptor}"), OFlags::CLOEXEC, Mode::empty())
 }
 
 fn examine(descriptors: &[c_int], opened: Opened) -> Option<Output> {
@@ -290,7 +290,7 @@ impl Files {
         // In the agent's folder it would be taken for a lost file.
         let local = rustix::fs::readlink(format!("/proc/self/fd/{first}"), []).unwrap_or_default();
         if local.as_bytes().starts_with(holdfast_rank::scratch_dir().join("").as_os_str().as_bytes()) {
-            rustix::fs::unlink(local).ok();
+            rustix::io::retry_on_intr(|| rustix::fs::unlink(&local[..])).ok();
         }
         // A child may share that lock.
         borrowed(first).and_then(|file| rustix::fs::flock(file, FlockOperation::Unlock)).ok();

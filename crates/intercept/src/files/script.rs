@@ -48,7 +48,7 @@ impl Files {
             Origin::Standard(stream) if stream == number => return Ok(()),
             Origin::Standard(stream) => return self.replace(number, &output[stream as usize - 1]),
             Origin::Null => {
-                let null = rustix::fs::open(c"/dev/null", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+                let null = holdfast_rank::open(c"/dev/null", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
                 // It may have the very number, which dropping it would close.
                 let moved = rustix::io::fcntl_dupfd_cloexec(&null, OUTPUT_FROM);
                 drop(null);

@@ -84,7 +84,7 @@ impl Files {
         // The answer follows all that the rank has written.
         self.client.request(&Request::Settle)?;
         let (named, status) = (self.client.status_at(&path, true), self.client.status(handle)?);
-        let here = rustix::fs::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).map(File::from);
+        let here = holdfast_rank::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).map(File::from);
         let own = here.as_ref().ok().and_then(|file| rustix::fs::fstat(file).ok());
         let is_same = own.is_some_and(|own| own.st_ino == status.id.inode);
         let is_usable = is_same || own.is_some() && !self.places.is_in_directory(&path);
@@ -158,7 +158,7 @@ impl Files {
 }
 
 fn open_or_make(path: &[u8], mode: Mode) -> Result<(File, bool)> {
-    let open = |flags| rustix::fs::open(path, flags | OFlags::RDWR | OFlags::CLOEXEC, mode).map(File::from);
+    let open = |flags| holdfast_rank::open(path, flags | OFlags::RDWR | OFlags::CLOEXEC, mode).map(File::from);
     Path::new(OsStr::from_bytes(path)).parent().map(std::fs::create_dir_all);
     match open(OFlags::CREATE | OFlags::EXCL) {
         Err(Errno::EXIST) => Ok((open(OFlags::empty())?, false)),

@@ -21,7 +21,7 @@ pub(crate) fn after_snapshot(restored: bool) {
 
 /// The path of some file below `folder`, from there.
 fn any_file(folder: &[u8]) -> Option<Vec<u8>> {
-    let listing = rustix::fs::open(folder, OFlags::CLOEXEC, Mode::empty()).and_then(Dir::new).ok()?;
+    let listing = holdfast_rank::open(folder, OFlags::CLOEXEC, Mode::empty()).and_then(Dir::new).ok()?;
     listing.flatten().find_map(|entry| {
         let name = entry.file_name().to_bytes();
         let path = [folder, b"/", name].concat();

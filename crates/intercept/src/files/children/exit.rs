@@ -103,7 +103,7 @@ fn hand_over(files: &mut Files, open: Vec<(Result<OwnedFd>, Destination)>) -> bo
             None => destination.path().and_then(|path| {
                 let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
                 let is_named = |error: &_| *error != rustix::io::Errno::ISDIR;
-                let file = rustix::fs::open(files.launchers_name(path), flags, Mode::empty());
+                let file = holdfast_rank::open(files.launchers_name(path), flags, Mode::empty());
                 if let Some(error) = file.as_ref().err().copied().filter(is_named) {
                     say(&format!("holdfast: a child process cannot write to {} any more: {error}\n", shown(path)));
                 }

@@ -102,7 +102,7 @@ struct Pipe {
 
 /// The program's descriptors that are the kernel's, by rising number.
 fn open_descriptors() -> Vec<(RawFd, rustix::fs::Stat, OFlags)> {
-    let folder = rustix::fs::open(c"/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
+    let folder = holdfast_rank::open(c"/proc/self/fd", OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty());
     let entries = folder.and_then(rustix::fs::Dir::new).into_iter().flatten().flatten();
     let numbers: BTreeSet<RawFd> = entries.filter_map(|it| it.file_name().to_str().ok()?.parse().ok()).collect();
     let describe = |number| {
@@ -237,7 +237,7 @@ impl Inventory {
 
 fn open_input(input: &Input, guard: Option<&Guard>) -> Result<OwnedFd> {
     match input {
-        Input::Named(path, _) => rustix::fs::open(&path[..], OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty())
+        Input::Named(path, _) => holdfast_rank::open(&path[..], OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty())
             .and_then(|file| {
                 let status = rustix::fs::fstat(&file)?;
                 if guard.is_some_and(|guard| guard.finds_changed(&status)) { Err(Errno::STALE) } else { Ok(file) }
@@ -262,7 +262,7 @@ fn decoy_for(input: &Input, error: Errno) -> Option<Decoy> {
 /// Without a file, the child's reads fail.
 fn at_position(file: Result<OwnedFd>, position: u64) -> Result<OwnedFd> {
     let file = file.and_then(|file| rustix::fs::seek(&file, SeekFrom::Start(position)).map(|_| file));
-    set_aside(file.or_else(|_| rustix::fs::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
+    set_aside(file.or_else(|_| holdfast_rank::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
 }
 
 /// Writes to it fail, since they would not reach the job's file.
@@ -358,7 +358,7 @@ pub(super) fn refill(pipes: &BTreeSet<u64>, exchange: impl Fn(RawFd, Vec<u8>) ->
             super::note_other_channel();
         }
         let flags = OFlags::RDWR | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let pipe = rustix::fs::open(format!("/proc/self/fd/{number}"), flags, Mode::empty())?;
+        let pipe = holdfast_rank::open(format!("/proc/self/fd/{number}"), flags, Mode::empty())?;
         if !super::IS_TRANSCRIBING.load(Relaxed) {
             break;
         }

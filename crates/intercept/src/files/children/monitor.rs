@@ -196,7 +196,7 @@ impl Monitor {
         }
         let (files, pid) = (crate::files::order::enter_out_of_turn(), self.pid);
         let reopen =
-            |it: &Output| rustix::fs::open(format!("/proc/{pid}/fd/{}", it.pipe), OFlags::CLOEXEC, Mode::empty());
+            |it: &Output| holdfast_rank::open(format!("/proc/{pid}/fd/{}", it.pipe), OFlags::CLOEXEC, Mode::empty());
         let open = self.shared.outputs.iter().enumerate().filter(|(_, output)| output.is_open.load(SeqCst));
         let mut pipes = Vec::from_iter(open.map(|(index, output)| (index, reopen(output))));
         drop(files);

@@ -77,7 +77,7 @@ struct Process {
 
 /// Not by `opendir`, since the program's heap must not depend on timing.
 fn processes() -> impl Iterator<Item = Process> {
-    let open = |path: &str| rustix::fs::open(path, OFlags::CLOEXEC, Mode::empty());
+    let open = |path: &str| holdfast_rank::open(path, OFlags::CLOEXEC, Mode::empty());
     open("/proc").and_then(Dir::new).into_iter().flatten().flatten().filter_map(move |entry| {
         let (id, mut bytes) = (entry.file_name().to_str().ok()?.parse().ok()?, [0; 256]);
         let length = rustix::io::read(open(&format!("/proc/{id}/stat")).ok()?, &mut bytes).ok()?;

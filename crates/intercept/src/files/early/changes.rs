@@ -47,7 +47,7 @@ fn modified(status: &rustix::fs::Stat) -> f64 {
 }
 
 fn open_mark(path: &Path, flags: OFlags) -> Result<std::os::fd::OwnedFd> {
-    rustix::fs::open(path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)
+    holdfast_rank::open(path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)
 }
 
 /// For the first process of a replay, with the record of [`Joining`] if an earlier process has left one.
@@ -147,7 +147,7 @@ pub(crate) fn conclude(rank: u32) {
     let mark = holdfast_rank::scratch_dir().join(MARK);
     let mut problem = vec![0; 2 * libc::PATH_MAX as usize];
     let length = open_mark(&mark, OFlags::RDONLY).and_then(|file| rustix::io::read(file, &mut problem[..]));
-    rustix::fs::unlink(&mark).ok();
+    rustix::io::retry_on_intr(|| rustix::fs::unlink(&mark)).ok();
     if let Ok(length @ 1..) = length {
         holdfast_rank::abort(1, &format!("rank {rank} {}", shown(&problem[..length])));
     }

@@ -112,7 +112,7 @@ impl Early {
             self.stand_ins.len() - 1
         });
         let path = holdfast_rank::scratch_dir().join(format!("{STAND_IN}{index}")).into_os_string().into_vec();
-        rustix::fs::mkdir(&path[..], Mode::RWXU).ok();
+        rustix::io::retry_on_intr(|| rustix::fs::mkdir(&path[..], Mode::RWXU)).ok();
         path
     }
 

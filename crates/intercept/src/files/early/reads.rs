@@ -63,7 +63,7 @@ impl Early {
         rustix::fs::futimens(&file, &Timestamps { last_access: time, last_modification: time })?;
         rustix::fs::fchmod(&file, Mode::from_raw_mode(mode) | Mode::RUSR)?;
         let for_reading =
-            rustix::fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), OFlags::CLOEXEC, Mode::empty())?;
+            holdfast_rank::open(format!("/proc/self/fd/{}", file.as_raw_fd()), OFlags::CLOEXEC, Mode::empty())?;
         let kept = if flags & libc::O_CLOEXEC == 0 { DupFlags::empty() } else { DupFlags::CLOEXEC };
         rustix::io::dup3(for_reading, &mut file, kept)?;
         Ok(file.into_raw_fd() as usize)

@@ -67,9 +67,9 @@ impl Early {
         let path = holdfast_rank::scratch_dir().join("repeated").into_os_string().into_vec();
         let path = [&path, name].concat();
         for end in (1..path.len()).filter(|end| path[*end] == b'/') {
-            rustix::fs::mkdir(&path[..end], Mode::RWXU).ok();
+            rustix::io::retry_on_intr(|| rustix::fs::mkdir(&path[..end], Mode::RWXU)).ok();
         }
-        rustix::fs::unlink(&path[..]).ok();
+        rustix::io::retry_on_intr(|| rustix::fs::unlink(&path[..])).ok();
         let opened = open_on_machine(
             Name { folder: libc::AT_FDCWD, text: &path, argument: 0 },
             flags | libc::O_CREAT,
