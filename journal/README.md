@@ -310,4 +310,4 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H105: an accusation that came late had a healthy machine given up](h105-late-accusation.md)
 - [H106: the launcher said "job 0 has 0 ranks"](h106-job-0-has-0-ranks.md)
 - [H107: a rank was said to be restored on a machine that was already lost](h107-restored-after-lost.md)
-- [H200: a pause for full coordinators' disks does not name them](h200-full-seats-not-named.md)
+- [H200: a pause for full coordinators' disks did not name them](h200-full-seats-not-named.md)

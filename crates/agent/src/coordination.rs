@@ -140,6 +140,7 @@ impl Coordination {
                 self.seating.handle_serving(machine, serving, now);
             }
             Event::Trouble(trouble) => self.complain(trouble),
+            Event::NoRoom => machine.handle_seat_without_room(),
         }
     }
 

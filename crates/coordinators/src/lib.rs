@@ -84,6 +84,8 @@ pub enum Event {
     Serving(bool),
     /// Something that an operator should read. The ledger keeps trying.
     Trouble(String),
+    /// This agent's etcd waits for room on its disk. It is said again every half second.
+    NoRoom,
 }
 
 /// One agent's handle on the ledger. Dropping it kills the agent's etcd and leaves the seat's data on disk.

@@ -91,6 +91,10 @@ impl Worker {
         }
     }
 
+    pub fn lacks_room(&self) {
+        (self.on_event)(Event::NoRoom);
+    }
+
     /// Tops `pending` up with new proposals and drops the expired. Returns once it holds at least one.
     pub async fn gather(&self, pending: &mut Vec<Proposal>) {
         let mut proposals = self.proposals.lock().await;

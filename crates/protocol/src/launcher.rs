@@ -27,6 +27,8 @@ const CATCHING_UP: Millis = 3 * PING;
 /// It gets that after so many in a row without such news. The answer to a ping may be read only two standstills later.
 const STANDSTILLS_EXCUSED: u32 = 3;
 const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
+/// A seat that waits for room says so twice a second.
+const FULL_SEAT_FORGOTTEN: Millis = 5_000;
 
 /// What a launcher is there for.
 pub enum Errand {
@@ -74,6 +76,8 @@ pub struct Launcher {
     passed_over: BTreeSet<MachineId>,
     /// The machines whose disks have been said to be full.
     full: BTreeSet<MachineId>,
+    /// When each seat last said that it waits for room.
+    full_seats: BTreeMap<MachineId, Millis>,
     /// The links that have been said to be relayed, by their lower and higher end.
     relayed: BTreeSet<(Option<MachineId>, Option<MachineId>)>,
     pinged: BTreeMap<MachineId, Millis>,
@@ -110,6 +114,7 @@ impl Launcher {
             is_unread: false,
             passed_over: BTreeSet::new(),
             full: BTreeSet::new(),
+            full_seats: BTreeMap::new(),
             relayed: BTreeSet::new(),
             pinged: BTreeMap::new(),
             next_tick: now,
@@ -185,7 +190,9 @@ impl Launcher {
     pub fn handle_standstill(&mut self, now: Millis) {
         let (news, count) = self.standstills;
         self.standstills = (self.node.majority_at, if news == self.node.majority_at { count + 1 } else { 1 });
-        if self.standstills.1 <= STANDSTILLS_EXCUSED && self.pause.as_deref() != Some(NO_MAJORITY) {
+        if self.standstills.1 <= STANDSTILLS_EXCUSED
+            && !self.pause.as_ref().is_some_and(|it| it.starts_with(NO_MAJORITY))
+        {
             self.catching_up_until = now + CATCHING_UP;
         }
     }
@@ -289,6 +296,7 @@ impl Launcher {
                     }
                 }
                 (JobFrame::Event(Event::Relayed(from, peer)), Some(_)) => self.handle_relayed(from, peer),
+                (JobFrame::Event(Event::DiskFull(_)), _) => _ = self.full_seats.insert(from, now),
                 (JobFrame::Event(event @ Event::Progress(_)), Some(_)) => self.news.ready.push_back(event),
                 (JobFrame::Failing { rank, epoch, ending }, Some(context)) if context.is_current(rank, epoch, from) => {
                     self.failing = Some(ending);
@@ -396,8 +404,13 @@ impl Launcher {
             }
             (_, id) => id.zip(request).map(|(id, decree)| Decree::Job(id, decree)),
         };
+        self.full_seats.retain(|_, said_at| now < *said_at + FULL_SEAT_FORGOTTEN);
         let pause = match self.node.lacks_majority(now) && now >= self.catching_up_until {
-            true => Some(NO_MAJORITY.into()),
+            true if self.full_seats.is_empty() => Some(NO_MAJORITY.into()),
+            true => {
+                let full = pool.members.name_all(self.full_seats.keys().copied());
+                Some(format!("{NO_MAJORITY}, and the disks of {full} are full; free some space"))
+            }
             false => job.map_or_else(|| coming?.pause(&pool.members), |job| job.why_waiting(&pool.members)),
         };
         // The job may end before the ledger has heard that there is room again.

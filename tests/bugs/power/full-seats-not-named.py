@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug H200. Expected to fail.
+# Bug H200.
 """Every disk of a pool fills, so that its coordinators stop at their next write. The job's pause should name the full disks."""
 import subprocess
 import powercut as pc
@@ -14,15 +14,16 @@ def test(lab):
         subprocess.run(["fallocate", "-l", "2G", disk.path / "filler"], capture_output=True)  # takes what there is
         subprocess.run(["dd", "if=/dev/zero", f"of={disk.path}/rest", "bs=4k"], capture_output=True)
     others = []
-    while not pc.poll(lambda: lab.events("paused"), 0.5):  # submissions make etcd's file grow
-        if len(others) == 40:
-            raise pc.CannotRun("the job has not paused")
-        others.append(lab.desk.spawn([lab.holdfast, "run", "--pool", lab.pool, "-n", "1", program, "1", "-"],
+    stopped = lambda: sum(b"etcd waits for room" in pc.read(log) for log in lab.folder.glob("m?.log"))
+    while not pc.poll(lambda: stopped() >= 2, 0.5):  # submissions make etcd's file grow
+        if len(others) == 100:
+            raise pc.CannotRun("etcd has not lacked room")
+        others.append(lab.desk.spawn([lab.holdfast, "run", "--pool", lab.pool, "-n", "1", program, "1", "-", "x" * 50_000],
                                      stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    reason = lambda: lab.events("paused")[-1]["reason"]
-    pc.wait_for("etcd to lack room", lambda: sum(b"etcd waits for room" in pc.read(log) for log in lab.folder.glob("m?.log")) >= 2, 20)
-    pc.poll(lambda: "majority" in reason(), 10)
-    return bool(pc.poll(lambda: "full" in reason(), 3)), f"the job is paused with `{reason()}`, and status says {lab.ask('status').stderr!r}"
+    reason = lambda: "".join(event["reason"] for event in lab.events("paused")[-1:])
+    pc.poll(lambda: "majority" in reason(), 30)
+    is_named = pc.poll(lambda: "majority" in reason() and "full" in reason(), 3)
+    return bool(is_named), f"the job is paused with `{reason()}`, and status says {lab.ask('status').stderr!r}"
 
 
 pc.main(test)

@@ -174,6 +174,7 @@ impl Keeper<'_> {
         let dir = &self.settings.dir;
         while is_full(dir) {
             self.worker.trouble(format!("etcd waits for room in {}; free some space", dir.display()));
+            self.worker.lacks_room();
             sleep(WAITING_PAUSE_MAX).await;
         }
     }

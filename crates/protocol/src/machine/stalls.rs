@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 
 use super::Machine;
+use crate::event::Event;
+use crate::frame::{Frame, JobFrame};
 use crate::ids::*;
 use crate::marks::mark;
 use crate::pool::{Decree, Job, JobDecree, LauncherState, Members, Protect, Stall};
@@ -89,6 +91,14 @@ impl Waits {
 }
 
 impl Machine {
+    /// Its seat waits for room on the disk. The ledger may be unable to record that, so the launchers are told directly.
+    pub fn handle_seat_without_room(&mut self) {
+        for (id, job) in self.node.pool.running() {
+            let full = JobFrame::Event(Event::DiskFull(self.spec.id));
+            self.node.outbox.frames.push((job.launcher.1, Frame::Job(id, full)));
+        }
+    }
+
     pub(super) fn report_stalls(&mut self, now: Millis) {
         let elapsed = (now - std::mem::replace(&mut self.stalls.ticked_at, now)).min(TICK_MAX);
         let (me, mut before) = (self.spec.id, std::mem::take(&mut self.stalls.waits));

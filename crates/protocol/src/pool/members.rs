@@ -96,7 +96,7 @@ impl Members {
     }
 
     /// The first few of these machines, for the user.
-    pub(super) fn name_all(&self, machines: impl IntoIterator<Item = MachineId>) -> String {
+    pub(crate) fn name_all(&self, machines: impl IntoIterator<Item = MachineId>) -> String {
         let mut names: Vec<_> = machines.into_iter().map(|machine| self.name(machine)).collect();
         names.sort_by(|one, other| (one.len(), one).cmp(&(other.len(), other)));
         names.dedup();
