@@ -277,6 +277,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M133: a job that has mapped an input stands still without a launcher](m133-mapped-input-needs-launcher.md)
 - [M170: another rank's write stopped a restored or moved rank](m170-others-write-stops-moved-rank.md)
 - [M260: a rank was saved in the middle of joining](m260-saved-while-joining.md)
+- [M340: a child cannot write a file that its rank has open for update](m340-child-cannot-write-update-file.md)
 - [M120: a cancelled thread ended in `pthread_mutex_lock` at a snapshot](m120-lock-is-cancellation-point.md)
 - [M122: in unoptimised C++, a replay took every mutex for the one around MPI](m122-two-locks-at-one-place.md)
 - [M150: a replay stood still at a mutex that was no longer held across calls](m150-lock-without-call.md)

@@ -27,3 +27,6 @@ Python's script and modules in the job's directory are read at the launcher too 
 
 **Attacked** by running `dlopen` of a library that finds another by `$ORIGIN`; `time` and `strace` as wrappers; and `numpy.load`, also mapped, with a file left open across a restore. All work.
 Names with the time or an id, stored bytecode, written modules and `rmtree` did not, and a listing was the machine's once the process had written a log there: see [M46](m46-early-habits-stop-replay.md).
+
+**Attacked again** with packages, generated modules and a virtual environment in the job's directory, which work. NumPy, h5py and netCDF4 in a plain folder there take up to 2 s longer to import.
+A program that opens a module's bytecode itself, straight after a `stat` of its source, is told that there is none. One whose reads depend on bytecode, as with `PyZipFile`, may stop a replay from the start.

@@ -14,3 +14,5 @@ It stops the job if the file is gone, or if it goes on to open it for writing ag
 **Open.** A replay that maps such a file again stops the job (`tests/bugs/process/mapped-store-stops-job.sh`): stores to a mapping cannot be recorded. The mapping is refused if the machine lacks the launcher's file in the job's directory, where they would be lost in silence.
 
 **Attacked** with a plain file and temporary ones, with and without a name, that are mapped, updated and read again before a kill. Each was updated once.
+
+**Attacked again** with `numpy.memmap` of a file that was opened for update before joining. That works without faults, and after a kill if it was only mapped for a moment before the checkpoint. Otherwise the job stops, as it did before.

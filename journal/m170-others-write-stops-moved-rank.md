@@ -8,3 +8,5 @@ and names the file. So does a rank that overwrites a part and then reads that ba
 **Fix.** The third fix of M132 hands such a file over, so that its reads replay. What remains is open there.
 
 **Test.** `tests/bugs/process/others-write-stops-moved-rank.py`.
+
+**Attacked** with three ranks that each update their own byte of one file, through four kills and a drain. Each update was made once.

@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/snapshot-while-joining.py`.
 
 **Cost.** A generation waits for a rank that is copying a large file to the launcher. 700 MB went through a log budget of 256 MB.
+
+**Attacked** with kills of a rank that had joined with HDF5 and SQLite files open, at two intervals between checkpoints. Each job was right.

@@ -27,3 +27,5 @@ and finds it there until it joins (`early/writes.rs`, `unsaved-store-stops-repla
 That still stops if a varying name has no digit or is that of an older file, or if a child runs in only one of the two processes. It misses a file with a digit that another rank made early and that the first process found
 without polling. An SQLite connection that stays open keeps random bytes and an inode number from before joining, which are not recorded
 (`tests/bugs/process/unsaved-connection-stops-replay.sh`, expected to fail). `python -m mpi4py` avoids all of it.
+
+**Attacked again** with `shelve` on Berkeley DB, in a rank that cannot be saved. Its replay is now refused the changed database, where it used to open that and go on.

@@ -37,3 +37,6 @@ A repeated append is missed if another process has just written the file, or the
 **Attacked** with a write that only the first process makes, which stopped the replay ([M46](m46-early-habits-stop-replay.md)), and with `logging` and `tempfile`, which work.
 The second fix was attacked with each `--protect` on one to three machines, 48 ranks, staggered starts, `holdfast check`, and a kill, crash, drain or launcher's kill during the wait. That found
 [M130](m130-global-wait-in-vain.md) and [M132](m132-early-store-updated-twice.md). Also, a short job now pauses where too few disks have room, as a long one always has.
+
+**Attacked again** with shell wrappers that remove, rename and lock files, which work. If the rank cannot be saved, a replay now stops at a status file that a command empties, or that lies outside the job's directory,
+and at a file that a slower rank has replaced. Those jobs were right before, since the file was written again.

@@ -21,3 +21,5 @@ Refusing the snapshot would leave such jobs without checkpoints also where all m
 
 **Attacked** with a log that is named by the process id and a replay from the start, which works.
 So do new HDF5, zip and temporary files that are open across a restore. A later mapping did not: see [M131](m131-early-file-cannot-be-mapped.md).
+
+**Attacked again** with a temporary file of 400 kB, and one that is renamed after joining, each with a kill. Both work, on machines that share the launcher's files.
