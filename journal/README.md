@@ -258,6 +258,9 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M52: a child that waits for its rank's end held the job](m52-child-awaits-its-rank.md)
 - [M53: a child does not share its rank's open files](m53-child-and-open-files.md)
 - [M54: Fortran's commands in the background were cut off, or stopped a replay](m54-fortran-background-commands.md)
+- [M330: the launcher's own log stopped a restart](m330-own-log-stops-restart.md)
+- [M331: a child outlived its cancelled job](m331-child-outlives-cancelled-job.md)
+- [M332: a child's late output missed a renamed file](m332-left-childs-output-is-lost.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
 - [M72: `/proc/self/fd/N/name` did not lead into an open folder](m72-folder-by-its-descriptor.md)
 - [M75: a thread that polls until another is done could not replay](m75-varying-polls.md)

@@ -21,3 +21,4 @@ Tests: `program-executes-itself.py`, `executed-again-and-lost.py`, `executes-its
 **Attacked** by replaying a rank that extends `LD_LIBRARY_PATH` and runs a command, which was right. By reading, a replay from the start would stop as "not deterministic" on a machine where that variable begins otherwise,
 as with Holdfast in another folder. A file without a name does not reach a child: [M53](m53-child-and-open-files.md).
 A program that executes itself three times, appending and printing in each run, also outlives three kills, with and without checkpoints and under `--protect global`.
+So does one that keeps its `umask`, and a file that it made with `O_EXCL` under two descriptors, through four kills.

@@ -18,3 +18,5 @@ All but the last came with the fix of [M12](m12-children.md).
 **Limits.** The job still stops if such a child reads its file back, renames or removes one, or writes one that is gone: another child might look for that, and finding none is no call that the guard can judge.
 A discarded append starts at position 0, and `stat` shows the file as it is now. A child that signals its rank in another way is still skipped on a replay, which then waits, or goes on without the signal (`replay-misses-handled-signal.py`, expected to fail).
 Giving up the transcript for every signal that is handled or blocked would do so for all Python and Fortran programs, whose children would then stop the job on a replay.
+
+**Attacked** with two ranks that block `SIGUSR1` and each start 50 children that print to their logs. After four kills the logs were those of MPICH. Such a rank's children now run again even if they send no signal, so one that renames a file stops a replay.

@@ -12,3 +12,6 @@
 
 **Open.** A child's guard reports through the rank's memory, and only the rank finds files on a machine without the job's directory. In those two cases the exit still waits: for good if the child has a stream, and else for 30 s.
 Then the child is killed and the code is 1, since nothing tells a daemon from a child with work left. `repeated-daemon-fails-job.py` is expected to fail.
+
+**Attacked** with children that print across the rank's end, wait for their stdin's end, have a parent-death signal, or began before joining. No job hung or lost a byte, but see [M332](m332-left-childs-output-is-lost.md).
+When the agent was killed while the job waited for a child, the replay stopped the job rather than append twice.

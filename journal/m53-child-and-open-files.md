@@ -25,3 +25,5 @@ While a child has a file for writing, and once afterwards, each call on it takes
 - Where `SIGCHLD` is handled or ignored, a child gets no decoy, and its reads fail: nothing would close that, and it would bar checkpoints.
 
 **Rejected.** Records by key in place of determinants, which would cost nothing while the child is silent. A replay cannot tell from a missing one whether it has passed the end of its log.
+
+**Attacked** with two ranks that each share a log with 50 children, take turns with them across a barrier, and rename the log half way. After four kills among frequent checkpoints the logs were those of MPICH.

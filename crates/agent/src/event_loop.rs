@@ -189,6 +189,7 @@ impl Agent {
                 spawner: Spawner::start(installation, stockkeeper.stock.clone(), &config, niceness, mailbox.clone()),
                 mailbox,
                 dying: Default::default(),
+                left_groups: Default::default(),
                 serials: Default::default(),
                 terminated,
             }),
@@ -377,6 +378,7 @@ impl Agent {
             self.host.transport.set_identity(id);
         }
         self.host.coordination.tend(&mut self.machine, now);
+        self.host.services.tend_left_groups(self.machine.pool());
         if self.standing == Standing::Member {
             self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id, now);
             self.damage.tend(&mut self.machine, &self.host.jobs, now);

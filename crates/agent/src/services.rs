@@ -2,6 +2,8 @@
 
 use holdfast_net::{Depot, Scribe};
 use holdfast_protocol::JobId;
+use holdfast_protocol::pool::Pool;
+use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
@@ -13,6 +15,8 @@ use crate::child::Dying;
 use crate::janitor::Janitor;
 use crate::mailbox::Mailbox;
 use crate::spawner::Spawner;
+
+const CANCELLED: [i32; 2] = [128 + libc::SIGINT, 128 + libc::SIGTERM];
 
 pub(crate) struct Services {
     pub address: String,
@@ -32,12 +36,25 @@ pub(crate) struct Services {
     pub mailbox: Mailbox,
     /// Killed processes that have not gone yet.
     pub dying: RefCell<Vec<Dying>>,
+    /// The process groups of ranks that have ended well, while anything is left in them and their job goes on.
+    pub left_groups: RefCell<Vec<(JobId, Pid)>>,
     pub serials: Cell<u64>,
     /// The agent has had SIGTERM.
     pub terminated: Arc<AtomicBool>,
 }
 
 impl Services {
+    /// Kills what the ranks of a cancelled job have left. An empty group is forgotten at once, since its id may be used again.
+    pub fn tend_left_groups(&self, pool: &Pool) {
+        self.left_groups.borrow_mut().retain(|(id, group)| {
+            let Some(job) = pool.jobs.get(id).filter(|_| test_kill_process_group(*group).is_ok()) else { return false };
+            if job.ending.as_ref().is_some_and(|ending| CANCELLED.contains(&ending.code)) {
+                kill_process_group(*group, Signal::KILL).ok();
+            }
+            job.ending.is_none()
+        });
+    }
+
     /// A number that tells late news of one process or transfer from that of its successor.
     pub fn serial(&self) -> u64 {
         self.serials.replace(self.serials.get() + 1)

@@ -91,6 +91,8 @@ impl Archivist {
         if owner != spec.submitter {
             return Err(io::Error::other("the job has been restarted from its archive since; cancel this one"));
         }
+        // Without the note a restart only needs `--force`.
+        folder.note_outputs().ok();
         let (skipped, notes_end) = folder.skipped().map_err(unreadable)?;
         skipped.into_iter().for_each(|(stream, length)| _ = tapes.publish(stream, length));
         let logs = folder.numbers().into_iter().map(|number| folder.log(number));

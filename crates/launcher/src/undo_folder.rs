@@ -5,6 +5,7 @@
 //! owner            the job that last went on from here, and the output that its launchers have not had to print
 //! lock             held by that job's launcher
 //! last             the highest N, so that a lost log is missed
+//! outputs          the files in the job's directory to which its launchers have printed
 //! unseen           the commands that have changed files while they had no launcher
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
@@ -17,6 +18,8 @@
 //! The job cannot reach this folder, as it can the archive. Its commands can make up another, though, so what the job may
 //! use is never taken from here.
 
+use std::collections::BTreeSet;
+use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
@@ -33,6 +36,7 @@ use crate::{echoes, frames};
 pub(crate) const CHECKPOINT: &str = "checkpoint";
 const OWNER: &str = "owner";
 const LAST: &str = "last";
+const OUTPUTS: &str = "outputs";
 
 /// The path of one.
 #[derive(Clone)]
@@ -116,6 +120,25 @@ impl UndoFolder {
         last.map_or(Ok(()), |last| self.write(self.log(last).join(echoes::SPOOLED), &encode(&passages)))
     }
 
+    /// Notes the files that the launcher has open before it serves the job, so that a restart takes none for a child's work.
+    pub(crate) fn note_outputs(&self) -> io::Result<()> {
+        let (earlier, own) = (self.earlier_outputs(), self.own_outputs());
+        if own.is_subset(&earlier) { Ok(()) } else { self.write(OUTPUTS, &encode(&(&earlier | &own))) }
+    }
+
+    fn earlier_outputs(&self) -> BTreeSet<OsString> {
+        self.read(OUTPUTS).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default()
+    }
+
+    /// Such as this process's stdout, stderr and events, by their paths from the job's directory.
+    fn own_outputs(&self) -> BTreeSet<OsString> {
+        let open = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
+        // A link has the mode with which its file was opened.
+        let written = open.filter(|link| link.metadata().is_ok_and(|it| !it.permissions().readonly()));
+        let paths = written.filter_map(|link| fs::read_link(link.path()).ok()).filter(|it| !it.starts_with(&self.0));
+        paths.filter_map(|path| Some(path.strip_prefix(self.0.parent()?).ok()?.into())).collect()
+    }
+
     /// The numbers of its logs, in order. None is ever used twice, so a set is never taken for another's.
     pub(crate) fn numbers(&self) -> Vec<u64> {
         let names = fs::read_dir(&self.0).into_iter().flatten().flatten();
@@ -154,7 +177,9 @@ impl UndoFolder {
     /// Names a command or child whose changes would stay, if there is any.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
         let check = || {
-            let dry_run = self.dry_run(set, policy)?;
+            let mut dry_run = self.dry_run(set, policy)?;
+            let outputs = &self.earlier_outputs() | &self.own_outputs();
+            outputs.iter().for_each(|name| dry_run.children.ignore(self.0.with_file_name(name)));
             let changed = || dry_run.children.find_change(self.0.parent()?, policy);
             let child = || changed().map(|path| format!("a child process, which may have changed {},", path.display()));
             let unseen = dry_run.unseen.last().map(|command| format!("`{command}`")).or_else(child);

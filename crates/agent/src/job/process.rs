@@ -212,12 +212,13 @@ impl Process {
 
     /// The status and id of a child that has ended, and whose notes have been read. What it has left running is killed unless
     /// it has ended well. Then, as under `mpiexec`, this gives none while anything still has its stdout or stderr.
-    pub fn reap(&mut self) -> Option<(ExitStatus, u32)> {
+    pub fn reap(&mut self, job: JobId, services: &Services) -> Option<(ExitStatus, u32)> {
         let State::Alive { child, .. } = &mut self.state else { return None };
         if child.has_succeeded()? && self.finalized && self.abort.is_none() {
             self.pipes.iter().all(|(_, pipe)| has_no_writer(pipe)).then_some(())?;
             // The job may be paused.
             signal_group(child, Signal::CONT);
+            services.left_groups.borrow_mut().push((job, child.pid));
         } else {
             signal_group(child, Signal::KILL);
         }

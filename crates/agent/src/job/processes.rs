@@ -190,7 +190,7 @@ impl Job {
         let Some(berth) = process.has_ended().then_some(process.berth) else { return };
         made(&self.arena).berth(berth).pid.store(0, SeqCst);
         self.read_notes(rank);
-        let Some(ended) = self.processes.get_mut(&rank).and_then(Process::reap) else { return };
+        let Some(ended) = self.processes.get_mut(&rank).and_then(|it| it.reap(self.id, &self.services)) else { return };
         while self.read_output(rank) {}
         let ends: Vec<_> = self.log_ends(rank).collect();
         let sent = ends.iter().filter(|(stream, _)| stream.lane != Lane::Stderr).map(|(_, end)| *end);

@@ -164,6 +164,7 @@ impl LocalPool {
     }
 
     /// Ends the pool of a job that has ended with `code`. If that is 0, what it has left in sessions of their own goes on.
+    /// If it was cancelled, nothing does that has stayed in the group of a rank that has ended.
     pub fn finish(mut self, code: i32) {
         use process::{WaitId, WaitIdOptions as Options};
         // A rank whose agent has died is among them, but has died too.
@@ -172,6 +173,12 @@ impl LocalPool {
         };
         self.spared = groups_of_children(process::getpid());
         self.spared.retain(|leader| code == 0 && is_alive(*leader));
+        if [128 + libc::SIGINT, 128 + libc::SIGTERM].contains(&code) {
+            let children = wiring::children(std::process::id()).into_iter().filter_map(|id| Pid::from_raw(id as i32));
+            let groups = children.filter_map(|child| process::getpgid(Some(child)).ok());
+            let is_left = |group: &Pid| *group != process::getpgrp() && process::test_kill_process(*group).is_err();
+            end_groups(&Vec::from_iter(groups.filter(is_left)));
+        }
     }
 
     pub fn machines(&self) -> Vec<String> {

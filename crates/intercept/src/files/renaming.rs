@@ -32,8 +32,9 @@ impl Files {
         Some(path)
     }
 
-    /// The working directory follows what its own rank renames.
+    /// The working directory and the children's output follow what their own rank renames.
     pub(super) fn note_renamed(&mut self, from: &[u8], to: &[u8]) {
+        super::children::note_renamed(from, to);
         let folder = tidy(&self.folder);
         if is_within(&folder, from) {
             self.folder = [to, &folder[from.len()..]].concat();

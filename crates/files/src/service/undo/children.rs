@@ -37,6 +37,11 @@ impl Children {
         }
     }
 
+    /// For a file whose changes are known to be another's.
+    pub fn ignore(&mut self, path: PathBuf) {
+        self.logged.insert(path, None);
+    }
+
     /// A file in or below `folder` that one of them may have changed.
     pub fn find_change(&self, folder: &Path, policy: &Policy) -> Option<PathBuf> {
         let first_start = self.first_start?;

@@ -15,6 +15,7 @@ use super::inheritance::{self, Destination};
 use super::monitor::Monitor;
 use super::{Child, decoy, has_real_children, has_started, say, starts, with_children};
 use crate::files::names::shown;
+use crate::files::order::enter_out_of_turn;
 use crate::files::{Files, borrowed, enter, is_entered};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
@@ -50,6 +51,7 @@ pub(in crate::files) fn finish(ends_well: bool) -> bool {
 }
 
 fn await_children(all: &mut [Child]) -> bool {
+    let misses_file = all.iter_mut().any(misses_file);
     let mut monitors = Vec::from_iter(all.iter_mut().flat_map(|child| &mut child.monitor));
     let ids: Vec<pid_t> = monitors.iter().map(|monitor| monitor.pid).collect();
     let (pipes, has_handled_ends) = with_children(|children| (children.pipes.clone(), children.has_handled_ends));
@@ -66,7 +68,8 @@ fn await_children(all: &mut [Child]) -> bool {
             return true;
         }
         let (waited, is_guarded) = (now() - began, monitors.iter_mut().any(|monitor| monitor.is_guarding()));
-        if waited > GRACE && !is_guarded && !lacks_directory {
+        let is_needed = is_guarded || lacks_directory || misses_file && has_printers;
+        if waited > GRACE && !is_needed {
             say(
                 "holdfast: a rank has ended, and leaves a child process running. The job waits while that has its stdout or stderr\n",
             );
@@ -87,6 +90,14 @@ fn await_children(all: &mut [Child]) -> bool {
         let pause = (waited / 4).clamp(Duration::from_micros(200), BETWEEN_LOOKS);
         let _ = rustix::thread::nanosleep(&pause.try_into().expect("it is short"));
     }
+}
+
+/// Whether the child may still write to a file that this machine lacks, so that only the rank can pass that on.
+fn misses_file(Child { monitor, destinations, .. }: &mut Child) -> bool {
+    let _files = enter_out_of_turn();
+    let is_missing = |it: &Destination| it.path().is_some_and(|path| rustix::fs::stat(path).is_err());
+    (0..destinations.len())
+        .any(|index| monitor.as_mut().is_some_and(|it| it.progress(index).1) && is_missing(&destinations[index]))
 }
 
 /// Has `cat` empty each pipe from now on, since a monitor would keep the rank's memory.

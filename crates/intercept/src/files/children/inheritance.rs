@@ -17,6 +17,7 @@ use super::guard::{self, Guard};
 use super::monitor::{self, Monitor, Output};
 use crate::files::descriptors::{Description, Operation, is_ours, on_placeholder};
 use crate::files::names::{NameOperation, shown};
+use crate::files::places::{is_within, tidy};
 use crate::files::{Files, borrowed, enter, write_all};
 use crate::kernel;
 
@@ -62,6 +63,15 @@ impl Destination {
 
     pub fn path(&self) -> Option<&[u8]> {
         self.file.as_ref()?.1.as_deref()
+    }
+
+    /// For when the rank has renamed a file or folder.
+    pub fn follow(&mut self, from: &[u8], to: &[u8]) {
+        if let Some((_, Some(path))) = &mut self.file
+            && is_within(&tidy(path), from)
+        {
+            *path = [to, &tidy(path)[from.len()..]].concat();
+        }
     }
 
     pub fn write(&self, bytes: &[u8]) {

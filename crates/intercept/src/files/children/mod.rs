@@ -87,6 +87,12 @@ pub(super) fn has_started() -> bool {
     with_children(|children| children.starts > 0)
 }
 
+pub(super) fn note_renamed(from: &[u8], to: &[u8]) {
+    with_children(|children| {
+        children.all.iter_mut().flat_map(|child| &mut child.destinations).for_each(|it| it.follow(from, to))
+    });
+}
+
 fn has_real_children() -> bool {
     use rustix::process::{WaitId, WaitIdOptions as Options, waitid};
     waitid(WaitId::All, Options::EXITED | Options::NOHANG | Options::NOWAIT).is_ok()
