@@ -102,6 +102,9 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R112: `restart` doubled the appends of a command that had just ended](r112-command-ends-as-a-set-is-taken.md)
 - [R113: a restart gives what it makes again another inode number](r113-restart-changes-inodes.md)
 - [R114: a replay that had polled less often hung at its next file call](r114-file-call-after-fewer-polls.md)
+- [R350: a replay passed over a rank's first polls, if it had just sent to itself](r350-first-polls-after-a-send-to-itself.md)
+- [R351: a time does not replay after a varying number of polls that take a synchronous send](r351-time-after-answering-polls.md)
+- [R352: a reading that a replay added took one that was due after its polls](r352-added-reading-takes-a-later-one.md)
 
 **Saved checkpoints were deleted or abandoned**
 

@@ -26,3 +26,6 @@ The script is now an ordinary test, and also fails if that agent works for half 
 
 **Attacked** with transfers that lack their first or last frames, which found [X114](x114-cut-transfer-of-a-journal.md). As before, nothing bounds what is kept of an unfinished packet.
 But only a peer with the pool's secret can send one, and it is freed when that peer is forgotten.
+
+The script was then run four times on four shared cores, at a load of 50 to 150 on 32. No agent stood still for 300 ms, the receives took 90 to 102 s of the 200 allowed, and the recovery 9 to 18 s of 90. It needs 3.7 GB of disk.
+By reading, a rank that is stopped while its tape is being written is safe: tapes are freed only once no start is under way.

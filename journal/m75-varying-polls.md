@@ -25,3 +25,5 @@ and such a program makes fewer choices than before.
 Other threads would have to learn that one has left its loop, and need not come for its remaining turns. That has not been tried.
 
 **Attacked** with polls of synchronous sends and collectives, beside windows, and beside threads that use files or clocks. A time that is read straight after the polls did not replay: [R111](r111-time-after-varying-polls.md).
+
+The sole thread was **attacked** in C and with mpi4py: wildcards, `MPI_Waitany`, counted and timed polls, and a second thread that comes early or late, with five faults in each job. It held. Below that level this found [R350](r350-first-polls-after-a-send-to-itself.md).

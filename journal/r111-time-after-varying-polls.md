@@ -18,3 +18,6 @@ Such polls now find nothing while a reading is left, until the roll call has fou
 **Rejected.** Not counting what polls take would widen [M79](m79-shared-timer.md) for programs that receive by polling, which replay today. That was built, let such a time replay in 17 of 17 runs, and was taken out for this reason.
 
 **Attacked** with five kills in each job, in C and with mpi4py: polls that take messages until a helper is done, then a barrier, then a reduced `MPI_Wtime`. It held.
+
+**Attacked** again once a time could follow the polls at once, with kills of one rank, of two, of all and of a machine, and during replays. It held at both thread levels, but for [R351](r351-time-after-answering-polls.md) and
+[R352](r352-added-reading-takes-a-later-one.md). With mpi4py it failed where `MPI.Wtime` was called both before and after the wait that followed, since that is one place ([M79](m79-shared-timer.md)).

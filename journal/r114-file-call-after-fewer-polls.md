@@ -18,3 +18,5 @@ By the code, so it does if the polls had taken more from one sender than flow co
 
 **Attacked** with five kills in each job, one straight after another, with and without checkpoints: a thread that polls until a helper has computed or written, and a write before or after the last wait.
 All held, with each line once in the file. The hangs showed only with a kill that was aimed at the loop.
+
+So did the later part of the fix, in [R111](r111-time-after-varying-polls.md)'s jobs, whose polling threads write files. Another thread's file call was only read, and not attacked again.

@@ -176,9 +176,12 @@ fn among_visitors<T>(mut wait: impl FnMut(&mut runtime::Runtime) -> Option<T>) -
 pub fn wait_for_room(has_posted: bool, posted: &dyn Fn(Port) -> bool) -> Option<Port> {
     let mut runtime = under_agent().then(enter)?;
     runtime.end_polls();
-    (has_posted || runtime.ports.expects_requests || runtime.poll_runs.has_had_any)
-        .then(|| runtime.wait_for_room(posted))
-        .flatten()
+    if has_posted || runtime.ports.expects_requests || runtime.poll_runs.has_had_any {
+        return runtime.wait_for_room(posted);
+    }
+    // No send follows if the message is for this rank. A replay must not take the next polls for ones that it has left out.
+    runtime.poll_runs.sent += 1;
+    None
 }
 
 /// Says whether other ranks may at any time send requests on the `Ack` lane, for which [`wait_for`] must then watch.

@@ -97,7 +97,9 @@ pub(crate) struct Unnumbered {
     searched: Option<Cursor>,
     /// The same readings in the order of their values.
     order: BTreeSet<(Series, i64, Key)>,
-    /// This replay has given up that order.
+    /// Those that [`after_polls`] has moved to an earlier count, as they were.
+    moved: BTreeMap<Key, (Value, u16)>,
+    /// This replay has given up their order.
     is_unordered: bool,
     /// Where a thread seemed to wait for the clock, which this replay does not hold there again.
     awaited: BTreeSet<Site>,

@@ -3,8 +3,22 @@
 //! If sooner, the first run knew them by a count that includes the messages of the remaining polls. A replay counts those only when it
 //! next sends or waits ([`crate::poll_runs`]), since until then it may still be in the loop.
 
-use super::{Key, MPI_THREAD, series};
+use super::{Key, MPI_THREAD, Unnumbered, Value, series};
 use crate::runtime::Runtime;
+
+impl Unnumbered {
+    fn put(&mut self, key: Key, reading: (Value, u16)) {
+        self.take(key);
+        self.order.insert((series(key), i64::from_le_bytes(reading.0), key));
+        self.unread.insert(key, reading);
+    }
+
+    /// The thread is back at this site after more messages, so it may not have left its loop when it was given those readings.
+    fn move_back(&mut self, (thread, messages, site, _): Key) {
+        let moved = Vec::from_iter(self.moved.extract_if(.., |old, _| (old.0, old.2) == (thread, site)));
+        moved.into_iter().filter(|(old, _)| old.1 >= messages).for_each(|(old, reading)| self.put(old, reading));
+    }
+}
 
 impl Runtime {
     /// Whether an earlier process made a reading before the caller's next message, which somebody may have seen. A poll
@@ -21,6 +35,10 @@ impl Runtime {
         if made > 0 || !is_polling_thread || self.unnumbered.unread.contains_key(&key) {
             return;
         }
+        self.unnumbered.move_back(key);
+        if self.unnumbered.unread.contains_key(&key) {
+            return;
+        }
         let last = messages + self.messages_left_in_run();
         self.search_journal(|known| known.has_unread(thread, last + 1));
         let known = &mut self.unnumbered;
@@ -30,9 +48,9 @@ impl Runtime {
         };
         while let Some((&old, _)) = known.unread.range((thread, count, site, 0)..(thread, count, site, u64::MAX)).next()
         {
-            let (new, reading) = ((thread, messages, site, old.3), known.take(old).expect("it has just been found"));
-            known.order.insert((series(new), i64::from_le_bytes(reading.0), new));
-            known.unread.insert(new, reading);
+            let reading = known.take(old).expect("it has just been found");
+            known.moved.insert(old, reading);
+            known.put((thread, messages, site, old.3), reading);
         }
     }
 }
