@@ -151,6 +151,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L13: `attach` exited with 0 after writing part of the output](l13-attach-exits-0-with-part.md)
 - [L14: after `attach`, a script's last commands are not run, and a pipe ends the job](l14-script-lost-with-launcher.md)
 - [L200: `attach` refuses if the launcher was lost during a command](l200-command-blocks-attach.md)
+- [L320: a set that waited for a filter was taken amid a command](l320-set-amid-command-after-filter.md)
+- [L321: a command that began as its launcher was killed could change no file](l321-supervisor-without-listener.md)
 - [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
 - [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
 - [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)

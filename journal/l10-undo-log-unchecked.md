@@ -24,3 +24,5 @@ may rightly change, so it has no checksum.
 **Attacked** by reading each order in which a cut can leave the log, its length and the last number: when a record is written or taken back, in a rollback, and as a log begins. None makes a sound log look short.
 The scripts that restart after real cuts pass. A removed file that a command still has open and overwrites would count as damaged.
 The copy was read likewise. It shares a sync with the length, but is used only if the log is damaged too, and then only if all of its noted length is sound.
+
+**Attacked.** By reading, and with the review's scripts of L5, L6 and L8 to L11, which hold. Nothing was found in the repair from parity.

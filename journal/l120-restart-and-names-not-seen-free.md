@@ -15,3 +15,5 @@ A launcher that stops in order also kills its commands first, and waits for thei
 There may be needless copies: of a command's files if the launcher was killed amid it, after a power cut, or in a directory that was copied without its times. A restart that lacks the room for them stops.
 
 **Limits.** What others do to the job's files while it still changes any, or within a second if its launcher was killed inside such a call, passes for the job's.
+
+**Attacked.** By reading, and with the review's scripts of L5, L6 and L8 to L11, which hold. Nothing was found.

@@ -1,11 +1,19 @@
 # L200: `attach` refuses if the launcher was lost during a command
 
-**How it shows.** The launcher gets `SIGKILL` or `SIGTERM`, or loses power, while a rank waits in `system()`. `attach` names the command and exits with 1, so the job stands until its user acts.
-That breaks P40. Programs that run a command every second or so met it four times under random faults. [operating.md](../docs/operating.md#the-limits-of-attach) admits it.
+**How it showed.** The launcher got `SIGKILL` or `SIGTERM`, or lost power, while a rank waited in `system()`. `attach` named the command and exited with 1, so the job stood until its user acted.
+That breaks P40. Programs that run a command every second or so met it four times under random faults.
 
-**Cause.** Only the launcher records a command's end. After `SIGKILL` the command ran on to its end, and `attach` refused all the same. With `--force` it ran twice, and the code was 0.
+**Cause.** Only the launcher recorded a command's end. After `SIGKILL` the command ran on to its end, and `attach` refused all the same. With `--force` it ran twice, and the code was 0.
 After `SIGTERM` it did not get to its end.
 
-**Open.** No fix has been tried. Where the computer survives, a process that outlives the launcher could record the command's status and output. After a power cut nobody can know how far it got.
+**Fix.** The command's parent is now a process outside its sandbox, which outlives the launcher (`files/src/service/waiter.rs`). It holds the lock of a file among the job's records until it has written the status and the output there.
+The diary names that file. The next launcher waits for the lock and gives the rank that result, with `--force` too, or runs the command if it had not begun. No set is archived meanwhile.
+A launcher that leaves a job which goes on no longer kills such a command. The parent does, once the file is removed, as at the job's end.
 
-**Test.** `tests/bugs/power/command-blocks-attach.py`, also with `SIGNAL=TERM` and `FORCE=1`.
+**Tests.** In `tests/bugs/power`: `command-blocks-attach.py` and `command-outlives-launcher.py`. Four ranks ran 1,200 short commands while their launcher was replaced about every half second, with and without an archive. That found [L321](l321-supervisor-without-listener.md).
+
+**Cost.** On a pool, each command has one more `fork`, a file that is not synced, and a copy of its output. The diary's format changed.
+A command that changes a file after `SIGTERM` has ended its launcher makes a `restart` from an earlier set ask for `--force`, as after `SIGKILL` ([L40](l40-restart-repeats-commands.md)).
+
+**Open.** The refusal stays where the end is not known: after a power cut (`power-cut-amid-command.sh` is expected to fail), on another computer, and if the parent has been killed, or the command by a signal that a shutdown sends.
+It also stays if a rank's append must be taken back, which could take the command's with it; in a job launched in a home folder, whose commands need the launcher to make names; and before Linux 5.9.

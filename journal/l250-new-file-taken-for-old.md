@@ -9,3 +9,5 @@
 **Test.** `a_file_is_new_although_another_call_has_come_before_the_one_that_makes_it`.
 
 **Cost.** Up to 16 `lstat` for each request while a command runs that has failed to make files.
+
+**Attacked.** By reading, and with the review's scripts of L5, L6 and L8 to L11, which hold. Nothing was found.

@@ -29,3 +29,6 @@ and a seccomp filter cannot pick writes by their file, so every `write` of every
 
 **Attacked** with 150 random series of `mv`, `ln`, `rm` and others, 25 at a time, with `make -j`, without root, and with links that lead out of the sandbox or are swapped in before the restart. Nothing outside was changed.
 That found [L110](l110-restart-undoes-users-edits.md), [L111](l111-restart-removes-later-file.md), [L112](l112-command-calls-interrupted.md) and [L113](l113-restart-and-others-files.md).
+
+**Attacked.** A job with one long command is not archived, and is told so. One whose ranks' commands overlap for 30 s is archived and told, but `restart` needs `--force`
+even if they only rewrite their own output. Such a job needed none before. That stays, since a command's calls do not tell whether it may run twice.

@@ -18,3 +18,5 @@ A write to one that has ended fails with `EPIPE`, but raises no signal.
 what it has appended, or give a shell the second half of its script.
 
 **Attacked** only by reading, which found nothing more.
+
+**Attacked.** A filter that was followed by a long command gave a set that needed `--force` ([L320](l320-set-amid-command-after-filter.md), fixed).

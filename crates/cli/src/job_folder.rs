@@ -298,6 +298,7 @@ impl JobFolder {
         let (_guard, from) = (holdfast_launcher::fence::Guard::enter(), self.path());
         holdfast_files::release_kept_locks(from);
         ["diary", "replies", "keeper"].iter().for_each(|name| _ = fs::remove_file(from.join(name)));
+        fs::remove_dir_all(from.join(holdfast_files::COMMANDS_FOLDER)).ok();
         let keep = |name: &&str| {
             let (from, to) = (from.join(name), self.home.join(name));
             fs::remove_file(&to).ok();

@@ -27,9 +27,19 @@ const PATIENCE: Duration = Duration::from_secs(30);
 /// A set that waits, since a restart from it would run commands again on files that they have changed, or lose a filter.
 struct Delay {
     since: Instant,
-    /// Those of that time. It waits for them however long they take.
+    /// The first since the last pause. It waits for them however long they take.
     commands: Vec<u64>,
     is_told: bool,
+}
+
+impl Delay {
+    /// Whether any of those is among the commands that are `half_done` now.
+    fn awaits_any(&mut self, half_done: &[u64]) -> bool {
+        if self.commands.is_empty() || half_done.is_empty() {
+            self.commands = half_done.into();
+        }
+        self.commands.iter().any(|it| half_done.contains(it))
+    }
 }
 
 /// The launcher at one moment, between two requests.
@@ -153,12 +163,12 @@ impl Archivist {
         if half_done.is_empty() && !has_filter {
             return false;
         }
-        let new = || Delay { since: Instant::now(), commands: half_done.clone(), is_told: false };
+        let new = || Delay { since: Instant::now(), commands: Vec::new(), is_told: false };
         let delay = self.delay.get_or_insert_with(new);
+        let waits = delay.awaits_any(&half_done);
         if delay.since.elapsed() < PATIENCE {
             return true;
         }
-        let waits = delay.commands.iter().any(|it| half_done.contains(it));
         if !waits && !half_done.is_empty() {
             let text = "the job's commands overlap without a pause; a restart from a set amid them needs --force";
             self.warnings.push(text.into());
@@ -207,4 +217,11 @@ impl Archivist {
             self.folder.remove();
         }
     }
+}
+
+#[test]
+fn a_set_that_has_waited_for_a_filter_also_waits_for_a_command_that_begins_meanwhile() {
+    let mut delay = Delay { since: Instant::now(), commands: Vec::new(), is_told: false };
+    let waits = [&[][..], &[1], &[], &[2], &[2, 3], &[3]].map(|half_done| delay.awaits_any(half_done));
+    assert_eq!(waits, [false, true, false, true, true, false]);
 }

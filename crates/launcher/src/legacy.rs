@@ -67,10 +67,8 @@ impl Legacy {
             }
         }
         legacy.tapes.store.forget_unused();
-        match legacy.doubts.iter().find(|doubt| matches!(doubt, Doubt::Unrepeatable(_))) {
-            Some(Doubt::Unrepeatable(what)) if !force => Err(TakeoverError::InDoubt(what.clone())),
-            _ => Ok(legacy),
-        }
+        Doubt::resolve(&mut legacy.doubts, &path.with_file_name(""), force).map_err(TakeoverError::InDoubt)?;
+        Ok(legacy)
     }
 
     /// Says how much of a rank's stdout or stderr earlier launchers have published.

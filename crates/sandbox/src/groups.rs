@@ -53,19 +53,36 @@ impl Groups {
     pub fn spawn(&self, command: &mut Command) -> io::Result<Child> {
         let child = command.spawn()?;
         let id = Pid::from_child(&child);
-        let leader = process::pidfd_open(id, PidfdFlags::empty()).ok();
-        self.change(|all| all.push(Group { id, leader, is_reaped: false }));
+        self.add(id, process::pidfd_open(id, PidfdFlags::empty()).ok());
         Ok(child)
+    }
+
+    /// For a group whose `leader` may be another process's child.
+    pub fn add(&self, id: Pid, leader: Option<OwnedFd>) {
+        self.change(|all| all.push(Group { id, leader, is_reaped: false }));
     }
 
     /// Waits for a leader. Its group stays on the list if it has other members.
     pub fn wait(&self, child: &mut Child) -> io::Result<ExitStatus> {
-        let (status, id) = (child.wait()?, Pid::from_child(child));
+        child.wait().inspect(|_| self.note_reaped(Pid::from_child(child)))
+    }
+
+    /// Its leader has been waited for.
+    pub fn note_reaped(&self, id: Pid) {
         self.change(|all| {
             all.iter_mut().filter(|group| group.id == id).for_each(|group| group.is_reaped = true);
             all.retain(|group| !group.is_reaped || group.signal(None));
         });
-        Ok(status)
+    }
+
+    /// Leaves the members of one to themselves.
+    pub fn forget(&self, id: Pid) {
+        self.change(|all| all.retain(|group| group.id != id));
+    }
+
+    /// Kills the members of one.
+    pub fn kill(&self, id: Pid) {
+        self.change(|all| all.iter().filter(|it| it.id == id).for_each(|it| _ = it.signal(Some(Signal::KILL))));
     }
 
     /// Leaves their members to themselves.

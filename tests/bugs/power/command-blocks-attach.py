@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L200. Expected to fail.
+# Bug L200.
 """The launcher is killed while a rank waits in `system()`. A plain `attach` should go on, and the command should have run once.
 
 SIGNAL=TERM sends that signal instead. FORCE=1 attaches with --force."""

@@ -27,7 +27,7 @@ pub struct Attach {
     pool: PoolOptions,
     #[command(flatten)]
     telling: Telling,
-    /// Fence a launcher that does not make way or is on another computer, and repeat a command that it was running
+    /// Fence a launcher that does not make way or is on another computer, and repeat a command whose end is not known
     #[arg(long)]
     force: bool,
     /// Wait until the job's launcher falls silent, and then fence it and take over

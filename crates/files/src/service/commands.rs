@@ -1,22 +1,24 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use holdfast_sandbox::{Groups, Policy, Sandbox};
 use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
 use rustix::io::Errno;
+use rustix::process::Pid;
 use serde_bytes::ByteBuf;
 
 use super::disk;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
+use super::waiter::{Record, Waiter};
 use crate::wire::{Answer, Variables};
 
 /// A rank, and its number for a filter.
@@ -26,6 +28,8 @@ pub(super) struct Commands {
     pub policy: Policy,
     pub groups: Groups,
     filters: Mutex<HashMap<FilterKey, Running>>,
+    /// Those of the commands that run under a waiter, unless they have been left to the next launcher.
+    waited: Mutex<Option<HashSet<Pid>>>,
     /// The output of commands that had left something running when they ended. None if there has been no such command.
     background: Mutex<Option<Vec<File>>>,
 }
@@ -35,6 +39,8 @@ pub(super) struct Running {
     /// Files rather than pipes, or a command that leaves something running would never be seen to end.
     output: [File; 2],
     supervised: Option<Supervised>,
+    /// If the child is that, with the command's process.
+    waiter: Option<(Waiter, Pid)>,
 }
 
 pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Command {
@@ -51,40 +57,87 @@ pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Com
 
 impl Commands {
     pub fn new(policy: Policy) -> Commands {
-        Commands { policy, groups: Groups::default(), filters: Mutex::default(), background: Mutex::default() }
+        let (groups, filters, background) = Default::default();
+        Commands { policy, groups, filters, waited: Mutex::new(Some(HashSet::new())), background }
     }
 
-    pub fn spawn(&self, mut shell: Command, input: Stdio, terms: Option<Terms>) -> io::Result<Running> {
-        Sandbox::surround(&mut shell, &self.policy)?;
+    /// With a `record`, the command gets a waiter.
+    pub fn spawn(
+        &self,
+        mut shell: Command,
+        input: Stdio,
+        terms: Option<Terms>,
+        record: Option<Record>,
+    ) -> io::Result<Running> {
         let output = [unnamed_file()?, unnamed_file()?];
+        // A record that stays would say that the command has not begun.
+        let interpose =
+            |record: Record| Waiter::interpose(&mut shell, &record, &output).inspect_err(|_| record.remove());
+        let waiter = record.map(interpose).and_then(Result::ok);
+        Sandbox::surround(&mut shell, &self.policy)?;
         shell.stdin(input).stdout(held(&output[0])?).stderr(held(&output[1])?);
         let report = terms.as_ref().map(|terms| terms.report.clone());
-        let (child, supervised) = self.spawn_supervised(shell, terms);
+        let (child, supervised) = self
+            .spawn_by(shell, terms, |shell| if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
             child.iter().for_each(|_| report(Event::Unseen));
             report(Event::Ended);
         }
-        Ok(Running { child: child?, output, supervised })
+        let child = child?;
+        let waiter = waiter.and_then(|mut waiter| {
+            let (id, leader) = waiter.leader()?;
+            if let Some(waited) = &mut *self.waited() {
+                waited.insert(id);
+                self.groups.add(id, leader);
+            }
+            Some((waiter, id))
+        });
+        Ok(Running { child, output, supervised, waiter })
+    }
+
+    fn waited(&self) -> MutexGuard<'_, Option<HashSet<Pid>>> {
+        self.waited.lock().expect("a panic aborts")
+    }
+
+    /// Leaves the commands that have a waiter to the next launcher.
+    pub fn leave_waited(&self) {
+        self.waited().take().into_iter().flatten().for_each(|id| self.groups.forget(id));
+    }
+
+    fn wait(&self, child: &mut Child, waiter: Option<(Waiter, Pid)>) -> io::Result<ExitStatus> {
+        let Some((waiter, id)) = waiter else { return self.groups.wait(child) };
+        let status = waiter.wait();
+        if status.is_none() {
+            self.groups.kill(id);
+        }
+        self.waited().as_mut().map(|waited| waited.remove(&id));
+        self.groups.note_reaped(id);
+        child.wait().map(|_| status.unwrap_or(ExitStatus::from_raw(libc::SIGKILL)))
     }
 
     /// Starts `command`, which is in its sandbox. It has a supervisor if there are `terms`, or if it needs names made.
-    pub fn spawn_supervised(
+    pub fn spawn_supervised(&self, command: Command, terms: Option<Terms>) -> (io::Result<Child>, Option<Supervised>) {
+        self.spawn_by(command, terms, |command| self.groups.spawn(command))
+    }
+
+    fn spawn_by(
         &self,
         mut command: Command,
         terms: Option<Terms>,
+        spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
         let making = self.policy.writable_homes().next().map(|_| self.policy.clone());
         let unlogged = || Some(Terms { report: Arc::new(drop), mark: (unnamed_file().ok()?, Vec::new()) });
         let terms = terms.or_else(|| making.as_ref().and_then(|_| unlogged()));
         let supervisor = terms.and_then(|terms| Supervisor::start(&mut command, terms).ok());
-        let child = self.groups.spawn(&mut command);
+        let child = spawn(&mut command);
         drop(command);
         (child, supervisor.and_then(|it| it.follow(making)))
     }
 
     /// Ends its input, and waits for it.
-    pub fn finish(&self, Running { mut child, output, supervised }: Running) -> io::Result<Answer> {
-        let status = self.groups.wait(&mut child)?;
+    pub fn finish(&self, Running { mut child, output, supervised, waiter }: Running) -> io::Result<Answer> {
+        let status = self.wait(&mut child, waiter)?;
         supervised.into_iter().for_each(Supervised::finish);
         // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
         if status.signal().is_some() {
@@ -96,7 +149,7 @@ impl Commands {
     }
 
     pub fn open_filter(&self, key: FilterKey, shell: Command, terms: Option<Terms>) -> io::Result<()> {
-        let running = self.spawn(shell, Stdio::piped(), terms)?;
+        let running = self.spawn(shell, Stdio::piped(), terms, None)?;
         self.filters().insert(key, running);
         Ok(())
     }

@@ -14,6 +14,7 @@ use super::commands::{Commands, shell};
 use super::open_files::OpenFiles;
 use super::script::Script;
 use super::supervisor::{Event, Terms};
+use super::waiter::Record;
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply, Request};
 
@@ -31,6 +32,8 @@ pub(super) struct Errands {
     due: VecDeque<(u64, Event)>,
     /// When each filter was opened, by its rank and number, until that rank is told of its end.
     pub filters: HashMap<(u32, u64), Instant>,
+    /// By rank, the record of the command that it waits for, and whether an earlier launcher has started that.
+    pub records: HashMap<u32, (Record, bool)>,
     scripts: Waiting,
     commands: Arc<Commands>,
 }
@@ -74,6 +77,7 @@ impl Errands {
             awaited: HashMap::new(),
             due: VecDeque::new(),
             filters: HashMap::new(),
+            records: HashMap::new(),
             scripts: Waiting::default(),
             commands,
         }
@@ -116,10 +120,14 @@ impl Errands {
     pub fn serve_command(&mut self, rank: u32, request: &Request, files: &mut OpenFiles) {
         let commands = self.commands.clone();
         match *request {
+            Request::Run { .. } if let Some((record, true)) = self.records.get(&rank).cloned() => {
+                self.start(rank, move || record.await_end());
+            }
             Request::Run { command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
-                self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null(), terms)?));
+                let record = self.records.get(&rank).map(|(record, _)| record.clone());
+                self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null(), terms, record)?));
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, false));
@@ -144,6 +152,17 @@ impl Errands {
         self.commands.groups.kill_all();
         let held = self.awaited.drain().flat_map(|(_, (id, ends))| ends.into_iter().map(move |event| (id, event)));
         self.due.extend(held);
+    }
+
+    /// Lets the commands whose ends will be on record outlive this launcher. Returns their numbers.
+    pub fn leave_commands(&self) -> Vec<u64> {
+        self.commands.leave_waited();
+        self.records.keys().filter_map(|rank| Some(self.awaited.get(rank)?.0)).collect()
+    }
+
+    /// The ranks that wait for a command of an earlier launcher's.
+    pub fn inherited(&self) -> impl Iterator<Item = u32> {
+        self.records.iter().filter(|(_, (_, is_inherited))| *is_inherited).map(|(rank, _)| *rank)
     }
 
     pub fn release_background(&self) {

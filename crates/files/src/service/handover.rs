@@ -17,9 +17,11 @@ use serde_bytes::ByteBuf;
 use super::input::Position;
 use super::mappings::Mapped;
 use super::reopening::Closed;
+use super::supervisor::Event;
+use super::waiter::{Fate, Record};
 use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
-use crate::wire::{self, Answer, Handle, Request};
+use crate::wire::{self, Answer, Handle, Reply, Request};
 
 /// How long the launcher's end waits for that of its commands. One that has left its process group is not killed.
 const END_TIME: Duration = Duration::from_secs(2);
@@ -36,6 +38,35 @@ pub enum Doubt {
     Done(u32),
     /// Only the user can tell. The text reads "rank 0 was running make".
     Unrepeatable(String),
+    /// Likewise, unless the record with this `id` tells.
+    Command { rank: u32, id: u64, text: String },
+}
+
+impl Doubt {
+    /// Takes out of `doubts` those that need no more thought, by the job's `records`. If only the user can tell of one, that
+    /// is the error; or with `force` its request is repeated.
+    pub fn resolve(doubts: &mut Vec<Doubt>, records: &Path, force: bool) -> Result<(), String> {
+        // Taking back a rank's appends could take a command's with them.
+        let cuts_back = doubts.iter().any(|doubt| matches!(doubt, Doubt::Append { .. }));
+        let mut unknown = None;
+        doubts.retain(|doubt| {
+            let text = match doubt {
+                Doubt::Unrepeatable(text) => text,
+                Doubt::Command { id, text, .. } => match Record::at(records, *id).fate() {
+                    Fate::NotBegun => return false,
+                    Fate::Followed if !cuts_back => return true,
+                    _ => {
+                        force.then(|| Record::at(records, *id).remove());
+                        text
+                    }
+                },
+                _ => return true,
+            };
+            unknown.get_or_insert_with(|| text.clone());
+            false
+        });
+        unknown.filter(|_| !force).map_or(Ok(()), Err)
+    }
 }
 
 /// Writes a doubt down.
@@ -110,6 +141,10 @@ impl FileService {
     pub fn commit(&mut self, whole: bool) -> Commit {
         let changes = self.files.take_changes();
         self.files.appended.clear();
+        if !whole {
+            self.spent[0].drain(..).for_each(|record| record.remove());
+            self.spent.swap(0, 1);
+        }
         let snapshot = Snapshot {
             files: if whole { self.files.closed() } else { changes },
             unanswered: Vec::new(),
@@ -145,7 +180,9 @@ impl FileService {
 
     /// The numbers of the commands that a restart would run again on files that they have changed, if a log began now.
     pub fn half_done_commands(&self) -> Vec<u64> {
-        self.files.unlogged.half_done(self.files.undo_log.as_ref())
+        // No log sees what an earlier launcher's command does.
+        let inherited = self.errands.inherited().map(|rank| u64::MAX - u64::from(rank));
+        inherited.chain(self.files.unlogged.half_done(self.files.undo_log.as_ref())).collect()
     }
 
     /// When the youngest of the filters that ranks write to was opened. A restart would go on without those.
@@ -156,21 +193,27 @@ impl FileService {
     /// Logs what commands are about to change, and lets them go on.
     pub(super) fn follow_commands(&mut self) {
         while let Some((id, event)) = self.errands.poll_event() {
-            let Some(mut log) = self.files.undo_log.take() else {
+            if let Some(mut log) = self.files.undo_log.take() {
+                let logged = log.follow_command(id, &event, &self.files.paths, |id| self.files.has_writer(id));
+                self.files.undo_log = Some(log);
+                self.abandon_log_unless(logged);
+            } else {
                 self.files.unlogged.follow_command(id, &event);
-                continue;
-            };
-            let logged = log.follow_command(id, &event, &self.files.paths, |id| self.files.has_writer(id));
-            self.files.undo_log = Some(log);
-            self.abandon_log_unless(logged);
+            }
+            if let Event::Changes(_, logged) = event {
+                logged.send(()).ok();
+            }
         }
     }
 
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
-    pub fn end_commands(&mut self) {
+    /// If the job `goes_on`, those whose ends will be on record go on too.
+    pub fn end_commands(&mut self, goes_on: bool) {
+        let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
         let (began, Some(_)) = (Instant::now(), &self.files.undo_log) else { return };
         self.errands.kill_commands();
-        while self.files.undo_log.as_ref().is_some_and(UndoLog::has_commands) && began.elapsed() < END_TIME {
+        while self.files.undo_log.as_ref().is_some_and(|log| log.has_commands_but(&left)) && began.elapsed() < END_TIME
+        {
             std::thread::sleep(Duration::from_millis(1));
             self.follow_commands();
         }
@@ -221,6 +264,12 @@ impl FileService {
                     self.lasting_doubts.insert(*rank, Doubt::Done(*rank));
                 }
                 Doubt::Done(rank) => _ = self.lasting_doubts.insert(*rank, doubt.clone()),
+                Doubt::Command { rank, id, text } if let Some(records) = &self.files.records => {
+                    self.errands.records.insert(*rank, (Record::at(records, *id), true));
+                    self.lasting_doubts.insert(*rank, doubt.clone());
+                    let text = format!("{text} as the last launcher stopped; it goes on once that has ended");
+                    self.actions.push_back(Action::Notice(text));
+                }
                 _ => {}
             }
         }
@@ -235,6 +284,9 @@ impl FileService {
         self.files.mappings.state = mapped;
         if mapped == Mapped::Watched {
             self.files.watch_mapped_files();
+        }
+        if self.errands.inherited().next().is_some() {
+            self.files.doubt_mapped_files();
         }
         self.files.doubt_paths();
         self.files.keep_all_nameless();
@@ -275,13 +327,34 @@ impl FileService {
         if self.witness.is_none() || self.lasting_doubts.contains_key(&rank) {
             return Ok(());
         }
-        let Some(doubt) = self.doubt(rank, request) else { return Ok(()) };
-        self.witness.as_mut().expect("just seen")(doubt.clone())?;
+        let Some(mut doubt) = self.doubt(rank, request) else { return Ok(()) };
+        let mut record = None;
+        // In a home folder a command needs the launcher to make names, so its end without one says nothing.
+        if let (Request::Run { .. }, Doubt::Unrepeatable(text), Some(records)) = (request, &doubt, &self.files.records)
+            && self.files.paths.policy.writable_homes().next().is_none()
+            && let Ok(id) = Record::create(records)
+        {
+            (record, doubt) = (Some(Record::at(records, id)), Doubt::Command { rank, id, text: text.clone() });
+        }
+        self.witness.as_mut().expect("just seen")(doubt.clone())
+            .inspect_err(|_| self.spent[1].extend(record.take()))?;
+        self.errands.records.extend(record.map(|record| (rank, (record, false))));
         if let Doubt::Append { handle, .. } = doubt {
             self.files.appended.insert((rank, handle));
         } else if matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(_)) {
             self.lasting_doubts.insert(rank, doubt);
         }
+        Ok(())
+    }
+
+    /// For the end of an errand. Fails if that was to learn the end of an earlier launcher's command, and could not.
+    pub(super) fn end_record(&mut self, rank: u32, reply: &Reply) -> Result<(), String> {
+        if let (Some((_, true)), Err(_), Some(Doubt::Command { text, .. })) =
+            (self.errands.records.get(&rank), reply, self.lasting_doubts.get(&rank))
+        {
+            return Err(format!("{text}, which has been cut short; undo that, and attach with --force to repeat it"));
+        }
+        self.spent[1].extend(self.errands.records.remove(&rank).map(|(record, _)| record));
         Ok(())
     }
 

@@ -25,6 +25,7 @@ mod supervisor;
 mod system_calls;
 mod undo;
 mod unsynced;
+mod waiter;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -46,6 +47,7 @@ pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
 use unsynced::is_outage;
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
+pub use waiter::COMMANDS_FOLDER;
 
 /// Beyond this many different notices, the rest are dropped.
 const NOTICES_MAX: usize = 100;
@@ -83,6 +85,8 @@ pub struct FileService {
     witness: Option<handover::Witness>,
     /// By rank, the doubt about a request that is under way at a commit.
     lasting_doubts: HashMap<u32, Doubt>,
+    /// The records of commands that have ended before the last commit, and since.
+    spent: [Vec<waiter::Record>; 2],
     /// The ranks whose next requests are to be carried out alone, and the one whose turn it is.
     awaiting_turn: VecDeque<u32>,
     turn: Option<u32>,
@@ -136,6 +140,7 @@ impl FileService {
             now: 0,
             witness: None,
             lasting_doubts: HashMap::new(),
+            spent: Default::default(),
             awaiting_turn: VecDeque::new(),
             turn: None,
             is_committed: false,
@@ -212,6 +217,9 @@ impl FileService {
         if matches!(request, Some(Request::Input))
             && let Err(reason) = self.input.end_read(reply)
         {
+            return self.actions.push_back(Action::Failed(reason));
+        }
+        if let Err(reason) = self.end_record(rank, reply) {
             return self.actions.push_back(Action::Failed(reason));
         }
         if let Some(Request::CloseFilter { filter }) = request {

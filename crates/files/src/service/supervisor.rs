@@ -17,7 +17,7 @@ use std::sync::mpsc::{Sender, channel};
 use holdfast_sandbox::Policy;
 use libc::{seccomp_notif, sock_filter};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::retry_on_intr;
+use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{
     self, AddressFamily, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer,
     SendAncillaryMessage, SendFlags, SocketFlags, SocketType,
@@ -35,8 +35,8 @@ const TAKEN_MAX: usize = 256;
 
 /// What a command does.
 pub(super) enum Event {
-    /// It waits until the sender is dropped.
-    Changes(Change, #[expect(dead_code, reason = "it is only dropped")] Sender<()>),
+    /// It waits until the sender is used or dropped. The latter means that the launcher has left.
+    Changes(Change, Sender<()>),
     /// What it changes cannot be learnt.
     Unseen,
     /// Its rank gets its result, but it has left something running.
@@ -110,11 +110,12 @@ impl Supervisor {
         while retry_on_intr(|| rustix::io::read(&self.socket, &mut bytes)) == Ok(NOTIFICATION) {
             // SAFETY: it consists of integers.
             let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
+            let mut is_logged = true;
             match Change::of(&call) {
                 Ok(Some(change)) => {
                     let (logged, wait) = channel();
                     (self.report)(Event::Changes(change, logged));
-                    wait.recv().ok();
+                    is_logged = wait.recv().is_ok();
                 }
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (self.report)(Event::Unseen),
                 // The call will fail, or its process is gone.
@@ -122,7 +123,7 @@ impl Supervisor {
             }
             // The supervisor's own response then comes too late, and fails.
             maker.iter_mut().for_each(|maker| maker.answer(&call));
-            retry_on_intr(|| net::send(&self.socket, &[0], SendFlags::NOSIGNAL)).ok();
+            retry_on_intr(|| net::send(&self.socket, &[is_logged.into()], SendFlags::NOSIGNAL)).ok();
         }
         (self.report)(Event::Ended);
     }
@@ -142,7 +143,7 @@ pub(super) fn check(result: libc::c_long) -> io::Result<i32> {
 }
 
 pub(super) fn close_range(first: u32, last: u32) -> io::Result<i32> {
-    // SAFETY: only the supervisor and the keeper close anything so, and they use none of that again.
+    // SAFETY: only the supervisor, the keeper and the waiter close anything so, and they use none of that again.
     check(unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) })
 }
 
@@ -160,7 +161,7 @@ pub(super) fn install(filter: &mut [sock_filter]) -> io::Result<OwnedFd> {
     Ok(unsafe { std::os::fd::FromRawFd::from_raw_fd(listener) })
 }
 
-pub(super) fn send(socket: &OwnedFd, descriptor: BorrowedFd) -> io::Result<()> {
+pub(super) fn send(socket: &impl AsFd, descriptor: BorrowedFd) -> io::Result<()> {
     let (mut space, descriptors) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [descriptor]);
     let mut control = SendAncillaryBuffer::new(&mut space);
     control.push(SendAncillaryMessage::ScmRights(&descriptors));
@@ -170,7 +171,9 @@ pub(super) fn send(socket: &OwnedFd, descriptor: BorrowedFd) -> io::Result<()> {
 pub(super) fn receive(socket: BorrowedFd, flags: RecvFlags) -> io::Result<OwnedFd> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let (mut control, flags) = (RecvAncillaryBuffer::new(&mut space), flags | RecvFlags::CMSG_CLOEXEC);
-    retry_on_intr(|| net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags))?;
+    let mut take = || retry_on_intr(|| net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut control, flags));
+    // A peer that has ended with a message unread is reported once, before what it has sent.
+    take().or_else(|error| if error == Errno::CONNRESET { take() } else { Err(error) })?;
     match control.drain().next() {
         Some(RecvAncillaryMessage::ScmRights(mut all)) => all.next().ok_or(io::ErrorKind::NotFound.into()),
         _ => Err(io::ErrorKind::NotFound.into()),
@@ -230,7 +233,9 @@ fn serve(listener: OwnedFd, launcher: BorrowedFd, marks: &File, mark: &[u8]) {
             waiting.end += 1;
         }
         if !watched[1].revents().is_empty() {
-            let_go(taken[waiting.start % TAKEN_MAX], retry_on_intr(|| rustix::io::read(launcher, &mut [0])) == Ok(1));
+            let mut is_logged = [0];
+            retry_on_intr(|| rustix::io::read(launcher, &mut is_logged)).ok();
+            let_go(taken[waiting.start % TAKEN_MAX], is_logged == [1]);
             (waiting.start, is_asked) = (waiting.start + 1, false);
         }
         while !is_asked && !waiting.is_empty() {
@@ -242,4 +247,13 @@ fn serve(listener: OwnedFd, launcher: BorrowedFd, marks: &File, mark: &[u8]) {
             }
         }
     }
+}
+
+#[test]
+fn a_supervisor_gets_its_listener_although_the_launcher_has_ended_without_taking_its_own() {
+    let pair = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None);
+    let ((launcher, supervisor), listener) = (pair.unwrap(), tempfile::tempfile().unwrap());
+    [&launcher, &supervisor].into_iter().for_each(|to| send(to, listener.as_fd()).unwrap());
+    drop(launcher);
+    receive(supervisor.as_fd(), RecvFlags::empty()).unwrap();
 }

@@ -136,14 +136,23 @@ fn a_stored_reply_with_a_flipped_bit_is_not_sent() {
 
 #[test]
 fn a_command_that_may_have_run_is_left_to_the_user() {
-    let records = tempfile::tempdir().unwrap();
-    Launcher::start(records.path(), 9).unwrap().serve(&[frame(&Request::Run {
-        command: b"sleep 60",
-        folder: b"/",
-        variables: Vec::new(),
-    })]);
+    let (records, work) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let until = |holds: &dyn Fn() -> bool| {
+        assert!((0..6000).any(|_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            holds()
+        }));
+    };
+    let (command, stay) = ("touch stay; while test -e stay; do sleep 0.01; done; kill -9 $$", work.path().join("stay"));
+    let (folder, mut first) = (work.path().as_os_str().as_bytes(), Launcher::start(records.path(), 9).unwrap());
+    first.serve(&[frame(&Request::Run { command: command.as_bytes(), folder, variables: Vec::new() })]);
+    until(&|| stay.exists());
+    drop(first);
+    fs::remove_file(&stay).unwrap();
+    // Until its parent has seen it killed, a launcher would wait for it.
+    until(&|| Legacy::read(&records.path().join("diary"), false).is_err());
     let refusal = Launcher::start(records.path(), 9).err().unwrap();
-    assert!(refusal.to_string().contains("rank 0 was running sleep 60"), "{refusal}");
+    assert!(refusal.to_string().contains(&format!("rank 0 was running {command}")), "{refusal}");
     assert!(Legacy::read(&records.path().join("diary"), true).is_ok());
 }
 

@@ -266,7 +266,7 @@ impl Session {
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
         } else {
-            self.files.end_commands();
+            self.files.end_commands(!matches!(parting, Parting::Ended(_)));
         }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);

@@ -143,9 +143,9 @@ impl UndoLog {
         noted
     }
 
-    /// Whether a command that it follows has processes left.
-    pub(in crate::service) fn has_commands(&self) -> bool {
-        !self.commands.is_empty()
+    /// Whether a command that it follows has processes left, other than `these`.
+    pub(in crate::service) fn has_commands_but(&self, these: &[u64]) -> bool {
+        self.commands.keys().any(|id| !these.contains(id))
     }
 
     /// Takes over the commands that go on from the `last` log. Fails like [`Self::follow_command`].
