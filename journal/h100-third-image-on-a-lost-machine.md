@@ -12,3 +12,5 @@ The machine now waits for that too; before, it would have rejoined without a las
 **Test.** `tests/bugs/recovery/third-image-on-a-lost-machine.sh`.
 
 **Cost.** Such a machine rejoins later by one write of its records.
+
+**Attacked** with 300 timings of those five seeds' faults. 3 fail without the fix, and none with it. With later timings, two of the script's five seeds still fail without it.

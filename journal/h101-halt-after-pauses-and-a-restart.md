@@ -8,6 +8,8 @@ with a shorter log. The rescue waited for it to borrow, but a log was sent only 
 
 **Fix.** A log is lent again when the borrower claims another checkpoint (`Loan` in `keep/witness.rs`).
 
-**Test.** `tests/bugs/recovery/halt-after-pauses-and-a-restart.sh`.
+**Test.** `tests/bugs/recovery/halt-after-pauses-and-a-restart.sh`. It aims at that sequence under 40 timings, since the seed ceased to reach it when other timings changed.
 
 **Cost.** A log may be sent twice.
+
+**Attacked** with 2,000 other timings of that seed's faults, of which 3 halt without the fix, and with 800 in which a stalled disk prolongs the rescue. None halts with it.

@@ -10,3 +10,5 @@ looked like a survivor's. The output was right.
 **Test.** `a_restore_is_not_told_after_the_loss_of_its_machine` in `crates/protocol`. The race is too narrow for the seed to repeat it.
 
 **Cost.** Such a restore is missing from the events and their counts.
+
+**Attacked** by reading only: the dropped event leaves no `caught up` or rollback behind, and the next epoch's events do not wait for it.

@@ -10,3 +10,5 @@ points to the network or to `rebuild`. It was found by `--suite disks` under see
 **Test.** `tests/bugs/power/full-seats-not-named.py`. Its first version stopped submitting jobs at the first pause, and so often left etcd running; it now goes on until two seats have stopped.
 
 **Cost.** Two small frames a second for each job, from each such seat.
+
+**Attacked** by reading only: nothing else sends that frame, a seat that has room again is forgotten after 5 s, and the longer reason still counts as a want of a majority.

@@ -40,3 +40,6 @@ so the rescue needs disks for that rank and memory for the others (`recovery/syn
 **Attacked** with 600 simulated seeds in which the machine and one holder pause or restart, and the other is destroyed during the restore, half of them with a power cut. 22 lost the job ([S15](s15-log-on-one-disk.md)), and pass now.
 
 The two rules for jobs that sync were read against the way batches are acknowledged, and attacked with 1,900 seeds in which both holders pause or restart, and the machine is destroyed or fades within 400 ms of their loss, among other faults. None broke a promise.
+
+The rule of one more batch was read against every use of `Gate::has_passed`, and attacked with 800 seeds in which the machine is cut off from its new holders just as they answer, and is then destroyed.
+None broke a promise, and 5 halted. With the inquest's rule and without `Gate::missed`, 40 replays differed; `to_a_machine_for_good_that_reaches_survivors_…` now guards that.

@@ -182,6 +182,25 @@ fn to_a_machine_for_good_whose_last_batch_has_reached_no_holder() {
     assert!(campaign.marks["a job completes"] == 40 && halts == 0, "{halts} halts");
 }
 
+/// The inquest discards that batch, so no message may have left on the new holders' answers to an empty one.
+#[test]
+fn to_a_machine_for_good_that_reaches_survivors_and_no_longer_its_new_holders() {
+    let campaign = run_seeds(0..100, THREADS, |timing| {
+        let mut scenario = Scenario { sync_determinants: true, ..plain(timing, 7, 14) };
+        (scenario.delays.transfer, scenario.delays.link) = (600, 10);
+        (scenario.jobs[0].program.clock_rate, scenario.jobs[0].program.pace) = (100, 40);
+        let (rank, delay) = (timing as u32 % 14, 10 + timing % 25);
+        let away = [0, 1].map(|turn| Pause(HolderOf(rank, turn), 6_000));
+        let cut = |turn| CutLink { ends: (HostOf(rank), HolderOf(rank, turn)), both_ways: false, lasting: 2_000 };
+        scenario
+            .with(At(2_000 + 5 * timing), Burst(away.into()))
+            .with(after("decree Lost", 2, delay), Burst(vec![cut(0), cut(1)]))
+            .with(after("decree Lost", 2, delay + 100), Destroy(HostOf(rank)))
+    });
+    assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
+    assert!(campaign.marks.contains_key("a holder that was given up is reinstated"));
+}
+
 /// Only that holder has the end of the rank's log, so nothing may rely on it before the rank has started.
 #[test]
 fn to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_from() {
