@@ -286,6 +286,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M170: another rank's write stopped a restored or moved rank](m170-others-write-stops-moved-rank.md)
 - [M260: a rank was saved in the middle of joining](m260-saved-while-joining.md)
 - [M340: a child cannot write a file that its rank has open for update](m340-child-cannot-write-update-file.md)
+- [M345: a program is told that its bytecode is missing](m345-early-bytecode-is-hidden.md)
+- [M346: a harmless early change stops a replay from the start](m346-harmless-rewrite-stops-replay.md)
 - [M120: a cancelled thread ended in `pthread_mutex_lock` at a snapshot](m120-lock-is-cancellation-point.md)
 - [M122: in unoptimised C++, a replay took every mutex for the one around MPI](m122-two-locks-at-one-place.md)
 - [M150: a replay stood still at a mutex that was no longer held across calls](m150-lock-without-call.md)

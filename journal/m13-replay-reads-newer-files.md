@@ -29,4 +29,4 @@ Python's script and modules in the job's directory are read at the launcher too 
 Names with the time or an id, stored bytecode, written modules and `rmtree` did not, and a listing was the machine's once the process had written a log there: see [M46](m46-early-habits-stop-replay.md).
 
 **Attacked again** with packages, generated modules and a virtual environment in the job's directory, which work. NumPy, h5py and netCDF4 in a plain folder there take up to 2 s longer to import.
-A program that opens a module's bytecode itself, straight after a `stat` of its source, is told that there is none. One whose reads depend on bytecode, as with `PyZipFile`, may stop a replay from the start.
+A program that opens a module's bytecode itself, straight after a `stat` of its source, is told that there is none. One whose reads depend on bytecode, as with `PyZipFile`, may stop a replay from the start. See [M345](m345-early-bytecode-is-hidden.md).

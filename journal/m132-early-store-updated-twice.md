@@ -31,4 +31,4 @@ Some jobs that were right then stopped, even at a drain: see [M170](m170-others-
 The third fix was tried on three ranks with a kill: HDF5, zip and temporary files, a log as stdout, and one SQLite database for all. That found [M260](m260-saved-while-joining.md). In WAL mode a database is mapped, and stays.
 
 **Attacked again** with mpi4py, SQLite, HDF5, netCDF, locks and common files, also with four kills and a drain in one job. The results were right.
-A child can no longer write through such a descriptor ([M340](m340-child-cannot-write-update-file.md)). A loop of small SQLite queries takes twice as long (14 s for 12,000, against 6.5 s).
+A child could no longer write through such a descriptor ([M340](m340-child-cannot-write-update-file.md)). A loop of small SQLite queries takes twice as long (14 s for 12,000, against 6.5 s).

@@ -28,4 +28,4 @@ That still stops if a varying name has no digit or is that of an older file, or 
 without polling. An SQLite connection that stays open keeps random bytes and an inode number from before joining, which are not recorded
 (`tests/bugs/process/unsaved-connection-stops-replay.sh`, expected to fail). `python -m mpi4py` avoids all of it.
 
-**Attacked again** with `shelve` on Berkeley DB, in a rank that cannot be saved. Its replay is now refused the changed database, where it used to open that and go on.
+**Attacked again** with `shelve` on Berkeley DB, in a rank that cannot be saved. Its replay is now refused the changed database, where it used to open that and go on ([M346](m346-harmless-rewrite-stops-replay.md)).

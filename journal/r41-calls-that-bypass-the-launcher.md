@@ -39,4 +39,4 @@ The second fix was attacked with each `--protect` on one to three machines, 48 r
 [M130](m130-global-wait-in-vain.md) and [M132](m132-early-store-updated-twice.md). Also, a short job now pauses where too few disks have room, as a long one always has.
 
 **Attacked again** with shell wrappers that remove, rename and lock files, which work. If the rank cannot be saved, a replay now stops at a status file that a command empties, or that lies outside the job's directory,
-and at a file that a slower rank has replaced. Those jobs were right before, since the file was written again.
+and at a file that a slower rank has replaced. Those jobs were right before, since the file was written again ([M346](m346-harmless-rewrite-stops-replay.md)).

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M340. Expected to fail.
+# Bug M340.
 """A child must be able to write a file that its rank had opened for update before it joined, as under MPICH."""
 import sys
 sys.dont_write_bytecode = True

@@ -130,7 +130,7 @@ impl<L: Link> Client<L> {
     }
 
     /// Makes the next use of each file ask the launcher.
-    fn doubt_caches(&mut self) {
+    pub fn doubt_caches(&mut self) {
         self.lookups.retain(|_, (found, _)| found.is_ok_and(|status| status.is_folder()));
         self.files.values_mut().for_each(|cached| cached.viewed_at = None);
     }

@@ -363,10 +363,17 @@ impl Early {
 
     /// Python looks at a module's source, and reads that unless it finds bytecode. But a replay must make the same requests.
     fn is_import_of_bytecode(&mut self, text: &[u8], operation: &NameOperation) -> bool {
-        let source = if text.ends_with(b".pyc") { std::mem::take(&mut self.looked_at) } else { return false };
+        // An import opens nothing in between, and its name for the bytecode has a tag, as in `name.cpython-311.pyc`.
+        let is_open = matches!(operation, NameOperation::Open { .. });
+        let source =
+            if is_open || text.ends_with(b".pyc") { std::mem::take(&mut self.looked_at) } else { return false };
+        let has_tag = text.strip_suffix(b".pyc").is_some_and(|rest| last_part(rest).contains(&b'.'));
         let module = |path| last_part(path).split(|&byte| byte == b'.').next();
-        let is_read = matches!(operation, NameOperation::Open { .. }) && !operation.changes_something();
-        is_read && source.ends_with(b".py") && module(&source) == module(text)
+        is_open
+            && !operation.changes_something()
+            && has_tag
+            && source.ends_with(b".py")
+            && module(&source) == module(text)
     }
 
     fn on_code(&mut self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {

@@ -3,7 +3,7 @@
 //! A start does not show which descriptors the child will use, and most use none. One that does read this stops the job, since
 //! its rank may not look at its status.
 
-use rustix::fs::{MemfdFlags, SealFlags, Timespec, Timestamps};
+use rustix::fs::{MemfdFlags, Timespec, Timestamps};
 use rustix::io::Result;
 use std::os::fd::OwnedFd;
 
@@ -17,27 +17,31 @@ pub(super) struct Decoy {
     description: String,
 }
 
+pub(super) fn clear_times(file: &OwnedFd) -> Result<()> {
+    let never = Timespec { tv_sec: 0, tv_nsec: 0 };
+    rustix::fs::futimens(file, &Timestamps { last_access: never, last_modification: never })
+}
+
 impl Decoy {
     pub fn new(size: u64, description: String) -> Result<Decoy> {
-        let file = set_aside(rustix::fs::memfd_create(c"decoy", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?)?;
+        let file = set_aside(rustix::fs::memfd_create(c"decoy", MemfdFlags::CLOEXEC)?)?;
         rustix::fs::ftruncate(&file, size)?;
-        let never = Timespec { tv_sec: 0, tv_nsec: 0 };
-        rustix::fs::futimens(&file, &Timestamps { last_access: never, last_modification: never })?;
-        rustix::fs::fcntl_add_seals(&file, SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK)?;
+        clear_times(&file)?;
         Ok(Decoy { file, description })
     }
 
-    fn is_read(&self) -> bool {
-        rustix::fs::fstat(&self.file).is_ok_and(|status| status.st_atime != 0)
+    /// What a child has done with it, for the user.
+    fn usage(&self) -> Option<String> {
+        let status = rustix::fs::fstat(&self.file).ok().filter(|it| it.st_atime != 0 || it.st_mtime != 0)?;
+        let verb = if status.st_mtime == 0 { "read" } else { "written" };
+        Some(format!("{verb} its rank's open file {}", self.description))
     }
 }
 
-/// Stops the job if a child has read one.
+/// Stops the job if a child has read or written one.
 pub(super) fn check() {
-    let read =
-        with_children(|children| children.decoys.iter().find(|it| it.is_read()).map(|it| it.description.clone()));
-    if let Some(file) = read {
+    if let Some(usage) = with_children(|children| children.decoys.iter().find_map(Decoy::usage)) {
         let advice = "The job is stopped, since its answer could be wrong; give the child a pipe, or use system()";
-        holdfast_rank::abort(1, &format!("a child process has read its rank's open file {file}. {advice}"));
+        holdfast_rank::abort(1, &format!("a child process has {usage}. {advice}"));
     }
 }

@@ -34,11 +34,13 @@ pub(in crate::files) fn finish(ends_well: bool) -> bool {
         children.transcript = None;
         std::mem::take(&mut children.all)
     });
+    let updates = Vec::from_iter(all.iter_mut().flat_map(|child| child.updates.drain(..)));
     all.retain(|child| child.monitor.is_some());
     let is_whole = !ends_well || await_children(&mut all);
     let mut open = Vec::new();
     if ends_well {
         decoy::check();
+        updates.iter().for_each(|update| update.check());
         for Child { monitor, destinations, .. } in &mut all {
             let pipes = monitor.iter_mut().flat_map(Monitor::dismiss);
             open.extend(pipes.map(|(index, pipe)| (pipe, destinations[index].clone())));

@@ -1,6 +1,6 @@
 //! The descriptors that a child starts with. It gets pipes in place of the rank's streams and of the job files that it may write.
 
-use holdfast_files::wire::Handle;
+use holdfast_files::wire::{Handle, Status};
 use libc::{c_int, pid_t};
 use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::{Errno, Result};
@@ -15,6 +15,7 @@ use super::Way;
 use super::decoy::Decoy;
 use super::guard::{self, Guard};
 use super::monitor::{self, Monitor, Output};
+use super::updates::Update;
 use crate::files::descriptors::{Description, Operation, is_ours, on_placeholder};
 use crate::files::names::{NameOperation, shown};
 use crate::files::places::{is_within, tidy};
@@ -29,12 +30,12 @@ const OWN_ELSE_FROM: RawFd = 500;
 /// Each start copies the files that have no name, whether or not the child will read them.
 const COPY_MAX: u64 = 256 << 20;
 /// A pool's workers each keep their copies for as long as they live.
-const FORKED_COPY_MAX: u64 = 16 << 20;
+pub(super) const FORKED_COPY_MAX: u64 = 16 << 20;
 
 /// Where a child's reads of a job file come from.
 pub(super) enum Input {
-    /// This machine's file of the launcher's name, with the size of the launcher's if that is a regular file.
-    Named(Vec<u8>, Option<u64>),
+    /// This machine's file of the launcher's name, with the status of the launcher's if that is a regular file.
+    Named(Vec<u8>, Option<Status>),
     /// The contents of one that no longer has the name under which it was opened, or never had any.
     Copied(Vec<u8>),
     /// The size of such a one, and the limit that it is above.
@@ -100,6 +101,7 @@ pub(super) struct Inventory {
     /// Job files that are open for reading, as this machine has them.
     inputs: Vec<(OwnedFd, Vec<RawFd>)>,
     pub decoys: Vec<Decoy>,
+    pub updates: Vec<Update>,
     /// Such as a socket, a pseudo-terminal, or a file of the machine's that a child could write.
     pub has_other_channels: bool,
 }
@@ -133,8 +135,8 @@ pub(super) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
     copy(OWN_FROM).or_else(|_| copy(OWN_ELSE_FROM))
 }
 
-/// The job files that a child may read, by descriptor. It cannot also write them, so one that is
-/// open for both counts only if it has bytes left to read.
+/// The job files that a child may read, by descriptor. One that is open for both counts only if it has
+/// bytes left to read, since writes through a pipe need no shared file system.
 pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> {
     let input = |files: &mut Files, number| {
         let (flags, position) =
@@ -155,7 +157,7 @@ fn input_of(files: &mut Files, handle: Handle, name: Vec<u8>, limit: u64) -> Inp
     let Some(status) = status else { return Input::Named(name, None) };
     // Its count of links does not tell, since the launcher gives it a name among its records.
     if files.client.status_at(&name, true).is_ok_and(|named| named.id == status.id) {
-        return Input::Named(name, Some(status.size));
+        return Input::Named(name, Some(status));
     }
     if status.size > limit {
         files.report(format!(
@@ -165,13 +167,13 @@ fn input_of(files: &mut Files, handle: Handle, name: Vec<u8>, limit: u64) -> Inp
         return Input::TooLarge(status.size, limit);
     }
     let mut contents = vec![0; status.size as usize];
-    let Ok(length) = files.client.read(handle, 0, &mut contents) else { return Input::Named(name, Some(status.size)) };
+    let Ok(length) = files.client.read(handle, 0, &mut contents) else { return Input::Named(name, Some(status)) };
     contents.truncate(length);
     Input::Copied(contents)
 }
 
 impl Inventory {
-    /// Decoys need a rank that collects its child, since they bar snapshots until then.
+    /// Decoys and updates need a rank that collects its child, since they bar snapshots until then.
     pub fn take(
         files: &Files,
         with_input: &BTreeMap<RawFd, Input>,
@@ -194,7 +196,13 @@ impl Inventory {
             match with_input.get(&first) {
                 _ if numbers[0] != first => {}
                 Some(input) => {
-                    let file = open_input(input, guard).or_else(|error| {
+                    let mut file = open_input(input, guard);
+                    if uses_decoys && description.flags & libc::O_ACCMODE == libc::O_RDWR {
+                        let mut update = Update::new(shared, files.path_of(first).unwrap_or_default());
+                        file = file.map(|readable| update.open(input, readable));
+                        all.updates.push(update);
+                    }
+                    let file = file.or_else(|error| {
                         let decoy = decoy_for(input, error).filter(|_| uses_decoys).ok_or(error)?;
                         set_aside(&decoy.file).inspect(|_| all.decoys.push(decoy))
                     });
@@ -259,10 +267,12 @@ fn open_input(input: &Input, guard: Option<&Guard>) -> Result<OwnedFd> {
 
 fn decoy_for(input: &Input, error: Errno) -> Option<Decoy> {
     let (size, description) = match input {
-        Input::Named(path, size) if error == Errno::STALE => {
-            ((*size)?, format!("{}, which has changed since the child's first run", shown(path)))
+        Input::Named(path, status) if error == Errno::STALE => {
+            ((*status)?.size, format!("{}, which has changed since the child's first run", shown(path)))
         }
-        Input::Named(path, size) => ((*size)?, format!("{}, which its machine cannot open: {error}", shown(path))),
+        Input::Named(path, status) => {
+            ((*status)?.size, format!("{}, which its machine cannot open: {error}", shown(path)))
+        }
         Input::Copied(contents) => (contents.len() as u64, format!("without a name, which cannot be copied: {error}")),
         Input::TooLarge(size, limit) => (*size, format!("without a name, which has over {} MiB", limit >> 20)),
     };

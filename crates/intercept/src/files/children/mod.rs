@@ -10,6 +10,7 @@ mod inheritance;
 mod monitor;
 mod starts;
 mod transcript;
+mod updates;
 mod writes;
 
 use libc::{c_int, c_long, pid_t};
@@ -61,6 +62,7 @@ struct Child {
     /// The indices of the files among them that it may still write, as far as the determinants tell.
     unfinished: Vec<usize>,
     monitor: Option<Monitor>,
+    updates: Vec<updates::Update>,
 }
 
 static IS_TRANSCRIBING: AtomicBool = AtomicBool::new(false);
@@ -170,7 +172,8 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     let is_file = |index: &usize| destinations[*index].path().is_some() && holdfast_rank::recording();
     let unfinished = (0..destinations.len()).filter(is_file).collect();
     with_children(|children| {
-        children.all.push(Child { key, thread: this_thread(), pid, destinations, unfinished, monitor });
+        let updates = inventory.updates.drain(..).filter(|_| pid.is_some()).collect();
+        children.all.push(Child { key, thread: this_thread(), pid, destinations, unfinished, monitor, updates });
         children.decoys.append(&mut inventory.decoys);
         children.unended.push(key);
         children.has_handled_ends |= on_end != libc::SIG_DFL;
@@ -343,9 +346,16 @@ fn collect(pid: pid_t) {
         let child = children.all.iter_mut().find(|child| child.pid == Some(pid))?;
         let (destinations, monitor) = (child.destinations.clone(), child.monitor.take());
         child.pid = None;
-        Some(Child { destinations, unfinished: Vec::new(), monitor, ..*child })
+        Some(Child {
+            destinations,
+            unfinished: Vec::new(),
+            monitor,
+            updates: std::mem::take(&mut child.updates),
+            ..*child
+        })
     });
     if let Some(mut child) = found {
+        child.updates.drain(..).for_each(|update| update.finish(child.thread == this_thread()));
         child.pass_on_output();
         // What it has left running may write more.
         if child.monitor.as_ref().is_some_and(Monitor::has_writers) {

@@ -1,0 +1,108 @@
+//! The job files that a child may both read and write through its rank's descriptors.
+//!
+//! It gets its machine's file, as if it had opened that itself. Where that is not the launcher's it gets a copy, and a write
+//! to that stops the job, since its rank may not look at its status.
+
+use rustix::fs::{MemfdFlags, Mode, OFlags};
+use rustix::io::{Errno, Result};
+use std::cell::RefCell;
+use std::io::Read;
+use std::os::fd::OwnedFd;
+use std::rc::{Rc, Weak};
+
+use super::decoy::clear_times;
+use super::inheritance::{FORKED_COPY_MAX, Input, set_aside};
+use super::observe;
+use crate::files::descriptors::Description;
+use crate::files::names::shown;
+use crate::files::{enter, write_all};
+
+pub(super) struct Update {
+    description: Weak<RefCell<Description>>,
+    path: Vec<u8>,
+    /// The position that the child starts at.
+    start: u64,
+    /// The child's open file, and its version then.
+    file: Option<(OwnedFd, Version)>,
+    is_copy: bool,
+}
+
+/// The size, and the time of the last write.
+type Version = Option<(i64, i64, u64)>;
+
+fn version(file: &OwnedFd) -> Version {
+    rustix::fs::fstat(file).ok().map(|it| (it.st_size, it.st_mtime, it.st_mtime_nsec))
+}
+
+fn copy_of(contents: &[u8]) -> Result<OwnedFd> {
+    let file = rustix::fs::memfd_create(c"update", MemfdFlags::CLOEXEC)?;
+    write_all(&file, contents)?;
+    clear_times(&file).map(|()| file)
+}
+
+impl Update {
+    pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
+        let start = description.borrow().position.unwrap_or(0);
+        Update { description: Rc::downgrade(description), path, start, file: None, is_copy: false }
+    }
+
+    /// What the child gets in place of `readable`, which it could only read.
+    pub fn open(&mut self, input: &Input, readable: OwnedFd) -> OwnedFd {
+        let opened = match input {
+            Input::Named(path, Some(status)) => {
+                let is_launchers =
+                    |file: &OwnedFd| rustix::fs::fstat(file).is_ok_and(|it| it.st_ino == status.id.inode);
+                let file = holdfast_rank::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+                file.ok().filter(is_launchers).map_or_else(|| self.copy_file(&readable), Ok)
+            }
+            Input::Copied(contents) => copy_of(contents).inspect(|_| self.is_copy = true),
+            _ => return readable,
+        };
+        let Ok((own, childs)) = opened.and_then(|file| Ok((set_aside(&file)?, file))) else { return readable };
+        self.file = Some((own, version(&childs)));
+        childs
+    }
+
+    fn copy_file(&mut self, file: &OwnedFd) -> Result<OwnedFd> {
+        if rustix::fs::fstat(file)?.st_size as u64 > FORKED_COPY_MAX {
+            return Err(Errno::FBIG);
+        }
+        let mut contents = Vec::new();
+        std::fs::File::from(set_aside(file)?).read_to_end(&mut contents).map_err(|_| Errno::IO)?;
+        copy_of(&contents).inspect(|_| self.is_copy = true)
+    }
+
+    fn is_written(&self) -> bool {
+        self.file.as_ref().is_some_and(|(file, before)| version(file) != *before)
+    }
+
+    fn stop(&self, problem: &str) {
+        let advice = "The job is stopped, since its answer could be wrong; give the child a pipe";
+        let path = shown(&self.path);
+        holdfast_rank::abort(1, &format!("a child process has used its rank's open file {path}, {problem}. {advice}"));
+    }
+
+    /// Stops the job if the child has written a copy.
+    pub fn check(&self) {
+        if self.is_copy && self.is_written() {
+            self.stop("and its writes are lost, since its machine cannot open that by a name");
+        }
+    }
+
+    /// Has the rank go on where its child has ended. Only for the thread that has started that does a replay repeat this point.
+    pub fn finish(self, is_starter: bool) {
+        self.check();
+        let position = || self.file.as_ref().and_then(|(file, _)| rustix::fs::tell(file).ok()).unwrap_or(self.start);
+        let end = observe(libc::SYS_lseek, 0, || (Ok(position() as usize), Vec::new())).0;
+        let end = end.map_or(self.start, |it| it as u64);
+        let Some(mut files) = (is_starter || end != self.start).then(enter).flatten() else { return };
+        files.client.doubt_caches();
+        let Some(description) = self.description.upgrade().filter(|_| end != self.start) else { return };
+        if description.borrow().position == Some(self.start) {
+            description.borrow_mut().position = Some(end);
+        } else if self.is_written() {
+            drop(files);
+            self.stop("while the rank or another child has too, so one may have written over the other");
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# M345: a program is told that its bytecode is missing
+
+**How it showed.** Before joining, a program looked at `part.py` and then opened `part.pyc`, or that module's file in `__pycache__`. It got `ENOENT`, with no fault.
+
+**Cause.** An import must find no bytecode, or a replay would make other requests ([M13](m13-replay-reads-newer-files.md)). Any open of a `.pyc` after a `stat` of its source was taken for an import.
+
+**Fix.** It counts as one only if the name has an interpreter's tag, and nothing was opened in between (`is_import_of_bytecode` in `intercept/src/files/early.rs`). So a program that reads the source first is served.
+
+**Test.** `tests/bugs/process/early-bytecode-is-hidden.py`.
+
+**Open.** A program that makes the very calls of an import is still refused (`bytecode-read-like-import.sh`). Bytecode is also read on the machine, so a program whose other reads depend on it, as with `PyZipFile`, may stop a replay from the start.
+
+**Rejected.** Asking for the two `stat` calls of a search along `sys.path`. A module that is loaded by its file's name has only one, and its replay would run newer bytecode.

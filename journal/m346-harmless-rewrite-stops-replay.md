@@ -1,0 +1,9 @@
+# M346: a harmless early change stops a replay from the start
+
+**How it shows.** A rank joins late, cannot be saved, and is lost. Its replay stops the job with code 1 at a status file that a command empties or that lies outside the job's directory, at a file that a slower rank has replaced,
+or as `shelve` opens a Berkeley DB file that has changed. Such jobs were right before the fixes of [R41](r41-calls-that-bypass-the-launcher.md) and [M132](m132-early-store-updated-twice.md).
+
+**Cause.** What is done before joining is not recorded, so a replay may not discard or update a file that the job has written since (`intercept/src/files/early/changes.rs` and `writes.rs`).
+Whether the program will write that file again is not known then.
+
+**Open.** `tests/bugs/process/harmless-rewrite-stops-replay.py`. No fix has been built. Without the refusal, the same calls lose a result with code 0 (`replay-discards-results.py`), which is worse.
