@@ -41,4 +41,4 @@ Also by 24 small Python programs, each compared with MPICH after a replay from t
 Timeouts, `poll`, `asyncio`, threads, pools without files, imports that start children, 50 MB of output and the two ranks were right. The rest is [M51](m51-unrecorded-children.md), [M52](m52-child-awaits-its-rank.md) and [M53](m53-child-and-open-files.md).
 The naming of lost files was tried with listings, logs, HDF5 and temporary files from before joining, on machines without the job's directory. Only a file that was truly lost was named.
 Children that outlive their rank were compared with MPICH in 18 programs, and `restart` was tried after a harmless child. That found [M330](m330-own-log-stops-restart.md), [M331](m331-child-outlives-cancelled-job.md)
-and [M332](m332-left-childs-output-is-lost.md). Also, a rank that exits with another code than 0 still cuts its children off, and one that calls `exec` after `MPI_Finalize` loses the output of those that it has not collected.
+and [M332](m332-left-childs-output-is-lost.md). See also [M333](m333-exec-loses-childs-output.md) and [M335](m335-failed-rank-cuts-child-off.md).

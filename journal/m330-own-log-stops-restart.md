@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/own-log-stops-restart.py`.
 
 **Cost.** One more small file there. A child that appends to such a log by name does so again, as stderr is printed again. A log that another program writes, such as `tee`, still needs `--force`.
+
+**Attacked** by reading only. Nothing was found beyond that cost.

@@ -8,4 +8,6 @@
 
 **Test.** `tests/bugs/process/child-outlives-cancelled-job.py`.
 
-**Cost.** On a local pool, cancelling also ends what commands have left in the background. As under MPICH, such a child outlives a job that fails. It also outlives an agent that is killed.
+**Cost.** On a local pool, cancelling also ends what commands have left in the background. As under MPICH, such a child outlives a job that fails. It also outlives an agent that is killed, as it does MPICH's proxy.
+
+**Attacked** with processes that are not the job's. A local pool killed some: [M337](m337-cancel-kills-callers-children.md).

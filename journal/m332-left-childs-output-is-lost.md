@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/process/left-childs-output-is-lost.py`.
 
-**Limits.** If no child has either stream, the exit does not wait for a missing file, and stderr says that the rest is lost. A new file that another process has put under the old name gets the rest.
+**Attacked** with a command that renames or replaces the file, while the child has neither stream. That lost the rest: [M334](m334-childs-file-is-renamed.md).

@@ -28,7 +28,10 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             _ if files::early::is_on() => return files::dispatch(number, arguments),
             _ if !from_program() => {}
             libc::SYS_exit_group => arguments[0] = files::exit_code(first as c_int) as usize,
-            libc::SYS_execve => files::exec::again(arguments),
+            libc::SYS_execve => {
+                files::exec::again(arguments);
+                files::children::before_exec(first as *const libc::c_char);
+            }
             libc::SYS_getpid => return Ok(identity::pid() as usize),
             libc::SYS_kill => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;

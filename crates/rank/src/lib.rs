@@ -339,6 +339,11 @@ pub fn finalize() {
     }
 }
 
+/// Whether [`finalize`] has been called. False while another thread uses the runtime.
+pub fn is_finalized() -> bool {
+    runtime::visit_if_free().is_some_and(|runtime| runtime.finalized)
+}
+
 /// The program is about to send itself a signal. This may be called in a handler, so it waits for no other thread.
 pub fn note_own_signal(signal: i32) {
     runtime::visit_if_free().into_iter().for_each(|mut runtime| runtime.link.note(&Note::Signals(signal)));

@@ -69,6 +69,8 @@ pub struct LocalPool {
     started: usize,
     /// The process groups that outlive the pool.
     spared: Vec<Pid>,
+    /// Those of the children that this process had before, as from a script that has executed it.
+    inherited: Vec<Pid>,
 }
 
 /// A new temporary folder in `parent`, which is closed to other users from its first moment.
@@ -81,6 +83,7 @@ impl LocalPool {
     pub fn start(shapes: &[Shape], wiring: Option<Wiring>) -> Result<LocalPool> {
         let folder = private_folder(holdfast_sandbox::LOCAL_POOL_PREFIX, &std::env::temp_dir());
         let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
+        let inherited = groups_with_own_children();
         let (end_of_life, lifeline) = pipe()?;
         let mut janitor = Command::new("/bin/sh");
         janitor.args(["-c", r#"read -r _; rm -rf -- "$0""#]).arg(folder.path()).env("PATH", "/usr/bin:/bin");
@@ -99,6 +102,7 @@ impl LocalPool {
             wiring,
             started: 0,
             spared: Vec::new(),
+            inherited,
         };
         // Ranks whose agent has died become our children, so that we can wait for them.
         process::set_child_subreaper(Some(process::getpid()))?;
@@ -174,8 +178,7 @@ impl LocalPool {
         self.spared = groups_of_children(process::getpid());
         self.spared.retain(|leader| code == 0 && is_alive(*leader));
         if [128 + libc::SIGINT, 128 + libc::SIGTERM].contains(&code) {
-            let children = wiring::children(std::process::id()).into_iter().filter_map(|id| Pid::from_raw(id as i32));
-            let groups = children.filter_map(|child| process::getpgid(Some(child)).ok());
+            let groups = groups_with_own_children().into_iter().filter(|group| !self.inherited.contains(group));
             let is_left = |group: &Pid| *group != process::getpgrp() && process::test_kill_process(*group).is_err();
             end_groups(&Vec::from_iter(groups.filter(is_left)));
         }
@@ -344,6 +347,13 @@ fn groups_of_children(parent: Pid) -> Vec<Pid> {
     children.filter(|child| process::getpgid(Some(*child)) == Ok(*child)).collect()
 }
 
+/// The process groups that this process's children are in. One that is led from outside the PID namespace has no id.
+fn groups_with_own_children() -> Vec<Pid> {
+    // SAFETY: the call takes no pointer.
+    let groups = wiring::children(std::process::id()).into_iter().map(|child| unsafe { libc::getpgid(child as i32) });
+    groups.filter(|group| *group > 0).filter_map(Pid::from_raw).collect()
+}
+
 /// An agent must come before its ranks, which are ours to wait for only once it has died.
 fn end_groups(groups: &[Pid]) {
     groups.iter().for_each(|group| _ = process::kill_process_group(*group, Signal::KILL));
@@ -357,6 +367,7 @@ impl Drop for LocalPool {
         end_groups(&self.agents.values().map(|(agent, _)| Pid::from_child(agent)).collect::<Vec<_>>());
         let mut ranks = groups_of_children(process::getpid());
         ranks.retain(|group| *group != Pid::from_child(&self.janitor) && !self.spared.contains(group));
+        ranks.retain(|group| !self.inherited.contains(group));
         end_groups(&ranks);
         (self.followed, self.store, self.lifeline) = (None, None, None);
         self.janitor.wait().ok();

@@ -3,16 +3,15 @@
 //! As under `mpiexec` they outlive it, and the agent waits while any has its stdout or stderr. But a guard cannot outlive the
 //! rank, and on a machine without the job's directory only the rank would find what they have written.
 
-use libc::pid_t;
-use rustix::fs::{Mode, OFlags};
-use rustix::io::Result;
-use std::os::fd::OwnedFd;
+use libc::{c_char, pid_t};
+use rustix::fs::{Access, FileType, Mode, OFlags};
+use std::ffi::CStr;
 use std::os::unix::ffi::OsStrExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use super::inheritance::{self, Destination};
-use super::monitor::Monitor;
+use super::monitor::{Left, Monitor};
 use super::{Child, decoy, has_real_children, has_started, say, starts, with_children};
 use crate::files::names::shown;
 use crate::files::order::enter_out_of_turn;
@@ -25,8 +24,43 @@ const UNSAID: Duration = Duration::from_secs(5);
 /// For what cannot outlive the rank, and may be a daemon.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    Success,
+    Failure,
+    /// The process goes on as another program, with the descriptors that stay open.
+    Exec,
+}
+
 /// Passes on what is left of the children's output. False if a rank that `ends_well` must cut some of them off.
 pub(in crate::files) fn finish(ends_well: bool) -> bool {
+    leave(if ends_well { End::Success } else { End::Failure })
+}
+
+/// Likewise for a rank that is done with MPI, and becomes the program at `path`.
+///
+/// # Safety
+/// That must be null or a C string.
+pub(crate) unsafe fn before_exec(path: *const c_char) {
+    if path.is_null() || is_entered() || !has_started() || !holdfast_rank::is_finalized() {
+        return;
+    }
+    // SAFETY: the caller says so.
+    let (path, files) = (unsafe { CStr::from_ptr(path) }, enter_out_of_turn());
+    // A search of `PATH` tries names in vain, and the program may go on if all fail.
+    let is_program = rustix::fs::access(path, Access::EXEC_OK).is_ok()
+        && rustix::fs::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
+    drop(files);
+    if is_program {
+        if !leave(End::Exec) {
+            holdfast_rank::abort(1, "a rank executes another program, and must cut off a child process");
+        }
+        enter().iter_mut().for_each(|files| files.client.settle_all());
+    }
+}
+
+fn leave(end: End) -> bool {
+    let ends_well = end != End::Failure;
     if is_entered() || !has_started() {
         return true;
     }
@@ -36,14 +70,14 @@ pub(in crate::files) fn finish(ends_well: bool) -> bool {
     });
     let updates = Vec::from_iter(all.iter_mut().flat_map(|child| child.updates.drain(..)));
     all.retain(|child| child.monitor.is_some());
-    let is_whole = !ends_well || await_children(&mut all);
+    let is_whole = !ends_well || await_children(&mut all, end);
     let mut open = Vec::new();
     if ends_well {
         decoy::check();
         updates.iter().for_each(|update| update.check());
         for Child { monitor, destinations, .. } in &mut all {
             let pipes = monitor.iter_mut().flat_map(Monitor::dismiss);
-            open.extend(pipes.map(|(index, pipe)| (pipe, destinations[index].clone())));
+            open.extend(pipes.map(|(index, left)| (left, destinations[index].clone())));
         }
     }
     all.iter_mut().for_each(Child::pass_on_output);
@@ -52,15 +86,19 @@ pub(in crate::files) fn finish(ends_well: bool) -> bool {
     is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)))
 }
 
-fn await_children(all: &mut [Child]) -> bool {
+fn await_children(all: &mut [Child], end: End) -> bool {
     let misses_file = all.iter_mut().any(misses_file);
     let mut monitors = Vec::from_iter(all.iter_mut().flat_map(|child| &mut child.monitor));
     let ids: Vec<pid_t> = monitors.iter().map(|monitor| monitor.pid).collect();
     let (pipes, has_handled_ends) = with_children(|children| (children.pipes.clone(), children.has_handled_ends));
-    inheritance::close_channels(&pipes);
     let scratch = holdfast_rank::scratch_dir();
     let lacks_directory =
         rustix::process::getcwd([]).is_ok_and(|it| it.as_bytes().starts_with(scratch.as_os_str().as_bytes()));
+    let is_guarded = monitors.iter_mut().any(|monitor| monitor.is_guarding());
+    if end == End::Exec && !(is_guarded || lacks_directory || misses_file) {
+        return true;
+    }
+    inheritance::close_channels(&pipes, end == End::Exec);
     let now = || Duration::from_nanos(starts::nanoseconds(rustix::time::ClockId::Monotonic));
     let (began, mut is_said) = (now(), false);
     loop {
@@ -103,20 +141,20 @@ fn misses_file(Child { monitor, destinations, .. }: &mut Child) -> bool {
 }
 
 /// Has `cat` empty each pipe from now on, since a monitor would keep the rank's memory.
-fn hand_over(files: &mut Files, open: Vec<(Result<OwnedFd>, Destination)>) -> bool {
+fn hand_over(files: &mut Files, open: Vec<(Left, Destination)>) -> bool {
     if open.iter().any(|(_, destination)| destination.stream().is_none()) {
         // A replay that lacks this request stops, rather than write the same bytes again.
         files.report("has left a child process that may write to its files. That is not protected from now on".into());
         files.client.settle_all();
     }
-    inheritance::close_all_on_exec();
-    open.into_iter().all(|(pipe, destination)| {
+    let start = |(Left { pipe, file }, destination): (Left, Destination)| {
         let output = match destination.stream() {
             Some(number) => borrowed(number).and_then(|stream| rustix::io::fcntl_dupfd_cloexec(stream, 3)).ok(),
             None => destination.path().and_then(|path| {
                 let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
                 let is_named = |error: &_| *error != rustix::io::Errno::ISDIR;
-                let file = holdfast_rank::open(files.launchers_name(path), flags, Mode::empty());
+                let name = files.launchers_name(path);
+                let file = file.unwrap_or_else(|| holdfast_rank::open(name, flags, Mode::empty()));
                 if let Some(error) = file.as_ref().err().copied().filter(is_named) {
                     say(&format!("holdfast: a child process cannot write to {} any more: {error}\n", shown(path)));
                 }
@@ -129,5 +167,6 @@ fn hand_over(files: &mut Files, open: Vec<(Result<OwnedFd>, Destination)>) -> bo
         started
             .inspect_err(|error| say(&format!("holdfast: a child process's further output is lost: {error}\n")))
             .is_ok()
-    })
+    };
+    inheritance::with_all_closed_on_exec(|| open.into_iter().all(start))
 }

@@ -18,7 +18,7 @@ use super::monitor::{self, Monitor, Output};
 use super::updates::Update;
 use crate::files::descriptors::{Description, Operation, is_ours, on_placeholder};
 use crate::files::names::{NameOperation, shown};
-use crate::files::places::{is_within, tidy};
+use crate::files::places::{Places, is_within, tidy};
 use crate::files::{Files, borrowed, enter, write_all};
 use crate::kernel;
 
@@ -31,6 +31,8 @@ const OWN_ELSE_FROM: RawFd = 500;
 const COPY_MAX: u64 = 256 << 20;
 /// A pool's workers each keep their copies for as long as they live.
 pub(super) const FORKED_COPY_MAX: u64 = 16 << 20;
+/// So many of a child's files are found again by descriptor, lest a start run out of those.
+const HELD_MAX: usize = 16;
 
 /// Where a child's reads of a job file come from.
 pub(super) enum Input {
@@ -73,6 +75,13 @@ impl Destination {
         {
             *path = [to, &tidy(path)[from.len()..]].concat();
         }
+    }
+
+    /// This machine's file, whatever becomes of its name. Elsewhere than in the job's directory it may have another.
+    fn hold(&self, places: &Places) -> Option<OwnedFd> {
+        let path = self.path().filter(|path| places.is_in_directory(path))?;
+        let file = holdfast_rank::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        FileType::from_raw_mode(rustix::fs::fstat(&file).ok()?.st_mode).is_file().then_some(file)
     }
 
     pub fn write(&self, bytes: &[u8]) {
@@ -233,7 +242,12 @@ impl Inventory {
         [streams, self.outputs.clone()].concat()
     }
 
-    pub fn set_up(&self, destinations: &[Destination], guard: Option<Guard>) -> Result<(Setup, Option<Monitor>)> {
+    pub fn set_up(
+        &self,
+        destinations: &[Destination],
+        places: &Places,
+        guard: Option<Guard>,
+    ) -> Result<(Setup, Option<Monitor>)> {
         let (mut replacements, mut outputs, mut monitors_ends) = (Vec::new(), Vec::new(), Vec::new());
         for (input, numbers) in &self.inputs {
             replacements.push((set_aside(input)?, numbers.clone()));
@@ -246,6 +260,11 @@ impl Inventory {
             monitors_ends.push(reader);
         }
         let sockets = guard.as_ref().map(|_| guard::socket_pair()).transpose()?;
+        let files = destinations.iter().zip(&mut outputs).filter_map(|(it, output)| Some((it.hold(places)?, output)));
+        for (file, output) in files.take(HELD_MAX) {
+            output.file = Some(file.as_raw_fd());
+            monitors_ends.push(file);
+        }
         let guard = guard.zip(sockets.as_ref().map(|(ours, _)| ours.as_raw_fd()));
         let monitor = (guard.is_some() || !outputs.is_empty()).then(|| Monitor::start(outputs, guard)).transpose()?;
         let socket = sockets.map(|(_, childs)| set_aside(childs)).transpose()?;
@@ -390,9 +409,13 @@ pub(super) fn refill(pipes: &BTreeSet<u64>, exchange: impl Fn(RawFd, Vec<u8>) ->
     Ok(())
 }
 
-/// Closes what the exit is about to, since a child may wait for that.
-pub(super) fn close_channels(pipes: &BTreeSet<u64>) {
-    for (number, status, _) in open_descriptors() {
+fn is_inherited(number: RawFd) -> bool {
+    on_placeholder(libc::SYS_fcntl, [number, libc::F_GETFD, 0]) == Ok(0)
+}
+
+/// Closes what the exit or `exec` is about to, since a child may wait for that.
+pub(super) fn close_channels(pipes: &BTreeSet<u64>, is_exec: bool) {
+    for (number, status, _) in open_descriptors().into_iter().filter(|it| !(is_exec && is_inherited(it.0))) {
         if FileType::from_raw_mode(status.st_mode).is_socket() || pipe_at(number).is_some_and(|it| pipes.contains(&it))
         {
             monitor::close(number);
@@ -400,9 +423,12 @@ pub(super) fn close_channels(pipes: &BTreeSet<u64>) {
     }
 }
 
-/// Keeps the program's descriptors from what an exit starts.
-pub(super) fn close_all_on_exec() {
-    for (number, ..) in open_descriptors() {
-        on_placeholder(libc::SYS_fcntl, [number, libc::F_SETFD, libc::FD_CLOEXEC]).ok();
-    }
+/// Keeps the program's descriptors from what `act` starts.
+pub(super) fn with_all_closed_on_exec<T>(act: impl FnOnce() -> T) -> T {
+    let inherited = Vec::from_iter(open_descriptors().into_iter().map(|it| it.0).filter(|it| is_inherited(*it)));
+    let set = |flags| inherited.iter().for_each(|&it| _ = on_placeholder(libc::SYS_fcntl, [it, libc::F_SETFD, flags]));
+    set(libc::FD_CLOEXEC);
+    let result = act();
+    set(0);
+    result
 }

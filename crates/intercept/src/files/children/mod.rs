@@ -29,6 +29,7 @@ use monitor::Monitor;
 use starts::{ENDED, KEYS, TRANSCRIPT, announce};
 use transcript::{Observation, Transcript};
 
+pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
@@ -154,7 +155,8 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     let (is_skipped, streams) = with_children(|children| children.admit(key, past, &inventory, is_plain));
     let destinations = inventory.destinations(streams);
     let begin = || {
-        let (setup, monitor) = if is_skipped { (Setup::Exit, None) } else { inventory.set_up(&destinations, guard)? };
+        let (setup, monitor) =
+            if is_skipped { (Setup::Exit, None) } else { inventory.set_up(&destinations, &files.places, guard)? };
         Ok((setup.apply_to(way, real), monitor))
     };
     let (started, monitor) = begin().unwrap_or_else(|error| (Err(error), None));

@@ -52,6 +52,8 @@ pub(super) fn close(descriptor: RawFd) {
 /// A pipe from the child.
 pub(super) struct Output {
     pipe: RawFd,
+    /// This machine's file that its bytes are for, only as a path.
+    pub file: Option<RawFd>,
     is_stream: bool,
     /// Then its bytes are passed on at once.
     is_stderr: bool,
@@ -62,7 +64,7 @@ pub(super) struct Output {
 
 impl Output {
     pub fn new(pipe: RawFd, is_stream: bool, is_stderr: bool) -> Output {
-        Output { pipe, is_stream, is_stderr, is_open: true.into(), bytes: UnsafeCell::default() }
+        Output { pipe, file: None, is_stream, is_stderr, is_open: true.into(), bytes: UnsafeCell::default() }
     }
 
     fn with_bytes<T>(&self, act: impl FnOnce(&mut Vec<u8>) -> T) -> T {
@@ -85,6 +87,13 @@ impl Output {
             }
         }
     }
+}
+
+/// An [`Output`] whose monitor has ended.
+pub(super) struct Left {
+    pub pipe: Result<OwnedFd>,
+    /// For appending.
+    pub file: Option<Result<OwnedFd>>,
 }
 
 struct Shared {
@@ -118,6 +127,7 @@ impl Monitor {
     /// It gets copies of these descriptors, which the caller must then close.
     pub fn start(outputs: Vec<Output>, guard: Option<(Guard, RawFd)>) -> Result<Monitor> {
         let mut kept = Vec::from_iter(outputs.iter().map(|output| output.pipe));
+        kept.extend(outputs.iter().filter_map(|output| output.file));
         kept.extend(outputs.iter().any(|output| output.is_stderr).then_some(2));
         kept.extend(guard.iter().flat_map(|(_, socket)| RUNTIME.chain([*socket])));
         kept.sort_unstable();
@@ -189,14 +199,17 @@ impl Monitor {
     }
 
     /// Ends it, and gives the pipes that some process may still write to, with their indices.
-    pub fn dismiss(&mut self) -> Vec<(usize, Result<OwnedFd>)> {
+    pub fn dismiss(&mut self) -> Vec<(usize, Left)> {
         Monitor::empty_pipes([&mut *self]);
         if self.has_ended() {
             return Vec::new();
         }
         let (files, pid) = (crate::files::order::enter_out_of_turn(), self.pid);
-        let reopen =
-            |it: &Output| holdfast_rank::open(format!("/proc/{pid}/fd/{}", it.pipe), OFlags::CLOEXEC, Mode::empty());
+        let open = |number, flags| holdfast_rank::open(format!("/proc/{pid}/fd/{number}"), flags, Mode::empty());
+        let reopen = |it: &Output| Left {
+            pipe: open(it.pipe, OFlags::CLOEXEC),
+            file: it.file.map(|file| open(file, OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC)),
+        };
         let open = self.shared.outputs.iter().enumerate().filter(|(_, output)| output.is_open.load(SeqCst));
         let mut pipes = Vec::from_iter(open.map(|(index, output)| (index, reopen(output))));
         drop(files);
