@@ -270,6 +270,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M334: a child's output missed a file that another process had renamed](m334-childs-file-is-renamed.md)
 - [M335: a rank that fails cuts its children off](m335-failed-rank-cuts-child-off.md)
 - [M337: a local pool killed processes that were not the job's](m337-cancel-kills-callers-children.md)
+- [M338: stdout that was led into a child was lost](m338-stdout-led-into-child.md)
 - [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
 - [M72: `/proc/self/fd/N/name` did not lead into an open folder](m72-folder-by-its-descriptor.md)
 - [M75: a thread that polls until another is done could not replay](m75-varying-polls.md)

@@ -6,6 +6,7 @@
 use libc::{c_char, pid_t};
 use rustix::fs::{Access, FileType, Mode, OFlags};
 use std::ffi::CStr;
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use super::inheritance::{self, Destination};
 use super::monitor::{Left, Monitor};
 use super::{Child, decoy, has_real_children, has_started, say, starts, with_children};
+use crate::files::descriptors::on_placeholder;
 use crate::files::names::shown;
 use crate::files::order::enter_out_of_turn;
 use crate::files::{Files, borrowed, enter, is_entered};
@@ -51,12 +53,23 @@ pub(crate) unsafe fn before_exec(path: *const c_char) {
     let is_program = rustix::fs::access(path, Access::EXEC_OK).is_ok()
         && rustix::fs::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
     drop(files);
-    if is_program {
+    if is_program && has_lost_stream() {
+        say("holdfast: a rank has led its stdout or stderr into a child process. Its children's output is lost\n");
+    } else if is_program {
         if !leave(End::Exec) {
             holdfast_rank::abort(1, "a rank executes another program, and must cut off a child process");
         }
         enter().iter_mut().for_each(|files| files.client.settle_all());
     }
+}
+
+/// Whether a descriptor to which children's output is passed on now leads to a child, which would get its own output back.
+fn has_lost_stream() -> bool {
+    let (streams, pipes) = with_children(|children| {
+        let destinations = children.all.iter().filter(|it| it.monitor.is_some()).flat_map(|it| &it.destinations);
+        (Vec::from_iter(destinations.filter_map(Destination::stream)), children.pipes.clone())
+    });
+    streams.into_iter().filter_map(inheritance::pipe_at).any(|pipe| pipes.contains(&pipe))
 }
 
 fn leave(end: End) -> bool {
@@ -70,6 +83,9 @@ fn leave(end: End) -> bool {
     });
     let updates = Vec::from_iter(all.iter_mut().flat_map(|child| child.updates.drain(..)));
     all.retain(|child| child.monitor.is_some());
+    if end != End::Exec {
+        all.iter_mut().for_each(restore_streams);
+    }
     let is_whole = !ends_well || await_children(&mut all, end);
     let mut open = Vec::new();
     if ends_well {
@@ -84,6 +100,19 @@ fn leave(end: End) -> bool {
     // The monitors may still be on their stacks.
     std::mem::forget(all);
     is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)))
+}
+
+/// Takes back the streams that the program has since led into a child, such as `tee`, whose own output is due there.
+fn restore_streams(Child { monitor, destinations, .. }: &mut Child) {
+    let pipes = with_children(|children| children.pipes.clone());
+    let leads_to_child = |number: &_| inheritance::pipe_at(*number).is_some_and(|pipe| pipes.contains(&pipe));
+    for (index, destination) in destinations.iter().enumerate() {
+        if let Some(number) = destination.stream().filter(leads_to_child)
+            && let Some(stream) = monitor.as_mut().and_then(|it| it.reopen(index))
+        {
+            on_placeholder(libc::SYS_dup3, [stream.as_raw_fd(), number, 0]).ok();
+        }
+    }
 }
 
 fn await_children(all: &mut [Child], end: End) -> bool {

@@ -31,8 +31,8 @@ const OWN_ELSE_FROM: RawFd = 500;
 const COPY_MAX: u64 = 256 << 20;
 /// A pool's workers each keep their copies for as long as they live.
 pub(super) const FORKED_COPY_MAX: u64 = 16 << 20;
-/// So many of a child's files are found again by descriptor, lest a start run out of those.
-const HELD_MAX: usize = 16;
+/// So many of a child's streams and files are found again by descriptor, lest a start run out of those.
+const HELD_MAX: usize = 2 + 16;
 
 /// Where a child's reads of a job file come from.
 pub(super) enum Input {
@@ -77,8 +77,12 @@ impl Destination {
         }
     }
 
-    /// This machine's file, whatever becomes of its name. Elsewhere than in the job's directory it may have another.
+    /// The stream, or this machine's file, whatever becomes of its number or name. Outside the job's directory the name may differ.
     fn hold(&self, places: &Places) -> Option<OwnedFd> {
+        if let Some(number) = self.stream() {
+            let link = (number <= 2).then(|| format!("/proc/self/fd/{number}"))?;
+            return holdfast_rank::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
+        }
         let path = self.path().filter(|path| places.is_in_directory(path))?;
         let file = holdfast_rank::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         FileType::from_raw_mode(rustix::fs::fstat(&file).ok()?.st_mode).is_file().then_some(file)

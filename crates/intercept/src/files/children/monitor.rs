@@ -52,7 +52,7 @@ pub(super) fn close(descriptor: RawFd) {
 /// A pipe from the child.
 pub(super) struct Output {
     pipe: RawFd,
-    /// This machine's file that its bytes are for, only as a path.
+    /// The stream or this machine's file that its bytes are for, only as a path.
     pub file: Option<RawFd>,
     is_stream: bool,
     /// Then its bytes are passed on at once.
@@ -196,6 +196,14 @@ impl Monitor {
 
     pub fn is_guarding(&mut self) -> bool {
         self.has_guard && !self.has_ended()
+    }
+
+    /// Opens what this output is for.
+    pub fn reopen(&mut self, index: usize) -> Option<OwnedFd> {
+        let file = self.shared.outputs[index].file.filter(|_| !self.has_ended())?;
+        let _files = crate::files::order::enter_out_of_turn();
+        holdfast_rank::open(format!("/proc/{}/fd/{file}", self.pid), OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())
+            .ok()
     }
 
     /// Ends it, and gives the pipes that some process may still write to, with their indices.
