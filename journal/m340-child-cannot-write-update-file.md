@@ -9,17 +9,26 @@ as when a worker of `multiprocessing` writes through its parent's SQLite connect
 **Fix** (`children/updates.rs`). The child gets its machine's file for reading and writing, as if it had opened that itself. As the rank collects it, it takes over the child's position, which the transcript has, and doubts its caches.
 A child that runs again gets the file only if that is unchanged since its first start, and else a decoy, which now shows writes too.
 If the file has no name, or the machine's is not the launcher's or cannot be written, the child gets a copy, and a write to that stops the job. So does a write while both the child and the rank, or two children, have moved the position.
-That is told by the file's size and time, so a write in the same clock tick as the last before the child's start is missed.
+That is told by the file's size and time, so the start waits until the clock has passed that time. No test can force two writes into one tick; a file system with coarser times than the kernel's can still hide one.
 
 **Tests.** `tests/bugs/process/child-cannot-write-early-file.py` and `child-updates-open-file.py`.
 
 **Cost.** For each such file the rank keeps a descriptor, and any copy, until it collects the child. Its next read then asks the launcher. The limits of [M12](m12-children.md) hold for these writes.
 A child that only reads stops the job if the rank moves the position and writes meanwhile.
 
-**Open.** The write still fails, and only the child is told, in three cases.
+**Second fix** (`children/unwatched.rs`). A child that starts while `SIGCHLD` is handled or ignored got none of this, and no decoy, since nothing would close them and they bar checkpoints. Now it gets the same as any other.
+If the program collects it outside a handler, its write works. Else they are closed once it is gone, which the rank checks before each request and snapshot, and at the exit.
+No replay repeats that point, so the rank cannot take over the position. A used decoy, a written copy, or a moved position in a changed file stops the job when the rank next collects a child, or exits.
+The tests are `unwatched-child-cannot-write.sh` and `unwatched-child-uses-open-file.py`. The cost is that such a child that only reads stops the job if the file is written before it is gone.
+Its `pwrite` arrives as if it had opened the file itself, and the rank's caches are not doubted for it.
 
-- `SIGCHLD` is handled or ignored (`unwatched-child-cannot-write.sh`). No point that a replay repeats could take over the position, so the rank would write over the child's bytes; and nothing would close a copy, which bars checkpoints.
-- The machine's file is too large to copy at each start, and is not the launcher's or cannot be written.
-- The rank is at the file's end, so that the child has a pipe, and it uses `pwrite`.
+**Open.** The write still fails, and only the child is told, in two cases. The kernel refuses it before it touches the file, so the rank has nothing to look at. A file that takes it was tried for each.
+
+- The rank is at the file's end, so that the child has a pipe, and it uses `pwrite` (`child-cannot-pwrite-at-end.py`). With the machine's file in place of the pipe that script passed, but two programs that work were stopped:
+  two children that write one `w+` log, and a child whose stdout is a `TemporaryFile`. Both are far more common, and a fork does not show which it is.
+- The machine's file has over 16 MiB, and is not the launcher's or cannot be written. With no limit on the copy the write stopped the job, but four forked children that never used a file of 200 MiB held 800 MiB,
+  so a pool beside a large data set would exhaust the memory. A decoy costs none, but would stop the children that only read, which work.
+
+A process that outlives the child that has started it is not watched.
 
 **Rejected.** Giving the file back to the machine when a child starts, or undoing the fix of M132. Any log or database that is open beside a child would be unprotected again.

@@ -9,7 +9,7 @@ while its child does finds the child's lines after its own. If a handler of `SIG
 
 - If a file that is open for reading no longer has the name under which it was opened, the rank reads it before the start, and the child gets a sealed copy in memory (`inheritance.rs`).
 - For a larger one than 256 MiB, or 16 MiB after a plain `fork`, the child gets a sparse file of zeros. So it does for a file that its machine lacks, or that has changed since its first run.
-  If that has been read when a child is collected, the job stops (`decoy.rs`).
+  If that has been read when a child is collected, the job stops (`decoy.rs`). That now also holds where `SIGCHLD` is handled or ignored ([M340](m340-child-cannot-write-update-file.md)).
 - Before each call on a file that a child may still write, and before each command or child, the rank writes what has come so far (`writes.rs`). The number of bytes is a determinant.
   A replay waits until the child has written that many again, or takes them from the transcript.
 
@@ -22,7 +22,6 @@ While a child has a file for writing, and once afterwards, each call on it takes
 
 - A larger file ends the job (`child-misses-huge-nameless-input.py`). A copy of any size would exhaust the memory of a rank whose child never reads it.
 - Other ranks, other threads, and calls under another name do not make the rank pass its child's writes on (`thread-overtakes-childs-write.py`). For threads the determinants would not repeat, and for ranks each send would need one.
-- Where `SIGCHLD` is handled or ignored, a child gets no decoy, and its reads fail: nothing would close that, and it would bar checkpoints.
 
 **Rejected.** Records by key in place of determinants, which would cost nothing while the child is silent. A replay cannot tell from a missing one whether it has passed the end of its log.
 

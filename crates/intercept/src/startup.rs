@@ -39,6 +39,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         when_attached: other_interfaces::refuse_unserved,
         before_snapshot: || {
             files::direct::close();
+            files::children::close_ended();
             files::machine_files::before_snapshot();
             clocks::before_snapshot();
         },

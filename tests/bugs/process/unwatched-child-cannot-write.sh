@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M340. Expected to fail.
+# Bug M340.
 CASES=handler exec "$(dirname "$0")/child-updates-open-file.py"

@@ -30,18 +30,18 @@ impl Decoy {
         Ok(Decoy { file, description })
     }
 
-    /// What a child has done with it, for the user.
-    fn usage(&self) -> Option<String> {
+    /// The reason to stop the job, if a child has used it.
+    pub fn problem(&self) -> Option<String> {
         let status = rustix::fs::fstat(&self.file).ok().filter(|it| it.st_atime != 0 || it.st_mtime != 0)?;
         let verb = if status.st_mtime == 0 { "read" } else { "written" };
-        Some(format!("{verb} its rank's open file {}", self.description))
+        let advice = "The job is stopped, since its answer could be wrong; give the child a pipe, or use system()";
+        Some(format!("a child process has {verb} its rank's open file {}. {advice}", self.description))
     }
 }
 
-/// Stops the job if a child has read or written one.
+/// Stops the job if a child has read or written one, or an unwatched one has left a reason to.
 pub(super) fn check() {
-    if let Some(usage) = with_children(|children| children.decoys.iter().find_map(Decoy::usage)) {
-        let advice = "The job is stopped, since its answer could be wrong; give the child a pipe, or use system()";
-        holdfast_rank::abort(1, &format!("a child process has {usage}. {advice}"));
+    if let Some(problem) = with_children(|it| it.problem.clone().or(it.decoys.iter().find_map(Decoy::problem))) {
+        holdfast_rank::abort(1, &problem);
     }
 }

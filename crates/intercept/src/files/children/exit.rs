@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use super::inheritance::{self, Destination};
 use super::monitor::{Left, Monitor};
-use super::{Child, decoy, has_real_children, has_started, say, starts, with_children};
+use super::{Child, decoy, has_real_children, has_started, say, starts, unwatched, with_children};
 use crate::files::descriptors::on_placeholder;
 use crate::files::names::shown;
 use crate::files::order::enter_out_of_turn;
@@ -89,6 +89,7 @@ fn leave(end: End) -> bool {
     let is_whole = !ends_well || await_children(&mut all, end);
     let mut open = Vec::new();
     if ends_well {
+        unwatched::close_all();
         decoy::check();
         updates.iter().for_each(|update| update.check());
         for Child { monitor, destinations, .. } in &mut all {

@@ -186,13 +186,7 @@ fn input_of(files: &mut Files, handle: Handle, name: Vec<u8>, limit: u64) -> Inp
 }
 
 impl Inventory {
-    /// Decoys and updates need a rank that collects its child, since they bar snapshots until then.
-    pub fn take(
-        files: &Files,
-        with_input: &BTreeMap<RawFd, Input>,
-        guard: Option<&Guard>,
-        uses_decoys: bool,
-    ) -> Inventory {
+    pub fn take(files: &Files, with_input: &BTreeMap<RawFd, Input>, guard: Option<&Guard>) -> Inventory {
         let mut all = Inventory::default();
         for (number, status, access) in open_descriptors() {
             match FileType::from_raw_mode(status.st_mode) {
@@ -210,13 +204,13 @@ impl Inventory {
                 _ if numbers[0] != first => {}
                 Some(input) => {
                     let mut file = open_input(input, guard);
-                    if uses_decoys && description.flags & libc::O_ACCMODE == libc::O_RDWR {
+                    if description.flags & libc::O_ACCMODE == libc::O_RDWR {
                         let mut update = Update::new(shared, files.path_of(first).unwrap_or_default());
                         file = file.map(|readable| update.open(input, readable));
                         all.updates.push(update);
                     }
                     let file = file.or_else(|error| {
-                        let decoy = decoy_for(input, error).filter(|_| uses_decoys).ok_or(error)?;
+                        let decoy = decoy_for(input, error).ok_or(error)?;
                         set_aside(&decoy.file).inspect(|_| all.decoys.push(decoy))
                     });
                     all.inputs.extend(at_position(file, description.position.unwrap_or(0)).map(|it| (it, numbers)));

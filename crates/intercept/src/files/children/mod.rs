@@ -10,12 +10,14 @@ mod inheritance;
 mod monitor;
 mod starts;
 mod transcript;
+mod unwatched;
 mod updates;
 mod writes;
 
 use libc::{c_int, c_long, pid_t};
 use rustix::io::{Errno, Result};
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::*};
 
@@ -33,6 +35,7 @@ pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
+pub(crate) use unwatched::close_ended;
 pub(super) use writes::{before_call, before_process};
 
 #[derive(Default)]
@@ -45,6 +48,9 @@ struct Children {
     /// By rising key.
     all: Vec<Child>,
     decoys: Vec<Decoy>,
+    unwatched: Vec<unwatched::Unwatched>,
+    /// The reason to stop the job that one of those has left.
+    problem: Option<String>,
     /// The inodes of the pipes that may lead to them.
     pipes: BTreeSet<u64>,
     transcript: Option<Transcript>,
@@ -147,9 +153,8 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
         children.starts * KEYS
     });
     let (guard, past) = announce(&mut files, key);
-    // A handler would collect it at no point that a replay repeats.
     let on_end = action(libc::SIGCHLD).0;
-    let mut inventory = Inventory::take(&files, &with_input, guard.as_ref(), on_end == libc::SIG_DFL);
+    let mut inventory = Inventory::take(&files, &with_input, guard.as_ref());
     inventory.has_other_channels |= way == Way::Fork && USERS_SIGNALS.into_iter().chain(real_time()).any(is_expected);
     let is_plain = on_end == libc::SIG_DFL && (way != Way::Fork || !inheritance::has_shared_memory());
     let (is_skipped, streams) = with_children(|children| children.admit(key, past, &inventory, is_plain));
@@ -174,6 +179,9 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     let is_file = |index: &usize| destinations[*index].path().is_some() && holdfast_rank::recording();
     let unfinished = (0..destinations.len()).filter(is_file).collect();
     with_children(|children| {
+        if let (true, Ok(pid)) = (on_end != libc::SIG_DFL, started) {
+            children.add_unwatched(pid as pid_t, take(&mut inventory.decoys), take(&mut inventory.updates));
+        }
         let updates = inventory.updates.drain(..).filter(|_| pid.is_some()).collect();
         children.all.push(Child { key, thread: this_thread(), pid, destinations, unfinished, monitor, updates });
         children.decoys.append(&mut inventory.decoys);
@@ -348,15 +356,10 @@ fn collect(pid: pid_t) {
         let child = children.all.iter_mut().find(|child| child.pid == Some(pid))?;
         let (destinations, monitor) = (child.destinations.clone(), child.monitor.take());
         child.pid = None;
-        Some(Child {
-            destinations,
-            unfinished: Vec::new(),
-            monitor,
-            updates: std::mem::take(&mut child.updates),
-            ..*child
-        })
+        Some(Child { destinations, unfinished: Vec::new(), monitor, updates: take(&mut child.updates), ..*child })
     });
     if let Some(mut child) = found {
+        child.updates.extend(with_children(|children| children.take_updates(pid)));
         child.updates.drain(..).for_each(|update| update.finish(child.thread == this_thread()));
         child.pass_on_output();
         // What it has left running may write more.
@@ -370,6 +373,8 @@ fn collect(pid: pid_t) {
             children.all.insert(place, Child { unfinished, ..child });
         });
     }
+    close_ended();
+    decoy::check();
     end_transcript_if_last();
 }
 
@@ -400,7 +405,7 @@ fn end_transcript_if_last() {
     decoy::check();
     let (stand_ins, pipes) = with_children(|children| {
         children.decoys.clear();
-        let stand_ins = children.transcript.as_mut().map(|it| std::mem::take(&mut it.stand_ins));
+        let stand_ins = children.transcript.as_mut().map(|it| take(&mut it.stand_ins));
         (stand_ins.unwrap_or_default(), children.pipes.clone())
     });
     for pid in stand_ins {
@@ -429,7 +434,7 @@ fn end_transcript_if_last() {
 /// thread starts one, and `/proc` is the kernel's.
 fn note_end() {
     if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !has_real_children() {
-        let ended = with_children(|children| std::mem::take(&mut children.unended));
+        let ended = with_children(|children| take(&mut children.unended));
         if !starts::have_left_processes() {
             ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &[]));
         }
@@ -439,6 +444,7 @@ fn note_end() {
 /// Runs before each request to the launcher. A handler may have collected the last child meanwhile.
 pub(super) fn note_request() {
     starts::note_going_on();
+    close_ended();
     note_end();
 }
 

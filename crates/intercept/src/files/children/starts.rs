@@ -33,6 +33,13 @@ pub(super) fn nanoseconds(clock: ClockId) -> u64 {
     Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64
 }
 
+/// Waits until the coarse clock, from which files get their times, has passed this one, unless that is far ahead.
+pub(super) fn await_tick_after(time: u64) {
+    while (1..20_000_000).contains(&time.wrapping_add(1).wrapping_sub(nanoseconds(ClockId::RealtimeCoarse))) {
+        pause();
+    }
+}
+
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
 pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
     let [first, went_on, transcript, ended] = [0, WENT_ON, TRANSCRIPT, ENDED].map(|part| earlier_record(key + part));
@@ -54,10 +61,8 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     let is_gone = |(time, group, there): &Start| *there == here && !here.0.is_empty() && have_ended(*group, *time);
     let is_alone = is_last_act && first.as_ref().is_some_and(is_gone);
     LAST_START.store(key, Relaxed);
-    // Files get their times from the coarse clock, and the guard tells by those what the child has changed.
-    while (1..20_000_000).contains(&(now + 1).wrapping_sub(nanoseconds(ClockId::RealtimeCoarse))) {
-        pause();
-    }
+    // The guard tells by files' times what the child has changed.
+    await_tick_after(now);
     let standing = match (is_alone, is_last_act) {
         (true, _) => Standing::Alone,
         (_, true) => Standing::LastAct,

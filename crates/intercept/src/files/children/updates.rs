@@ -13,6 +13,7 @@ use std::rc::{Rc, Weak};
 use super::decoy::clear_times;
 use super::inheritance::{FORKED_COPY_MAX, Input, set_aside};
 use super::observe;
+use super::starts::await_tick_after;
 use crate::files::descriptors::Description;
 use crate::files::names::shown;
 use crate::files::{enter, write_all};
@@ -59,7 +60,12 @@ impl Update {
             _ => return readable,
         };
         let Ok((own, childs)) = opened.and_then(|file| Ok((set_aside(&file)?, file))) else { return readable };
-        self.file = Some((own, version(&childs)));
+        let before = version(&childs);
+        // Another child may just have written it, and this one's write must give it another time.
+        before.inspect(|&(_, seconds, rest)| {
+            await_tick_after((seconds as u64).wrapping_mul(1_000_000_000).wrapping_add(rest))
+        });
+        self.file = Some((own, before));
         childs
     }
 
@@ -76,24 +82,42 @@ impl Update {
         self.file.as_ref().is_some_and(|(file, before)| version(file) != *before)
     }
 
-    fn stop(&self, problem: &str) {
+    fn position(&self) -> u64 {
+        self.file.as_ref().and_then(|(file, _)| rustix::fs::tell(file).ok()).unwrap_or(self.start)
+    }
+
+    fn explain(&self, problem: &str) -> String {
         let advice = "The job is stopped, since its answer could be wrong; give the child a pipe";
-        let path = shown(&self.path);
-        holdfast_rank::abort(1, &format!("a child process has used its rank's open file {path}, {problem}. {advice}"));
+        format!("a child process has used its rank's open file {}, {problem}. {advice}", shown(&self.path))
+    }
+
+    fn lost_write(&self) -> Option<String> {
+        (self.is_copy && self.is_written())
+            .then(|| self.explain("and its writes are lost, since its machine cannot open that by a name"))
+    }
+
+    /// The reason to stop the job, if the rank will not take over the child's position.
+    pub fn problem_if_uncollected(&self) -> Option<String> {
+        let problem = "and the rank cannot go on after its writes, since SIGCHLD is handled or ignored";
+        self.lost_write()
+            .or_else(|| (self.position() != self.start && self.is_written()).then(|| self.explain(problem)))
+    }
+
+    pub fn close(&mut self) {
+        self.file = None;
     }
 
     /// Stops the job if the child has written a copy.
     pub fn check(&self) {
-        if self.is_copy && self.is_written() {
-            self.stop("and its writes are lost, since its machine cannot open that by a name");
+        if let Some(problem) = self.lost_write() {
+            holdfast_rank::abort(1, &problem);
         }
     }
 
     /// Has the rank go on where its child has ended. Only for the thread that has started that does a replay repeat this point.
     pub fn finish(self, is_starter: bool) {
         self.check();
-        let position = || self.file.as_ref().and_then(|(file, _)| rustix::fs::tell(file).ok()).unwrap_or(self.start);
-        let end = observe(libc::SYS_lseek, 0, || (Ok(position() as usize), Vec::new())).0;
+        let end = observe(libc::SYS_lseek, 0, || (Ok(self.position() as usize), Vec::new())).0;
         let end = end.map_or(self.start, |it| it as u64);
         let Some(mut files) = (is_starter || end != self.start).then(enter).flatten() else { return };
         files.client.doubt_caches();
@@ -102,7 +126,8 @@ impl Update {
             description.borrow_mut().position = Some(end);
         } else if self.is_written() {
             drop(files);
-            self.stop("while the rank or another child has too, so one may have written over the other");
+            let problem = "while the rank or another child has too, so one may have written over the other";
+            holdfast_rank::abort(1, &self.explain(problem));
         }
     }
 }
