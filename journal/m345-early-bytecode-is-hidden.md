@@ -11,3 +11,6 @@
 **Open.** A program that makes the very calls of an import is still refused (`bytecode-read-like-import.sh`). Bytecode is also read on the machine, so a program whose other reads depend on it, as with `PyZipFile`, may stop a replay from the start.
 
 **Rejected.** Asking for the two `stat` calls of a search along `sys.path`. A module that is loaded by its file's name has only one, and its replay would run newer bytecode.
+
+**A regression.** At first every `open` made the process forget its last `stat`, also that of a folder which an import was about to list. After a command, the whole folder was then read on the machine,
+and a replay stopped. `replay-discards-results.py` showed it. Now only the look at a source is forgotten.

@@ -365,8 +365,11 @@ impl Early {
     fn is_import_of_bytecode(&mut self, text: &[u8], operation: &NameOperation) -> bool {
         // An import opens nothing in between, and its name for the bytecode has a tag, as in `name.cpython-311.pyc`.
         let is_open = matches!(operation, NameOperation::Open { .. });
-        let source =
-            if is_open || text.ends_with(b".pyc") { std::mem::take(&mut self.looked_at) } else { return false };
+        // A look at a folder must outlast its opening, for the listing.
+        if !(text.ends_with(b".pyc") || is_open && self.looked_at.ends_with(b".py")) {
+            return false;
+        }
+        let source = std::mem::take(&mut self.looked_at);
         let has_tag = text.strip_suffix(b".pyc").is_some_and(|rest| last_part(rest).contains(&b'.'));
         let module = |path| last_part(path).split(|&byte| byte == b'.').next();
         is_open
