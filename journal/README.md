@@ -153,6 +153,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L200: `attach` refuses if the launcher was lost during a command](l200-command-blocks-attach.md)
 - [L320: a set that waited for a filter was taken amid a command](l320-set-amid-command-after-filter.md)
 - [L321: a command that began as its launcher was killed could change no file](l321-supervisor-without-listener.md)
+- [L370: `restart` went on beside a command of the old job](l370-restart-beside-old-command.md)
+- [L371: a launcher that left its job killed what commands had left in the background](l371-background-killed-with-launcher.md)
 - [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
 - [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
 - [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)
@@ -292,6 +294,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M260: a rank was saved in the middle of joining](m260-saved-while-joining.md)
 - [M340: a child cannot write a file that its rank has open for update](m340-child-cannot-write-update-file.md)
 - [M345: a program is told that its bytecode is missing](m345-early-bytecode-is-hidden.md)
+- [M372: a child's write through a mapping of a copy was lost unnoticed](m372-mapped-write-to-a-copy.md)
 - [M346: a harmless early change stops a replay from the start](m346-harmless-rewrite-stops-replay.md)
 - [M120: a cancelled thread ended in `pthread_mutex_lock` at a snapshot](m120-lock-is-cancellation-point.md)
 - [M122: in unoptimised C++, a replay took every mutex for the one around MPI](m122-two-locks-at-one-place.md)

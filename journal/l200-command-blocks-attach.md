@@ -17,3 +17,6 @@ A command that changes a file after `SIGTERM` has ended its launcher makes a `re
 
 **Open.** The refusal stays where the end is not known: after a power cut (`power-cut-amid-command.sh` is expected to fail), on another computer, and if the parent has been killed, or the command by a signal that a shutdown sends.
 It also stays if a rank's append must be taken back, which could take the command's with it; in a job launched in a home folder, whose commands need the launcher to make names; and before Linux 5.9.
+
+**Attacked** from within a command, which can neither see its record nor signal its parent or reach its descriptors or memory. The parent holds none of the launcher's pipes or locks, and nothing
+is left after Ctrl-C, `cancel` or the job's end. A `restart` beside the command found [L370](l370-restart-beside-old-command.md), and work in the background [L371](l371-background-killed-with-launcher.md).

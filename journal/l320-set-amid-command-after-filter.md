@@ -9,3 +9,5 @@
 **Test.** The unit test there, since the case takes 40 s.
 
 **Cost.** None.
+
+**Attacked** by reading. The unit test fails without the fix.

@@ -15,7 +15,7 @@ so the set waits until no such command runs (`launcher/src/archivist.rs`). What 
 Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`: the command has changed a file without a launcher, or could not be supervised (before Linux 5.9, or under another supervisor).
 The same holds for a set that has waited 30 s, and for all the commands that first held it up, without a pause between later ones. Such a job would else never be archived.
 
-**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py` and `restart-repeats-*.py`.
+**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py`, `command-precedes-first-set.sh` and `restart-repeats-*.py`.
 
 **Cost.** Only with `--archive`: a `fork` for each command, and two syncs or more for each name or file that it changes (a script that made 1,300 files took 4.5 s for 0.9). Once for each set, a copy of each old file that it opens for writing, even if it only reads.
 Its calls wait while the launcher is stopped. One of them [may fail with `EINTR`](l112-command-calls-interrupted.md). A command cannot install a seccomp listener of its own.

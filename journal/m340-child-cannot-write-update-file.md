@@ -32,3 +32,6 @@ Its `pwrite` arrives as if it had opened the file itself, and the rank's caches 
 A process that outlives the child that has started it is not watched.
 
 **Rejected.** Giving the file back to the machine when a child starts, or undoing the fix of M132. Any log or database that is open beside a child would be unprotected again.
+
+**Attacked** with children that append, seek and map. A write through a mapping of a copy was lost unnoticed ([M372](m372-mapped-write-to-a-copy.md), fixed).
+A child that has a pipe, since its rank is at the file's end, cannot seek either.

@@ -14,3 +14,5 @@
 
 **A regression.** At first every `open` made the process forget its last `stat`, also that of a folder which an import was about to list. After a command, the whole folder was then read on the machine,
 and a replay stopped. `replay-discards-results.py` showed it. Now only the look at a source is forgotten.
+
+**Attacked** only by reading, which found nothing.

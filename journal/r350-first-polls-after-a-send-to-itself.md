@@ -10,3 +10,5 @@ A message to the rank itself was not counted. So the run after it was passed ove
 **Test.** `tests/bugs/process/polls-after-self-send.py`.
 
 **Cost.** The count in the record that begins a run is higher.
+
+**Attacked** only by reading, which found nothing.

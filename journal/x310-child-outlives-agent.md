@@ -10,3 +10,5 @@ the sandbox. Those of a child that runs again still fail then, since its guard c
 **Test.** `tests/bugs/process/home-job-child-outlives-agent.py`.
 
 **Cost,** only for a job that may write in a home folder itself. A process for each rank, and one more hop for each supervised call.
+
+**Attacked** only by reading, which found nothing.

@@ -12,3 +12,5 @@ looks at `/proc` and at folders could fail likewise, some of them silently.
 **Cost.** In any folder, a signal no longer ends a rank's `open` of a machine's file that hangs, as on FUSE.
 
 **Still open,** as part of [L112](l112-command-calls-interrupted.md): the calls of a rank's children, and those of the loader in `dlopen`, which are not redirected.
+
+**Attacked** only by reading, which found nothing.

@@ -293,12 +293,17 @@ impl JobFolder {
         }
     }
 
+    /// Whether the job has run a command that could outlive its launcher.
+    pub fn has_commands(&self) -> bool {
+        self.path().join(holdfast_files::COMMANDS_FOLDER).exists()
+    }
+
     /// The job has ended, so its directory is left with its own files alone. If the records cannot move, they stay.
     pub fn retire(&self) {
         let (_guard, from) = (holdfast_launcher::fence::Guard::enter(), self.path());
         holdfast_files::release_kept_locks(from);
         ["diary", "replies", "keeper"].iter().for_each(|name| _ = fs::remove_file(from.join(name)));
-        fs::remove_dir_all(from.join(holdfast_files::COMMANDS_FOLDER)).ok();
+        holdfast_files::end_recorded_commands(from);
         let keep = |name: &&str| {
             let (from, to) = (from.join(name), self.home.join(name));
             fs::remove_file(&to).ok();

@@ -9,12 +9,13 @@ from unusual_calls import *
 RAISE, STAY = "expr $(cat count) + 1 > next; mv next count", "while test -e stay; do sleep 0.05; done"
 
 
-def begin(folder, name, command, every):
+def begin(folder, name, command, every, first_set=True):
     cwd, archive = fresh(folder, name), folder / f"{name}-archive"
     (cwd / "hold").touch(), (cwd / "stay").touch(), (cwd / "wait").touch(), (cwd / "count").write_text("0\n")
     program = compile_cases(fresh(folder, f"{name}-build"), f'-DAPPENDS="{command}"')
     job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "300ms", "--archive", archive, "--archive-every", every, program, "command")
-    job.until_event("archived")
+    if first_set:
+        job.until_event("archived")
     (cwd / "hold").unlink()
     return job, archive
 
@@ -37,6 +38,19 @@ def spans(folder, ends):
     return restart(job, archive)
 
 
+def precedes(folder):
+    """The command begins before the first set. This is the case of the argument "first"."""
+    job, archive = begin(folder, "precedes", f"{RAISE}; {STAY}", "1500ms", first_set=False)
+    job.until("the command runs", lambda: (job.cwd / "count").read_text() == "1\n")
+    deadline = time.monotonic() + 3
+    job.until("a set, or its time", lambda: job.events("archived") or time.monotonic() > deadline)
+    if not job.events("archived"):
+        (job.cwd / "stay").unlink()
+        job.until_event("archived")
+    stop(job.process)
+    return restart(job, archive)
+
+
 def outlives(folder, name, command):
     job, archive = begin(folder, name, f"exec 3>ready; {command}; echo done >&3", "600s")
     job.until("the command runs", (job.cwd / "ready").exists)
@@ -46,6 +60,8 @@ def outlives(folder, name, command):
 
 
 def test(folder):
+    if "first" in sys.argv:
+        return (found := precedes(folder)) == (0, 1), f"the code and the count are {found}"
     found = [spans(folder, False), spans(folder, True), outlives(folder, "late", f"{STAY}; {RAISE}"), outlives(folder, "null", f"{STAY}; true >/dev/null")]
     return found == [(0, 1), (0, 1), (1, 1), (0, 0)], f"the codes and counts are {found}"
 

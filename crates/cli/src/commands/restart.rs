@@ -108,8 +108,8 @@ impl Restart {
         program.grants = Grants([claimed, grants.0.clone()].concat());
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
         // Held until the job has its new owner, so that nobody attaches to the old one meanwhile.
-        let _records =
-            earlier.map(|earlier| self.finish_old_output(&folder, earlier, &program, &legacy)).transpose()?;
+        let check = || self.check_rollback(&folder, set, &legacy, &policy);
+        let _records = earlier.map(|it| self.finish_old_output(&folder, it, &program, &legacy, check)).transpose()?;
         program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
         earlier.inspect(|earlier| Spool::remove(&folder.spool(*earlier)));
         archived_jobs::record(&program, &grants);
@@ -136,15 +136,18 @@ impl Restart {
     }
 
     /// Shows the output of the `earlier` job that nobody has seen, and notes all that need not be printed again.
+    /// Its commands may change files until they are ended here, so the `check` of the rollback is then repeated.
     fn finish_old_output(
         &self,
         folder: &UndoFolder,
         earlier: MachineId,
         program: &Program,
         legacy: &Legacy,
+        check: impl Fn() -> Result<()>,
     ) -> Result<Option<Output>> {
         let records = JobFolder::of_stopped_job(earlier, &program.directory, self.force).context(STILL_RUNS)?;
         let spool = records.as_ref().map_or_else(|| folder.spool(earlier), |records| records.spool(Lane::Stdout));
+        let has_commands = records.as_ref().is_some_and(JobFolder::has_commands);
         let output = records.map(|records| Output::spooled(records, true)).transpose()?;
         if output.is_none() && spool.exists() {
             Spool::open(&spool, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
@@ -154,6 +157,7 @@ impl Restart {
             folder.note_spooled(legacy, std::iter::from_fn(|| reader.next_chunk().transpose()))?;
         }
         output.iter().for_each(Output::retire);
+        has_commands.then(check).transpose()?;
         Ok(output)
     }
 

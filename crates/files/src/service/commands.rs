@@ -28,7 +28,7 @@ pub(super) struct Commands {
     pub policy: Policy,
     pub groups: Groups,
     filters: Mutex<HashMap<FilterKey, Running>>,
-    /// Those of the commands that run under a waiter, unless they have been left to the next launcher.
+    /// The groups of the commands that have had a waiter, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
     /// The output of commands that had left something running when they ended. None if there has been no such command.
     background: Mutex<Option<Vec<File>>>,
@@ -99,9 +99,9 @@ impl Commands {
         self.waited.lock().expect("a panic aborts")
     }
 
-    /// Leaves the commands that have a waiter to the next launcher.
-    pub fn leave_waited(&self) {
-        self.waited().take().into_iter().flatten().for_each(|id| self.groups.forget(id));
+    /// Leaves the commands that have a waiter to the next launcher, and perhaps what earlier ones have left in the `background`.
+    pub fn leave_waited(&self, background: bool) {
+        self.waited().take().into_iter().flatten().for_each(|id| self.groups.forget(id, background));
     }
 
     fn wait(&self, child: &mut Child, waiter: Option<(Waiter, Pid)>) -> io::Result<ExitStatus> {
@@ -110,8 +110,8 @@ impl Commands {
         if status.is_none() {
             self.groups.kill(id);
         }
-        self.waited().as_mut().map(|waited| waited.remove(&id));
         self.groups.note_reaped(id);
+        self.waited().iter_mut().for_each(|waited| waited.retain(|id| self.groups.has(*id)));
         child.wait().map(|_| status.unwrap_or(ExitStatus::from_raw(libc::SIGKILL)))
     }
 

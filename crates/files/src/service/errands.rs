@@ -154,9 +154,9 @@ impl Errands {
         self.due.extend(held);
     }
 
-    /// Lets the commands whose ends will be on record outlive this launcher. Returns their numbers.
-    pub fn leave_commands(&self) -> Vec<u64> {
-        self.commands.leave_waited();
+    /// Lets the commands whose ends will be on record outlive this launcher, and perhaps the `background`. Returns their numbers.
+    pub fn leave_commands(&self, background: bool) -> Vec<u64> {
+        self.commands.leave_waited(background);
         self.records.keys().filter_map(|rank| Some(self.awaited.get(rank)?.0)).collect()
     }
 

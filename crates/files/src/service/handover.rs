@@ -209,7 +209,9 @@ impl FileService {
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
     /// If the job `goes_on`, those whose ends will be on record go on too.
     pub fn end_commands(&mut self, goes_on: bool) {
-        let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
+        // A restart could not end what is in the background, and may start it again.
+        let has_archive = self.files.unlogged.folder.is_some();
+        let left = if goes_on { self.errands.leave_commands(!has_archive) } else { Vec::new() };
         let (began, Some(_)) = (Instant::now(), &self.files.undo_log) else { return };
         self.errands.kill_commands();
         while self.files.undo_log.as_ref().is_some_and(|log| log.has_commands_but(&left)) && began.elapsed() < END_TIME

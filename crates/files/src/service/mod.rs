@@ -47,7 +47,7 @@ pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
 use unsynced::is_outage;
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
-pub use waiter::COMMANDS_FOLDER;
+pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};
 
 /// Beyond this many different notices, the rest are dropped.
 const NOTICES_MAX: usize = 100;

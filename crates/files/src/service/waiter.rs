@@ -16,6 +16,7 @@ use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
+use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, FlockOperation, flock};
@@ -37,6 +38,8 @@ const ENDED: u8 = b'e';
 const STATUS_AT: u64 = 64;
 const OUTPUT_AT: u64 = STATUS_AT + 16;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
+/// How long the end of a command whose record has been removed is waited for. Its waiter may be stopped.
+const END_TIME: Duration = Duration::from_secs(5);
 /// These may be a shutdown's, which the rank must not hear of as the command's result.
 const STOPPING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
 
@@ -112,6 +115,21 @@ impl Record {
         };
         parse().ok_or(Errno::SRCH.into())
     }
+}
+
+/// Ends the commands that have outlived a job's launchers, and waits for that, since a restart may follow.
+pub fn end_recorded_commands(records: &Path) {
+    let (folder, began) = (records.join(COMMANDS_FOLDER), Instant::now());
+    let all = fs::read_dir(&folder).into_iter().flatten().flatten();
+    let is_locked = |file: &File| flock(file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK);
+    let running = Vec::from_iter(all.filter_map(|entry| Record(entry.path()).open().ok()).filter(is_locked));
+    fs::remove_dir_all(&folder).ok();
+    while running.iter().any(is_locked) && began.elapsed() < END_TIME {
+        std::thread::sleep(Duration::from_millis(5));
+    }
+    // NFS keeps a name for a file that is open.
+    drop(running);
+    fs::remove_dir_all(&folder).ok();
 }
 
 /// The launcher's connection to a waiter.

@@ -6,6 +6,7 @@
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::cell::RefCell;
+use std::hash::{DefaultHasher, Hasher};
 use std::io::Read;
 use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
@@ -25,7 +26,8 @@ pub(super) struct Update {
     start: u64,
     /// The child's open file, and its version then.
     file: Option<(OwnedFd, Version)>,
-    is_copy: bool,
+    /// If that is a copy, its checksum then.
+    copy: Option<u64>,
 }
 
 /// The size, and the time of the last write.
@@ -35,16 +37,23 @@ fn version(file: &OwnedFd) -> Version {
     rustix::fs::fstat(file).ok().map(|it| (it.st_size, it.st_mtime, it.st_mtime_nsec))
 }
 
-fn copy_of(contents: &[u8]) -> Result<OwnedFd> {
-    let file = rustix::fs::memfd_create(c"update", MemfdFlags::CLOEXEC)?;
-    write_all(&file, contents)?;
-    clear_times(&file).map(|()| file)
+fn checksum(file: &OwnedFd) -> Result<u64> {
+    let (mut hasher, mut buffer, mut at) = (DefaultHasher::new(), vec![0; 1 << 16], 0);
+    loop {
+        match rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut buffer[..], at))? {
+            0 => return Ok(hasher.finish()),
+            length => {
+                hasher.write(&buffer[..length]);
+                at += length as u64;
+            }
+        }
+    }
 }
 
 impl Update {
     pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
         let start = description.borrow().position.unwrap_or(0);
-        Update { description: Rc::downgrade(description), path, start, file: None, is_copy: false }
+        Update { description: Rc::downgrade(description), path, start, file: None, copy: None }
     }
 
     /// What the child gets in place of `readable`, which it could only read.
@@ -56,7 +65,7 @@ impl Update {
                 let file = holdfast_rank::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
                 file.ok().filter(is_launchers).map_or_else(|| self.copy_file(&readable), Ok)
             }
-            Input::Copied(contents) => copy_of(contents).inspect(|_| self.is_copy = true),
+            Input::Copied(contents) => self.copy_of(contents),
             _ => return readable,
         };
         let Ok((own, childs)) = opened.and_then(|file| Ok((set_aside(&file)?, file))) else { return readable };
@@ -75,7 +84,16 @@ impl Update {
         }
         let mut contents = Vec::new();
         std::fs::File::from(set_aside(file)?).read_to_end(&mut contents).map_err(|_| Errno::IO)?;
-        copy_of(&contents).inspect(|_| self.is_copy = true)
+        self.copy_of(&contents)
+    }
+
+    fn copy_of(&mut self, contents: &[u8]) -> Result<OwnedFd> {
+        let file = rustix::fs::memfd_create(c"update", MemfdFlags::CLOEXEC)?;
+        write_all(&file, contents)?;
+        let sum = checksum(&file)?;
+        clear_times(&file)?;
+        self.copy = Some(sum);
+        Ok(file)
     }
 
     fn is_written(&self) -> bool {
@@ -92,7 +110,10 @@ impl Update {
     }
 
     fn lost_write(&self) -> Option<String> {
-        (self.is_copy && self.is_written())
+        let (sum, (file, _)) = self.copy.zip(self.file.as_ref())?;
+        // A write through a mapping may leave the time of the last write alone, but the mapping counts as an access.
+        let is_used = rustix::fs::fstat(file).is_ok_and(|it| it.st_atime != 0);
+        (self.is_written() || is_used && checksum(file).is_ok_and(|now| now != sum))
             .then(|| self.explain("and its writes are lost, since its machine cannot open that by a name"))
     }
 
