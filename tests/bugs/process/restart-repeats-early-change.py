@@ -13,7 +13,9 @@ def begin(folder, name, command, every, first_set=True):
     cwd, archive = fresh(folder, name), folder / f"{name}-archive"
     (cwd / "hold").touch(), (cwd / "stay").touch(), (cwd / "wait").touch(), (cwd / "count").write_text("0\n")
     program = compile_cases(fresh(folder, f"{name}-build"), f'-DAPPENDS="{command}"')
-    job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "300ms", "--archive", archive, "--archive-every", every, program, "command")
+    # The first set is due with the first checkpoints.
+    saves = "300ms" if first_set else "2s"
+    job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", saves, "--archive", archive, "--archive-every", every, program, "command")
     if first_set:
         job.until_event("archived")
     (cwd / "hold").unlink()
