@@ -131,6 +131,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S90: a rescue just after a rollback asks for outcomes that the rollback discarded](s90-halt-after-a-rollback.md)
 - [S110: a stale hint passed for a copy](s110-stale-hints.md)
 - [S111: a spare took too few hints](s111-spare-takes-too-few.md)
+- [S380, S381: a paused job came to rely on a log that one disk had](s380-waiting-rank-with-one-replica.md)
 
 **The launcher and the archive lost output**
 

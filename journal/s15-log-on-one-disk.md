@@ -15,7 +15,7 @@ A global rollback can then cut where the returning disks are whole.
 
 **A rank that waits for a machine** held nothing up, although its log has one replica until it is [repaired](s2-paused-job-loses-copies.md). The same faults then lost the job
 (`…_the_only_holder_of_a_rank_that_waits_for_a_machine`). Now the watermarks stand still until that repair is done, which takes 5 s and a transfer (`Post::awaits_second_replica`).
-Where the pool has no machine for a second replica they do not: a job whose minimum lets it run on one machine has asked to rely on one disk.
+Where the pool has no machine for a second replica they do not, unless the job is below its minimum ([S381](s380-waiting-rank-with-one-replica.md)): one that may run on one machine has asked to rely on one disk.
 
 **Not taken.** Crediting the returning disks by where their logs end. In seed 391 the last determinant was on none of them.
 

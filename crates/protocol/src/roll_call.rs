@@ -251,7 +251,8 @@ impl RollCall {
         let all_replayed = std::mem::replace(&mut chair.none_unreplayed, !tally.unreplayed) && !tally.unreplayed;
         chair.is_verified |= all_caught_up && all_replayed && !tally.unsettled;
         // Nothing may come to rely on a log that one disk has. Its second replica writes it during the next call.
-        tally.unreplicated |= job.posts.unplaced().any(|(_, post)| post.awaits_second_replica(context.members));
+        let least = job.spec.min_machines as usize;
+        tally.unreplicated |= job.posts.unplaced().any(|(_, post)| post.awaits_second_replica(context.members, least));
         let was_replicated = std::mem::replace(&mut chair.none_unreplicated, !tally.unreplicated);
         let is_stable = was_replicated && !tally.unreplicated && !job.is_unverified();
         let pause = match () {

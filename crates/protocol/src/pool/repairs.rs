@@ -65,6 +65,10 @@ impl Post {
     /// The machines that have or are getting a copy, and can keep it. None unless more are needed, and can be made.
     fn too_few_keepers(&self, members: &Members) -> Option<BTreeSet<MachineId>> {
         let mut keepers = Some(self.disks_with_copy(members)).filter(|disks| !disks.is_empty())?;
+        if self.is_ready_to_start(members) {
+            // Roll calls go on, and a disk that has returned takes no part in them. Its log would soon be too old.
+            keepers = self.sources(members).collect();
+        }
         keepers.extend(self.repairs.iter().map(|repair| repair.holder));
         // A last checkpoint must be neither mixed with another copy nor passed on.
         keepers.extend(self.last_checkpoints.iter().filter_map(|(holder, _)| members.heir_to_disk(*holder)));
@@ -79,12 +83,14 @@ impl Post {
             .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
     }
 
-    /// Whether it waits for a machine with one replica of its log, and a repair is to make another.
-    pub(crate) fn awaits_second_replica(&self, members: &Members) -> bool {
+    /// Whether it waits for a machine with one replica of its log, and a repair is to make another. If the pool has no
+    /// machine for that, one must come before a job with these `min_machines` goes on, and it may be a holder that is away.
+    pub(crate) fn awaits_second_replica(&self, members: &Members, min_machines: usize) -> bool {
         let is_under_way = || self.live_holders(members).any(|holder| self.awaits_copy_at(holder.machine));
+        let awaits_machine = self.holders.len() > 1 && members.live.len() < min_machines;
         self.place == Place::Waiting
             && self.sources(members).count() == 1
-            && (is_under_way() || self.is_due_for_repair(members))
+            && (awaits_machine || is_under_way() || self.is_due_for_repair(members))
     }
 }
 

@@ -41,6 +41,31 @@ fn a_job_below_its_minimum_replaces_its_copies() {
     });
 }
 
+/// The disk that returns takes no part in roll calls, so its log falls behind until a repair makes it a holder again.
+#[test]
+fn a_waiting_rank_whose_holder_has_restarted_gets_a_second_replica() {
+    completes(|seed| {
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 6, 6) };
+        (scenario.jobs[0].min_machines, scenario.jobs[0].program.clock_rate) = (6, 100);
+        let first = Burst(vec![Restart(HolderOf(0, 1), DiskFate::Same, 200), Destroy(HostOf(0))]);
+        let scenario = scenario.with(At(4_000 + 37 * seed), first).with(At(25_000), Destroy(HolderOf(0, 0)));
+        scenario.with(At(40_000), Burst(vec![Join; 2]))
+    });
+}
+
+/// One machine is left alone for a while. A holder comes back, and the first is destroyed before it can repair anything.
+#[test]
+fn a_job_below_its_minimum_does_not_come_to_rely_on_its_last_machine() {
+    completes(|seed| {
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 3, 2) };
+        scenario.jobs[0].min_machines = 3;
+        let at = 4_000 + 37 * seed;
+        let scenario = scenario.with(At(at), Destroy(HostOf(0))).with(At(at), Pause(HolderOf(0, 1), 12_000));
+        let scenario = scenario.with(At(at + 15_000), Destroy(HolderOf(0, 0))).with(At(30_000), PowerCut(1_000));
+        scenario.with(At(40_000), Burst(vec![Join; 2]))
+    });
+}
+
 #[test]
 fn a_job_that_waits_for_one_rank_replaces_the_copies_of_the_others() {
     let campaign = completes(|seed| {
