@@ -199,6 +199,27 @@ locks, commands and children. They are not in this repository.
 Two more jobs under power cuts got no verdict, since the disks' images had filled the test's memory. A cut just after a job's end brings back its `.holdfast-*` folder, which then stays.
 The check also found [H106](h106-job-0-has-0-ranks.md).
 
+## ca2202e and b761165
+
+These are all the runs that were made, up to eight at a time on four saturated cores. Every seed was fresh. **None gave a wrong answer with code 0.**
+
+| Commit | Run | Verdict |
+| --- | --- | --- |
+| ca2202e | `make promise-check`, whole: 746879 (70 faults, 245 restores) | Held. 51 of 51 forgeries were noticed. |
+| ca2202e | Random 264132, aimed 999375, archives 638983, without outcomes 186303, halts 876707, consented 898327, disks 633213 and 621697, ledgers 829615 and 599102, feigned loans 593905 | Held. Only 2 of 8 loans came in time. |
+| ca2202e | Zones 728383 | **Failed: P47;** see below. Under 812808, run since that job's records could not be checked, it held. |
+| ca2202e | `power/random-cuts.py`: 136542 | Held: 48 real power cuts in 8 jobs, and one more after each end |
+| ca2202e | The seven programs, against stock MPICH: 938727 and 466114 (81 kills of ranks and machines, 25 pauses, 20 drains, 14 kills of the launcher before `attach`, 46 restarts) | 25 of 28 jobs had the same bytes. In three, `restart` asked for `--force` after the launcher was killed amid a command ([L40](l40-restart-repeats-commands.md)). |
+| ca2202e | Five of them under 25 real power cuts and 7 restarts: 470704 | All five had the same bytes. A cut just after the end still brings back the `.holdfast-*` folder. |
+| b761165 | Only `paused` and `damaged` of `make promise-check`, without the controls, 145721 (5 faults); archives 861843, halts 781744, consented 405835, disks 695193 | Held |
+
+**728383.** `kill_a_zone` came 14 s and 5 s after the loss of two other seats, and 25 s after a storm. By the agents' logs four seats served, the last for 1.3 s, and two of them were in that zone.
+The job paused and said that it had no majority, as P6 asks. So P47 holds only once the seats have been refilled, which its words do not say. That took 4 to 9 s for each seat on these cores, where
+[coordinators.md](../docs/coordinators.md) has a second or two. As under 882807, the fault does not ask `leaves_a_majority`, and it can recur.
+
+**A changed test.** `command-precedes-first-set.sh` is to bring back the case that `restart-repeats-early-change.py` had at 64d145c. At ca2202e it left the order to chance, and in 8 of 8 timed runs the first set
+began before the command's change. Since f02a29d the command comes first by over 1.6 s (3 of 3), and the demand is the old one: code 0 and a count of 1. The script does not assert that order.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
