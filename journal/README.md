@@ -331,3 +331,4 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H106: the launcher said "job 0 has 0 ranks"](h106-job-0-has-0-ranks.md)
 - [H107: a rank was said to be restored on a machine that was already lost](h107-restored-after-lost.md)
 - [H200: a pause for full coordinators' disks did not name them](h200-full-seats-not-named.md)
+- [H390: the loss of a zone just after that of a seat pauses the job](h390-zone-lost-while-seats-are-refilled.md)

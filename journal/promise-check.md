@@ -215,7 +215,7 @@ These are all the runs that were made, up to eight at a time on four saturated c
 
 **728383.** `kill_a_zone` came 14 s and 5 s after the loss of two other seats, and 25 s after a storm. By the agents' logs four seats served, the last for 1.3 s, and two of them were in that zone.
 The job paused and said that it had no majority, as P6 asks. So P47 holds only once the seats have been refilled, which its words do not say. That took 4 to 9 s for each seat on these cores, where
-[coordinators.md](../docs/coordinators.md) has a second or two. As under 882807, the fault does not ask `leaves_a_majority`, and it can recur.
+[coordinators.md](../docs/coordinators.md) has a second or two. As under 882807, the fault does not ask `leaves_a_majority`, and it can recur. It is [H390](h390-zone-lost-while-seats-are-refilled.md).
 
 **A changed test.** `command-precedes-first-set.sh` is to bring back the case that `restart-repeats-early-change.py` had at 64d145c. At ca2202e it left the order to chance, and in 8 of 8 timed runs the first set
 began before the command's change. Since f02a29d the command comes first by over 1.6 s (3 of 3), and the demand is the old one: code 0 and a count of 1. The script does not assert that order.

@@ -19,3 +19,6 @@ Seed 600455 now completes. Seed 384903 takes another course, and ends early with
 
 **Tried and undone:** letting a global rollback credit a log that ends where the inquest found the rank's to end, as a rescue does. That cured 384903, but 4 of the second test's 20 timings
 still lost the job. In a like run that was read, the last determinants were on the destroyed disk alone.
+
+**Attacked** by reading and with 3,820 aimed runs, with and without the fix: pools of one to five machines, each kind of protection, and full disks, dead links and power cuts around the repair.
+No job fared worse, and six that were lost now complete.
