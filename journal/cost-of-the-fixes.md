@@ -14,3 +14,14 @@ At 0e4cb30, before machines kept [copies of their own ranks](s11-last-checkpoint
 
 **What failed.** `main` on its 24 machines, which shared one disk, with a checkpoint every 20 s. dcc7773 ended once, in 157 s with three false alarms, and then stalled.
 7430cf1 had not ended after the 170 s that it was given, and next could not found its pool. The last runs found the disk full, perhaps of what those had left. So there is no ratio at that size.
+
+## At ca2202e
+
+The same commands, in three alternating runs on a quiet computer of 32 cores. Both medians lie within the range of dcc7773, so neither difference is established.
+
+| Profile | dcc7773, median (range) | ca2202e | Ratio |
+| --- | --- | --- | --- |
+| `fine` | 34.28 s (33.76 to 36.05) | 35.61 s (35.51 to 35.64) | 1.04 |
+| `main` on four machines | 42.39 s (40.52 to 42.91) | 42.36 s (39.93 to 43.47) | 1.00 |
+
+The fastest run of `main` at ca2202e saved one checkpoint of each rank, and the other five runs two.

@@ -24,3 +24,6 @@ before and just after it, each needs the old and the new image of all three: six
 **What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.
 
 **Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.
+
+**A test that could miss.** With own copies the script had 20 s in which to catch a generation between its seals and its commit. It caught one in one run, and none in another, which failed for want of a verdict.
+It now goes on until it has caught one and seen the ranks saved again. Its bounds and its workload are the same.

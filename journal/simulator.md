@@ -423,4 +423,4 @@ The planted `NoWriteNumbers` was caught by none of its 60 seeds with own copies.
 At 93699db, 100,000 seeds of `--blackout` pass, and six of seeds 0 to 999,999 fail: five as [H100](h100-third-image-on-a-lost-machine.md) and one as [H101](h101-halt-after-pauses-and-a-restart.md).
 None had lost a job or published a wrong byte. Both bugs are fixed.
 
-At 0e2e1c3, 100,000 seeds of `--blackout` pass, and two of seeds 0 to 999,999 lose their job: 384903 and 600455. [Both causes](s380-waiting-rank-with-one-replica.md) are fixed in b761165.
+At 0e2e1c3, 100,000 seeds of `--blackout` pass, and two of seeds 0 to 999,999 lose their job: 384903 and 600455. [Both causes](s380-waiting-rank-with-one-replica.md) are fixed in b761165, at which the whole million pass.

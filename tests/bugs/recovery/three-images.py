@@ -38,7 +38,9 @@ def test():
         pool.run("-n", RANKS, "--checkpoint-every", "1s", pool.compile("ring.c"), 100000, MIB)
         need("a saved checkpoint of every rank", lambda: pool.saved(RANKS))
         began, kills, killed_at, known, saves = time.time(), 0, 0, None, 0
-        while time.time() < began + SECONDS and pool.launcher.poll() is None:
+        # The moment for a kill is brief, so the count goes on until one has come, and been recovered from.
+        lacks_kill = lambda: "--control" not in sys.argv and (not kills or kills == 1 and saves < killed_at + 2 * RANKS)
+        while time.time() < began + (240 if lacks_kill() else SECONDS) and pool.launcher.poll() is None:
             seals = set()
             for machine in pool.address:
                 large, small = parcels(pool, machine)
