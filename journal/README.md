@@ -294,6 +294,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M133: a job that has mapped an input stands still without a launcher](m133-mapped-input-needs-launcher.md)
 - [M170: another rank's write stopped a restored or moved rank](m170-others-write-stops-moved-rank.md)
 - [M260: a rank was saved in the middle of joining](m260-saved-while-joining.md)
+- [M420: children of a thread pool stopped a replay](m420-threads-children.md)
 - [M340: a child cannot write a file that its rank has open for update](m340-child-cannot-write-update-file.md)
 - [M345: a program is told that its bytecode is missing](m345-early-bytecode-is-hidden.md)
 - [M372: a child's write through a mapping of a copy was lost unnoticed](m372-mapped-write-to-a-copy.md)

@@ -4,11 +4,12 @@
 
 **Cause.** A child's stdout is passed on to the rank's descriptor 1, whatever that has become.
 
-**Fix.** The child's monitor keeps the streams with `O_PATH`, and the exit puts them back (`intercept/src/files/children/exit.rs`).
+**Fix.** The rank holds each stream with `O_PATH` while a child may write to it, and opens that if the number leads elsewhere by then (`intercept/src/files/children/destination.rs`).
 
-**Test.** `tests/bugs/process/stdout-led-into-child.py`.
+**Tests.** In `tests/bugs/process`: `stdout-led-into-child.py`, `stdout-led-into-child-before-exec.py` and `childs-output-is-misdirected.py`.
 
-**Cost.** Two more `open` calls at each start of a child.
+**Cost.** Two descriptors while the rank has a child. An `exec` that [must wait](m52-child-awaits-its-rank.md) for such a child, whose pipe it keeps open, stops the job after 30 s.
 
-**Open.** Before the exit the descriptor is the program's, so the output is still lost if it collects the child without restoring stdout, or calls `exec` (`stdout-led-into-child-before-exec.py`, expected to fail).
-Passing it on at such an `exec` was tried: the child got its own output back, and the job hung. Now stderr says that it is lost.
+**What failed.** At first the child's monitor held the streams, and the exit put them back. That did not help if the program collected the child, or called `exec`.
+
+**Attacked** by redirecting stdout to a file or `/dev/null` beside a child, and by closing the duplicate that the child had been given. Under the first fix each lost the child's output, with code 0.

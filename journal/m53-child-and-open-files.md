@@ -21,7 +21,7 @@ While a child has a file for writing, and once afterwards, each call on it takes
 **Open.**
 
 - A larger file ends the job (`child-misses-huge-nameless-input.py`). A copy of any size would exhaust the memory of a rank whose child never reads it.
-- Other ranks, other threads, and calls under another name do not make the rank pass its child's writes on (`thread-overtakes-childs-write.py`). For threads the determinants would not repeat, and for ranks each send would need one.
+- Other ranks, other threads, and a `stat` under another name do not make the rank pass its child's writes on (`thread-overtakes-childs-write.py`). For threads the determinants would not repeat, and for ranks each send would need one.
 
 **Rejected.** Records by key in place of determinants, which would cost nothing while the child is silent. A replay cannot tell from a missing one whether it has passed the end of its log.
 

@@ -233,6 +233,15 @@ def log_of_two_threads():
     yield child.returncode
 
 
+def children_of_threads():
+    """In a replay the other child ends first."""
+    def convert(name, when):
+        with open(name, "w") as file:
+            return subprocess.run(f"test -e holding {when} sleep 1; echo {name}", shell=True, stdout=file).returncode
+    with ThreadPoolExecutor(2) as pool:
+        yield list(pool.map(convert, ["ran", "log"], ["&&", "||"]))
+
+
 def signalled():
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGRTMIN])
     if (child := os.fork()) == 0:

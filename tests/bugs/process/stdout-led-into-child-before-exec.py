@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M338. Expected to fail.
+# Bug M338.
 """A rank leads its stdout into `tee`, which must print it although the rank then executes another program. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -81,10 +81,7 @@ impl<L: Link> Client<L> {
 
     /// `close`. It waits until the launcher has made the rank's changes, so the file is whole however the job ends.
     pub fn close(&mut self, handle: Handle) {
-        if self.cached(handle).unsettled.is_some() || self.handles[&handle].writable && self.unanswered > 0 {
-            self.refresh(handle).ok();
-        }
-        self.unlock(handle);
+        self.flush_and_unlock(handle);
         let id = self.handles.remove(&handle).expect("the handle is open").id;
         let cached = self.files.get_mut(&id).expect("an open file is cached");
         cached.handles -= 1;
@@ -92,6 +89,14 @@ impl<L: Link> Client<L> {
             self.files.remove(&id);
         }
         self.exchange(&Request::Close { handle }).ok();
+    }
+
+    /// What others notice of a [`Self::close`].
+    pub fn flush_and_unlock(&mut self, handle: Handle) {
+        if self.cached(handle).unsettled.is_some() || self.handles[&handle].writable && self.unanswered > 0 {
+            self.refresh(handle).ok();
+        }
+        self.unlock(handle);
     }
 
     /// Takes, changes or releases a lock, without waiting for another. The reply follows all that the rank has written.

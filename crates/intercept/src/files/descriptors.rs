@@ -51,7 +51,7 @@ impl Description {
         Rc::new(Description { backing, flags, position: Some(0), is_new, adopted: None }.into())
     }
 
-    fn handle(&self) -> Option<Handle> {
+    pub fn handle(&self) -> Option<Handle> {
         if let Backing::Job { handle, .. } = self.backing { Some(handle) } else { None }
     }
 }
@@ -195,14 +195,13 @@ impl Files {
     pub(super) fn forget(&mut self, range: RangeInclusive<u32>) {
         let numbers = self.descriptors.keys().copied().filter(|&number| range.contains(&(number as u32)));
         for descriptor in Vec::from_iter(numbers) {
-            let handle = self.handle_of(descriptor);
-            self.descriptors.remove(&descriptor);
+            let description = self.descriptors.remove(&descriptor).expect("it was listed");
             OURS[descriptor as usize / 64].fetch_and(!(1 << (descriptor % 64)), Relaxed);
-            // Duplicates share a handle, and so does a file without a name that has been opened again.
-            let is_shared = |it: &Rc<RefCell<Description>>| it.borrow().handle() == handle;
-            if let Some(handle) = handle.filter(|_| !self.descriptors.values().any(is_shared)) {
-                self.client.close(handle);
+            if !self.descriptors.values().any(|other| Rc::ptr_eq(other, &description)) {
+                self.keep_for_children(&description);
             }
+            let handle = description.borrow().handle();
+            handle.inspect(|handle| self.close_if_unused(*handle));
         }
     }
 

@@ -103,6 +103,7 @@ pub(crate) struct Files {
     rank: u32,
     client: Client<Launcher>,
     descriptors: Descriptors,
+    closed: children::Closed,
     places: Places,
     /// The program's working directory, which need not exist on this machine.
     folder: Vec<u8>,
@@ -221,6 +222,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::L
         rank,
         client: Client::new(Launcher),
         descriptors: Descriptors::default(),
+        closed: Vec::new(),
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: if at_start { launched_in } else { places.respell(here) },
         places,

@@ -22,6 +22,11 @@ pub(super) fn enter_for_input() -> Option<Entered> {
     enter_to(|_| FileCall { file: hash("stdin"), action: hash("stdin"), is_write: false })
 }
 
+/// To pass a child's output on to the file at `path`, or else to close that. Threads that each have a child differ by this.
+pub(super) fn enter_for_child(path: Option<&[u8]>, is_write: bool) -> Option<Entered> {
+    enter_to(|_| FileCall { file: hash(path), action: hash((path, "child", is_write)), is_write })
+}
+
 fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
     let mut entered = enter_out_of_turn()?;
     if has_started_threads() {

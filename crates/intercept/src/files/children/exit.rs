@@ -5,19 +5,20 @@
 
 use libc::{c_char, pid_t};
 use rustix::fs::{Access, FileType, Mode, OFlags};
+use std::collections::BTreeMap;
 use std::ffi::CStr;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use super::inheritance::{self, Destination};
+use super::destination::Destination;
+use super::inheritance;
 use super::monitor::{Left, Monitor};
 use super::{Child, decoy, has_real_children, has_started, say, starts, unwatched, with_children};
 use crate::files::descriptors::on_placeholder;
-use crate::files::names::shown;
 use crate::files::order::enter_out_of_turn;
-use crate::files::{Files, borrowed, enter, is_entered};
+use crate::files::{Files, enter, is_entered};
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(50);
 /// Children that end within this time have all their output passed on by the rank.
@@ -53,23 +54,12 @@ pub(crate) unsafe fn before_exec(path: *const c_char) {
     let is_program = rustix::fs::access(path, Access::EXEC_OK).is_ok()
         && rustix::fs::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
     drop(files);
-    if is_program && has_lost_stream() {
-        say("holdfast: a rank has led its stdout or stderr into a child process. Its children's output is lost\n");
-    } else if is_program {
+    if is_program {
         if !leave(End::Exec) {
             holdfast_rank::abort(1, "a rank executes another program, and must cut off a child process");
         }
         enter().iter_mut().for_each(|files| files.client.settle_all());
     }
-}
-
-/// Whether a descriptor to which children's output is passed on now leads to a child, which would get its own output back.
-fn has_lost_stream() -> bool {
-    let (streams, pipes) = with_children(|children| {
-        let destinations = children.all.iter().filter(|it| it.monitor.is_some()).flat_map(|it| &it.destinations);
-        (Vec::from_iter(destinations.filter_map(Destination::stream)), children.pipes.clone())
-    });
-    streams.into_iter().filter_map(inheritance::pipe_at).any(|pipe| pipes.contains(&pipe))
 }
 
 fn leave(end: End) -> bool {
@@ -84,7 +74,7 @@ fn leave(end: End) -> bool {
     let updates = Vec::from_iter(all.iter_mut().flat_map(|child| child.updates.drain(..)));
     all.retain(|child| child.monitor.is_some());
     if end != End::Exec {
-        all.iter_mut().for_each(restore_streams);
+        all.iter().for_each(restore_streams);
     }
     let is_whole = !ends_well || await_children(&mut all, end);
     let mut open = Vec::new();
@@ -103,50 +93,58 @@ fn leave(end: End) -> bool {
     is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)))
 }
 
-/// Takes back the streams that the program has since led into a child, such as `tee`, whose own output is due there.
-fn restore_streams(Child { monitor, destinations, .. }: &mut Child) {
+/// Takes back the streams that the program has since led into a child, such as `tee`, for what the exit has yet to print.
+fn restore_streams(child: &Child) {
     let pipes = with_children(|children| children.pipes.clone());
     let leads_to_child = |number: &_| inheritance::pipe_at(*number).is_some_and(|pipe| pipes.contains(&pipe));
-    for (index, destination) in destinations.iter().enumerate() {
+    for destination in &child.destinations {
         if let Some(number) = destination.stream().filter(leads_to_child)
-            && let Some(stream) = monitor.as_mut().and_then(|it| it.reopen(index))
+            && let Ok(stream) = destination.open_stream()
         {
             on_placeholder(libc::SYS_dup3, [stream.as_raw_fd(), number, 0]).ok();
         }
     }
 }
 
+fn monitors(all: &mut [Child]) -> impl Iterator<Item = &mut Monitor> {
+    all.iter_mut().flat_map(|child| &mut child.monitor)
+}
+
 fn await_children(all: &mut [Child], end: End) -> bool {
-    let misses_file = all.iter_mut().any(misses_file);
-    let mut monitors = Vec::from_iter(all.iter_mut().flat_map(|child| &mut child.monitor));
-    let ids: Vec<pid_t> = monitors.iter().map(|monitor| monitor.pid).collect();
+    let ids: Vec<pid_t> = monitors(all).map(|monitor| monitor.pid).collect();
     let (pipes, has_handled_ends) = with_children(|children| (children.pipes.clone(), children.has_handled_ends));
     let scratch = holdfast_rank::scratch_dir();
     let lacks_directory =
         rustix::process::getcwd([]).is_ok_and(|it| it.as_bytes().starts_with(scratch.as_os_str().as_bytes()));
-    let is_guarded = monitors.iter_mut().any(|monitor| monitor.is_guarding());
-    if end == End::Exec && !(is_guarded || lacks_directory || misses_file) {
+    let mut missing = BTreeMap::new();
+    if end == End::Exec
+        && !(monitors(all).any(Monitor::is_guarding) || lacks_directory || misses_file(all, &mut missing))
+    {
         return true;
     }
-    inheritance::close_channels(&pipes, end == End::Exec);
+    // A child may wait for the next program to close such a one.
+    let keeps_channel = inheritance::close_channels(&pipes, end == End::Exec);
     let now = || Duration::from_nanos(starts::nanoseconds(rustix::time::ClockId::Monotonic));
     let (began, mut is_said) = (now(), false);
     loop {
-        let has_printers = monitors.iter_mut().any(|monitor| monitor.has_printers())
+        let has_printers = monitors(all).any(Monitor::has_printers)
             || has_handled_ends && has_real_children() && starts::has_printing_child(&ids);
-        if !has_printers && !starts::has_left_running(&ids) {
+        if !has_printers && !starts::has_left_running(&ids) && !misses_file(all, &mut missing) {
             return true;
         }
-        let (waited, is_guarded) = (now() - began, monitors.iter_mut().any(|monitor| monitor.is_guarding()));
-        let is_needed = is_guarded || lacks_directory || misses_file && has_printers;
-        if waited > GRACE && !is_needed {
+        let (waited, is_guarded) = (now() - began, monitors(all).any(Monitor::is_guarding));
+        if waited > GRACE && !(is_guarded || lacks_directory || misses_file(all, &mut missing)) {
             say(
                 "holdfast: a rank has ended, and leaves a child process running. The job waits while that has its stdout or stderr\n",
             );
             return true;
         }
-        if waited > PATIENCE && !has_printers {
-            let why = if is_guarded { "a replay has run it again" } else { "its machine lacks the job's directory" };
+        if waited > PATIENCE && (!has_printers || keeps_channel) {
+            let why = match (is_guarded, lacks_directory) {
+                (true, _) => "a replay has run it again",
+                (_, true) => "its machine lacks the job's directory",
+                _ => "only that can write one of its files",
+            };
             say(&format!(
                 "holdfast: a child process cannot outlive its rank, since {why}. It is killed now, and its work may be missing\n"
             ));
@@ -162,12 +160,21 @@ fn await_children(all: &mut [Child], end: End) -> bool {
     }
 }
 
-/// Whether the child may still write to a file that this machine lacks, so that only the rank can pass that on.
-fn misses_file(Child { monitor, destinations, .. }: &mut Child) -> bool {
-    let _files = enter_out_of_turn();
-    let is_missing = |it: &Destination| it.path().is_some_and(|path| rustix::fs::stat(path).is_err());
-    (0..destinations.len())
-        .any(|index| monitor.as_mut().is_some_and(|it| it.progress(index).1) && is_missing(&destinations[index]))
+/// Whether a child may still write to a file that this machine lacks, or a script's pipe, so that only the rank can pass that on.
+/// The launcher is asked about each only once, and `missing` has the answers by the child's key and the file's index.
+fn misses_file(all: &mut [Child], missing: &mut BTreeMap<(u64, usize), bool>) -> bool {
+    Monitor::empty_pipes(monitors(all));
+    let is_missing = |destination: &Destination| {
+        let Some(mut files) = enter() else { return false };
+        destination.name(&mut files).map_or(true, |name| name.is_some_and(|name| rustix::fs::stat(name).is_err()))
+    };
+    all.iter_mut().any(|Child { key, monitor, destinations, .. }| {
+        destinations.iter().enumerate().any(|(index, destination)| {
+            destination.stream().is_none()
+                && monitor.as_mut().is_some_and(|it| it.progress(index).1 && !it.holds_file(index))
+                && *missing.entry((*key, index)).or_insert_with(|| is_missing(destination))
+        })
+    })
 }
 
 /// Has `cat` empty each pipe from now on, since a monitor would keep the rank's memory.
@@ -178,25 +185,20 @@ fn hand_over(files: &mut Files, open: Vec<(Left, Destination)>) -> bool {
         files.client.settle_all();
     }
     let start = |(Left { pipe, file }, destination): (Left, Destination)| {
-        let output = match destination.stream() {
-            Some(number) => borrowed(number).and_then(|stream| rustix::io::fcntl_dupfd_cloexec(stream, 3)).ok(),
-            None => destination.path().and_then(|path| {
-                let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
-                let is_named = |error: &_| *error != rustix::io::Errno::ISDIR;
-                let name = files.launchers_name(path);
-                let file = file.unwrap_or_else(|| holdfast_rank::open(name, flags, Mode::empty()));
-                if let Some(error) = file.as_ref().err().copied().filter(is_named) {
-                    say(&format!("holdfast: a child process cannot write to {} any more: {error}\n", shown(path)));
-                }
-                file.ok()
-            }),
+        let append = |name| holdfast_rank::open(name, OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC, Mode::empty());
+        let output = match file {
+            Some(file) => file.map(Some),
+            None if destination.stream().is_some() => destination.open_stream().map(Some),
+            None => destination.name(files).and_then(|it| it.map(append).transpose()),
         };
-        let mut cat = Command::new("/bin/cat");
-        cat.env_clear().stdout(output.map_or_else(Stdio::null, Stdio::from)).stderr(Stdio::null());
-        let started = pipe.map_err(Into::into).and_then(|pipe| cat.stdin(pipe).spawn());
-        started
-            .inspect_err(|error| say(&format!("holdfast: a child process's further output is lost: {error}\n")))
-            .is_ok()
+        let started = output.and_then(|output| Ok((pipe?, output))).map_err(Into::into).and_then(|(pipe, output)| {
+            let output = output.map_or_else(Stdio::null, Stdio::from);
+            Command::new("/bin/cat").env_clear().stdin(pipe).stdout(output).stderr(Stdio::null()).spawn()
+        });
+        let complain = |error: &_| {
+            say(&format!("holdfast: a child process's further output to {} is lost: {error}\n", destination.shown()))
+        };
+        started.inspect_err(complain).is_ok()
     };
     inheritance::with_all_closed_on_exec(|| open.into_iter().all(start))
 }

@@ -1,25 +1,25 @@
 //! The descriptors that a child starts with. It gets pipes in place of the rank's streams and of the job files that it may write.
 
 use holdfast_files::wire::{Handle, Status};
-use libc::{c_int, pid_t};
+use libc::pid_t;
 use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{PipeFlags, pipe_with};
-use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::sync::atomic::{AtomicI32, AtomicPtr, Ordering::*};
 
-use super::Way;
 use super::decoy::Decoy;
+use super::destination::Destination;
 use super::guard::{self, Guard};
 use super::monitor::{self, Monitor, Output};
 use super::updates::Update;
-use crate::files::descriptors::{Description, Operation, is_ours, on_placeholder};
-use crate::files::names::{NameOperation, shown};
-use crate::files::places::{Places, is_within, tidy};
-use crate::files::{Files, borrowed, enter, write_all};
+use super::{Child, Way};
+use crate::files::descriptors::{is_ours, on_placeholder};
+use crate::files::names::shown;
+use crate::files::places::Places;
+use crate::files::{Files, borrowed, write_all};
 use crate::kernel;
 
 /// The program's descriptors are below the runtime's. Ours are above those, so that they change none of its numbers.
@@ -31,8 +31,8 @@ const OWN_ELSE_FROM: RawFd = 500;
 const COPY_MAX: u64 = 256 << 20;
 /// A pool's workers each keep their copies for as long as they live.
 pub(super) const FORKED_COPY_MAX: u64 = 16 << 20;
-/// So many of a child's streams and files are found again by descriptor, lest a start run out of those.
-const HELD_MAX: usize = 2 + 16;
+/// So many of a child's files are found again by descriptor, lest a start run out of those.
+const HELD_MAX: usize = 16;
 
 /// Where a child's reads of a job file come from.
 pub(super) enum Input {
@@ -42,68 +42,6 @@ pub(super) enum Input {
     Copied(Vec<u8>),
     /// The size of such a one, and the limit that it is above.
     TooLarge(u64, u64),
-}
-
-/// With its path, in case the rank closes it meanwhile.
-type JobFile = (Weak<RefCell<Description>>, Option<Vec<u8>>);
-
-/// Where a child's writes to some descriptors belong.
-#[derive(Clone)]
-pub(super) struct Destination {
-    numbers: Vec<RawFd>,
-    /// None for the stream that is the first of the numbers.
-    file: Option<JobFile>,
-}
-
-impl Destination {
-    pub fn is_stderr(&self) -> bool {
-        self.stream() == Some(2)
-    }
-
-    pub fn stream(&self) -> Option<RawFd> {
-        self.file.is_none().then(|| self.numbers[0])
-    }
-
-    pub fn path(&self) -> Option<&[u8]> {
-        self.file.as_ref()?.1.as_deref()
-    }
-
-    /// For when the rank has renamed a file or folder.
-    pub fn follow(&mut self, from: &[u8], to: &[u8]) {
-        if let Some((_, Some(path))) = &mut self.file
-            && is_within(&tidy(path), from)
-        {
-            *path = [to, &tidy(path)[from.len()..]].concat();
-        }
-    }
-
-    /// The stream, or this machine's file, whatever becomes of its number or name. Outside the job's directory the name may differ.
-    fn hold(&self, places: &Places) -> Option<OwnedFd> {
-        if let Some(number) = self.stream() {
-            let link = (number <= 2).then(|| format!("/proc/self/fd/{number}"))?;
-            return holdfast_rank::open(link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok();
-        }
-        let path = self.path().filter(|path| places.is_in_directory(path))?;
-        let file = holdfast_rank::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-        FileType::from_raw_mode(rustix::fs::fstat(&file).ok()?.st_mode).is_file().then_some(file)
-    }
-
-    pub fn write(&self, bytes: &[u8]) {
-        let Some((description, path)) = &self.file else {
-            borrowed(self.numbers[0]).and_then(|stream| write_all(stream, bytes)).ok();
-            return;
-        };
-        let Some(mut files) = enter() else { return };
-        let (write, flags) =
-            (Operation::Write { from: vec![bytes], at: None, flags: 0 }, libc::O_WRONLY | libc::O_APPEND);
-        if let Some(description) = description.upgrade() {
-            files.operate_on(&mut description.borrow_mut(), write).ok();
-        } else if let Some(Ok(opened)) =
-            path.as_ref().map(|it| files.at_launcher(it, NameOperation::Open { flags, mode: 0 }))
-        {
-            [write, Operation::Close].into_iter().for_each(|operation| _ = files.operate(opened as c_int, operation));
-        }
-    }
 }
 
 /// What the program has open.
@@ -216,9 +154,7 @@ impl Inventory {
                     all.inputs.extend(at_position(file, description.position.unwrap_or(0)).map(|it| (it, numbers)));
                 }
                 None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
-                None => {
-                    all.outputs.push(Destination { numbers, file: Some((Rc::downgrade(shared), files.path_of(first))) })
-                }
+                None => all.outputs.push(Destination::for_file(numbers, files)),
             }
         }
         all
@@ -229,11 +165,12 @@ impl Inventory {
         self.pipes.iter().filter(|it| it.is_readable || earlier.contains(&it.inode)).map(|it| it.inode).collect()
     }
 
-    pub fn streams(&self, to_children: &BTreeSet<u64>) -> Vec<Destination> {
+    pub fn streams(&self, to_children: &BTreeSet<u64>, children: &[Child]) -> Vec<Destination> {
         let others = || self.pipes.iter().filter(|pipe| !to_children.contains(&pipe.inode));
         let duplicates = |of: &Pipe| Vec::from_iter(others().filter(|it| it.inode == of.inode).map(|it| it.number));
         let firsts = others().filter(|pipe| duplicates(pipe)[0] == pipe.number);
-        firsts.map(|pipe| Destination { numbers: duplicates(pipe), file: None }).collect()
+        let earlier = || children.iter().flat_map(|child| &child.destinations);
+        firsts.map(|pipe| Destination::for_stream(duplicates(pipe), pipe.inode, earlier())).collect()
     }
 
     pub fn destinations(&self, streams: Vec<Destination>) -> Vec<Destination> {
@@ -254,11 +191,12 @@ impl Inventory {
             let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
             rustix::io::ioctl_fionbio(&reader, true)?;
             replacements.push((set_aside(writer)?, destination.numbers.clone()));
-            outputs.push(Output::new(reader.as_raw_fd(), destination.file.is_none(), destination.is_stderr()));
+            outputs.push(Output::new(reader.as_raw_fd(), destination.stream().is_some(), destination.is_stderr()));
             monitors_ends.push(reader);
         }
         let sockets = guard.as_ref().map(|_| guard::socket_pair()).transpose()?;
-        let files = destinations.iter().zip(&mut outputs).filter_map(|(it, output)| Some((it.hold(places)?, output)));
+        let files =
+            destinations.iter().zip(&mut outputs).filter_map(|(it, output)| Some((it.hold_file(places)?, output)));
         for (file, output) in files.take(HELD_MAX) {
             output.file = Some(file.as_raw_fd());
             monitors_ends.push(file);
@@ -411,14 +349,14 @@ fn is_inherited(number: RawFd) -> bool {
     on_placeholder(libc::SYS_fcntl, [number, libc::F_GETFD, 0]) == Ok(0)
 }
 
-/// Closes what the exit or `exec` is about to, since a child may wait for that.
-pub(super) fn close_channels(pipes: &BTreeSet<u64>, is_exec: bool) {
-    for (number, status, _) in open_descriptors().into_iter().filter(|it| !(is_exec && is_inherited(it.0))) {
-        if FileType::from_raw_mode(status.st_mode).is_socket() || pipe_at(number).is_some_and(|it| pipes.contains(&it))
-        {
-            monitor::close(number);
-        }
-    }
+/// Closes what the exit or `exec` is about to, since a child may wait for that. True if an `exec` keeps any such channel.
+pub(super) fn close_channels(pipes: &BTreeSet<u64>, is_exec: bool) -> bool {
+    let mut channels = open_descriptors();
+    channels.retain(|(number, status, _)| {
+        FileType::from_raw_mode(status.st_mode).is_socket() || pipe_at(*number).is_some_and(|it| pipes.contains(&it))
+    });
+    channels.extract_if(.., |it| !(is_exec && is_inherited(it.0))).for_each(|it| monitor::close(it.0));
+    !channels.is_empty()
 }
 
 /// Keeps the program's descriptors from what `act` starts.

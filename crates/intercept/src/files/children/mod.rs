@@ -4,6 +4,7 @@
 //! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`guard::Guard`].
 
 mod decoy;
+mod destination;
 mod exit;
 mod guard;
 mod inheritance;
@@ -26,7 +27,8 @@ use super::{enter, is_entered, this_thread};
 use crate::interruptions::{action, mask};
 use crate::kernel::{self, Arguments};
 use decoy::Decoy;
-use inheritance::{Destination, Inventory, Setup};
+use destination::Destination;
+use inheritance::{Inventory, Setup};
 use monitor::Monitor;
 use starts::{ENDED, KEYS, TRANSCRIPT, announce};
 use transcript::{Observation, Transcript};
@@ -36,7 +38,7 @@ pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(crate) use unwatched::close_ended;
-pub(super) use writes::{before_call, before_process};
+pub(super) use writes::{Closed, before_call, before_process};
 
 #[derive(Default)]
 struct Children {
@@ -158,7 +160,7 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     inventory.has_other_channels |= way == Way::Fork && USERS_SIGNALS.into_iter().chain(real_time()).any(is_expected);
     let is_plain = on_end == libc::SIG_DFL && (way != Way::Fork || !inheritance::has_shared_memory());
     let (is_skipped, streams) = with_children(|children| children.admit(key, past, &inventory, is_plain));
-    let destinations = inventory.destinations(streams);
+    let mut destinations = inventory.destinations(streams);
     let begin = || {
         let (setup, monitor) =
             if is_skipped { (Setup::Exit, None) } else { inventory.set_up(&destinations, &files.places, guard)? };
@@ -176,8 +178,9 @@ pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce
     }
     let started = observe(libc::SYS_fork, 0, || (started, Vec::new())).0;
     let pid = started.ok().filter(|_| on_end != libc::SIG_IGN).map(|pid| pid as pid_t);
-    let is_file = |index: &usize| destinations[*index].path().is_some() && holdfast_rank::recording();
+    let is_file = |index: &usize| started.is_ok() && destinations[*index].file().is_some();
     let unfinished = (0..destinations.len()).filter(is_file).collect();
+    destinations.iter_mut().filter(|_| started.is_err()).for_each(Destination::release_stream);
     with_children(|children| {
         if let (true, Ok(pid)) = (on_end != libc::SIG_DFL, started) {
             children.add_unwatched(pid as pid_t, take(&mut inventory.decoys), take(&mut inventory.updates));
@@ -240,7 +243,7 @@ impl Children {
         {
             transcript.give_up();
         }
-        (transcript.is_replay(), if is_plain { inventory.streams(&self.pipes) } else { Vec::new() })
+        (transcript.is_replay(), if is_plain { inventory.streams(&self.pipes, &self.all) } else { Vec::new() })
     }
 }
 
@@ -351,6 +354,7 @@ fn unobserved() -> Option<Result<usize>> {
 /// Passes on what a child has written, now that the program has heard of its end.
 fn collect(pid: pid_t) {
     decoy::check();
+    writes::before_collection(pid);
     // The child keeps its place meanwhile, or timing would decide whether another thread finds it.
     let found = with_children(|children| {
         let child = children.all.iter_mut().find(|child| child.pid == Some(pid))?;
@@ -363,8 +367,10 @@ fn collect(pid: pid_t) {
         child.updates.drain(..).for_each(|update| update.finish(child.thread == this_thread()));
         child.pass_on_output();
         // What it has left running may write more.
-        if child.monitor.as_ref().is_some_and(Monitor::has_writers) {
+        if child.monitor.as_ref().is_some_and(Monitor::may_have_more) {
             note_other_channel();
+        } else {
+            child.destinations.iter_mut().for_each(Destination::release_stream);
         }
         with_children(|children| {
             let key = child.key;

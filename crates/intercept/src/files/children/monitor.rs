@@ -52,7 +52,7 @@ pub(super) fn close(descriptor: RawFd) {
 /// A pipe from the child.
 pub(super) struct Output {
     pipe: RawFd,
-    /// The stream or this machine's file that its bytes are for, only as a path.
+    /// This machine's file that its bytes are for, only as a path.
     pub file: Option<RawFd>,
     is_stream: bool,
     /// Then its bytes are passed on at once.
@@ -185,8 +185,8 @@ impl Monitor {
         (gathered >= length || !is_open).then(|| self.shared.outputs[index].with_bytes(take))
     }
 
-    pub fn has_writers(&self) -> bool {
-        self.shared.outputs.iter().any(|output| output.is_open.load(SeqCst))
+    pub fn may_have_more(&self) -> bool {
+        self.shared.outputs.iter().any(|it| it.is_open.load(SeqCst) || it.with_bytes(|bytes| !bytes.is_empty()))
     }
 
     /// Whether some process still has its pipe for stdout or stderr.
@@ -198,12 +198,9 @@ impl Monitor {
         self.has_guard && !self.has_ended()
     }
 
-    /// Opens what this output is for.
-    pub fn reopen(&mut self, index: usize) -> Option<OwnedFd> {
-        let file = self.shared.outputs[index].file.filter(|_| !self.has_ended())?;
-        let _files = crate::files::order::enter_out_of_turn();
-        holdfast_rank::open(format!("/proc/{}/fd/{file}", self.pid), OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())
-            .ok()
+    /// Whether it has this machine's file for this output.
+    pub fn holds_file(&self, index: usize) -> bool {
+        self.shared.outputs[index].file.is_some()
     }
 
     /// Ends it, and gives the pipes that some process may still write to, with their indices.

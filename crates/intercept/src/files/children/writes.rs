@@ -1,23 +1,68 @@
 //! When a running child's writes reach the job files that it has inherited: before the rank's next call on such a file.
 //!
-//! Timing decides how much the child has written by then, so that is a determinant.
+//! Timing decides how much the child has written by then, so that is a determinant. A file that the rank closes meanwhile stays open at the launcher.
 
-use holdfast_files::wire::{frame, script};
+use holdfast_files::wire::{FileId, Handle, frame, script};
+use libc::pid_t;
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use super::destination::Destination;
 use super::monitor::{Monitor, pause};
 use super::{Child, Children, observe, with_children};
 use crate::Kind;
 use crate::files::decode::Call;
+use crate::files::descriptors::Description;
 use crate::files::order::enter_out_of_turn;
 use crate::files::places::tidy;
-use crate::files::{is_entered, this_thread};
+use crate::files::{Files, is_entered, this_thread};
 
 /// Whether any child has [`Child::unfinished`] files.
 pub(super) static HAS_UNFINISHED: AtomicBool = AtomicBool::new(false);
 
 /// A child's key, and the index of one of its destinations.
 type Output = (u64, usize);
+
+/// The files that the rank has closed, and that these may still write. The oldest is first.
+pub(in crate::files) type Closed = Vec<(Output, Rc<RefCell<Description>>)>;
+
+/// Each takes a descriptor of the launcher's, and a thread may never hear of its child's end.
+const CLOSED_MAX: usize = 256;
+
+impl Files {
+    /// For when the last descriptor of this file has been closed.
+    pub(in crate::files) fn keep_for_children(&mut self, description: &Rc<RefCell<Description>>) {
+        if HAS_UNFINISHED.load(Relaxed) {
+            let outputs = with_children(|children| children.unfinished(|_, it| it.is_for(description)));
+            self.closed.extend(outputs.into_iter().map(|output| (output, description.clone())));
+            while self.closed.len() > CLOSED_MAX {
+                self.release(self.closed[0].0);
+            }
+        }
+    }
+
+    /// As far as others can tell, for one that a child may still write.
+    pub(in crate::files) fn close_if_unused(&mut self, handle: Handle) {
+        // Duplicates share a handle, and so does a file without a name that has been opened again.
+        let has_it = |it: &Rc<RefCell<Description>>| it.borrow().handle() == Some(handle);
+        match (self.descriptors.values().any(has_it), self.closed.iter().any(|(_, it)| has_it(it))) {
+            (true, _) => {}
+            (_, true) => self.client.flush_and_unlock(handle),
+            _ => self.client.close(handle),
+        }
+    }
+
+    fn release(&mut self, output: Output) {
+        let found = self.closed.extract_if(.., |it| it.0 == output).next();
+        found.and_then(|(_, description)| description.borrow().handle()).inspect(|it| self.close_if_unused(*it));
+    }
+}
+
+/// Only the thread that has started a child keeps files for it, so a replay finds the same.
+fn is_closed(output: Output) -> bool {
+    enter_out_of_turn().is_some_and(|files| files.closed.iter().any(|it| it.0 == output))
+}
 
 fn may_be_due() -> bool {
     HAS_UNFINISHED.load(Relaxed) && holdfast_rank::recording() && !is_entered()
@@ -26,25 +71,33 @@ fn may_be_due() -> bool {
 /// Passes on what children have written to the file that this call is about.
 #[inline]
 pub(in crate::files) fn before_call(call: &Call) {
-    let path = may_be_due().then(enter_out_of_turn).flatten().and_then(|files| match call {
-        Call::OnDescriptor(descriptor, _) | Call::Lock(descriptor, _) => files.path_of(*descriptor),
-        Call::OnName(name, _) => files.job_path(*name).ok(),
+    let file = may_be_due().then(enter_out_of_turn).flatten().and_then(|files| match call {
+        Call::OnDescriptor(descriptor, _) | Call::Lock(descriptor, _) => {
+            Some((files.path_of(*descriptor)?, files.handle_of(*descriptor).map(|it| files.client.id_of(it))))
+        }
+        Call::OnName(name, _) => Some((files.job_path(*name).ok()?, None)),
         _ => None,
     });
-    if let Some(path) = path.map(|path| tidy(&path)) {
-        pass_on(|other| tidy(other) == path);
+    if let Some((path, id)) = file.map(|(path, id)| (tidy(&path), id)) {
+        let is_same = |(other, others_id): (&[u8], FileId)| id == Some(others_id) || tidy(other) == path;
+        pass_on(with_children(|children| children.unfinished(|_, it| it.file().is_some_and(is_same))));
     }
 }
 
 /// Passes on all that they have written to files, since a command or another child may read any.
 pub(in crate::files) fn before_process() {
     if may_be_due() {
-        pass_on(|_| true);
+        pass_on(with_children(|children| children.unfinished(|_, _| true)));
     }
 }
 
-fn pass_on(is_wanted: impl Fn(&[u8]) -> bool) {
-    let outputs = with_children(|children| children.unfinished(is_wanted));
+/// Closes the files that were kept for a child that has ended. A thread without determinants has no other time to find that out.
+pub(super) fn before_collection(pid: pid_t) {
+    let outputs = with_children(|children| children.unfinished(|child, _| child.pid == Some(pid)));
+    pass_on(outputs.into_iter().filter(|it| !holdfast_rank::recording() || is_closed(*it)).collect());
+}
+
+fn pass_on(outputs: Vec<Output>) {
     if outputs.is_empty() {
         return;
     }
@@ -58,7 +111,13 @@ fn pass_on(is_wanted: impl Fn(&[u8]) -> bool) {
             child.unfinished.retain(|other| is_open || *other != index);
             Some(child.destinations[index].clone())
         });
-        destination.filter(|_| !bytes.is_empty()).inspect(|destination| destination.write(&bytes));
+        let Some(destination) = destination else { continue };
+        if !bytes.is_empty() {
+            destination.write(&bytes);
+        }
+        if !is_open && is_closed((key, index)) {
+            destination.enter(false).iter_mut().for_each(|files| files.release((key, index)));
+        }
     }
 }
 
@@ -82,10 +141,10 @@ impl Children {
     }
 
     /// Only those of this thread's children, since the order of other threads' starts and its own calls would not repeat.
-    fn unfinished(&self, is_wanted: impl Fn(&[u8]) -> bool) -> Vec<Output> {
+    fn unfinished(&self, is_wanted: impl Fn(&Child, &Destination) -> bool) -> Vec<Output> {
         let own = self.all.iter().filter(|child| child.thread == this_thread());
         let all = own.flat_map(|child| child.unfinished.iter().map(move |index| (child, *index)));
-        let wanted = all.filter(|(child, index)| child.destinations[*index].path().is_some_and(&is_wanted));
+        let wanted = all.filter(|(child, index)| is_wanted(child, &child.destinations[*index]));
         wanted.map(|(child, index)| (child.key, index)).collect()
     }
 
