@@ -220,6 +220,22 @@ The job paused and said that it had no majority, as P6 asks. So P47 holds only o
 **A changed test.** `command-precedes-first-set.sh` is to bring back the case that `restart-repeats-early-change.py` had at 64d145c. At ca2202e it left the order to chance, and in 8 of 8 timed runs the first set
 began before the command's change. Since f02a29d the command comes first by over 1.6 s (3 of 3), and the demand is the old one: code 0 and a count of 1. The script does not assert that order.
 
+## afc5812
+
+These are all the runs that were made, up to seven at a time on four saturated cores. Every seed was fresh. **None gave a wrong answer with code 0.**
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole: 84776 (92 faults, 342 restores) | Held. 51 of 51 forgeries were noticed. |
+| Random 25466, aimed 364519, zones 978886, without outcomes 613456, halts 401375, consented 744325, disks 858187 and 900328, ledgers 574085 and 453310, feigned loans 772193 | Held. All 8 loans came. |
+| Archives 747321 | **Failed, by the check's fault;** see below |
+| `power/random-cuts.py`: 9614 | Held: 36 real power cuts in 6 jobs, and one more after each end |
+| The seven programs, against stock MPICH: 393931 (80 kills of ranks and machines, 29 pauses, 26 drains, 21 kills of the launcher before `attach`, 86 restarts) | **Broken: P7 and P45.** 33 of 38 jobs had the same bytes. One restart stopped with code 1 ([L400](l400-set-amid-reading-child.md), which was new), and four asked for `--force` after the launcher was killed amid a command ([L40](l40-restart-repeats-commands.md)). |
+| Five of them under 30 real power cuts and 4 restarts: 453129 | All six jobs had the same bytes. A cut just after the end still brings back the `.holdfast-*` folder. |
+
+**747321.** The relay runs until it finds the file `stop`, and the check takes it to have no outcomes. The second job printed a line in round 400. The third, from an earlier set, found `stop` in round 399,
+and the launcher disowned just that line, as [archive.md](../docs/archive.md) says. The line is that of a longer undisturbed run, and without it the records hold. The check was left as it is, so this can recur.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
