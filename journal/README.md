@@ -103,7 +103,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [R113: a restart gives what it makes again another inode number](r113-restart-changes-inodes.md)
 - [R114: a replay that had polled less often hung at its next file call](r114-file-call-after-fewer-polls.md)
 - [R350: a replay passed over a rank's first polls, if it had just sent to itself](r350-first-polls-after-a-send-to-itself.md)
-- [R351: a time does not replay after a varying number of polls that take a synchronous send](r351-time-after-answering-polls.md)
+- [R351: a time did not replay after a varying number of polls that took a synchronous send](r351-time-after-answering-polls.md)
 - [R352: a reading that a replay added took one that was due after its polls](r352-added-reading-takes-a-later-one.md)
 
 **Saved checkpoints were deleted or abandoned**
@@ -281,7 +281,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M76: a clock went back after the readings that a replay had added](m76-clock-goes-back-in-a-replay.md)
 - [M77: a replay lost the order of different threads' clock readings](m77-order-of-threads-clocks.md)
 - [M78: with `OMP_CANCELLATION`, a `single` that the first thread waits for never runs](m78-single-with-cancellation.md)
-- [M79: a time does not replay if its function is also called a varying number of times](m79-shared-timer.md)
+- [M79: a time did not replay if its function was also called a varying number of times](m79-shared-timer.md)
 - [M80: a clock goes back between a thread that is not recorded and one that is](m80-unrecorded-threads-clock.md)
 - [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
 - [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)

@@ -14,10 +14,18 @@ serving by arrival or after a delay would make the bits depend on timing.
 
 **Cost.** An atomic read now waits for the origins before it, as other fetches do. A waiting origin sends probes. Two kinds of message are new.
 
-**What remains.** An origin that polls counts as waiting, so a later one may be served first in one run and second in the next (`start-epoch-poll.py`, expected to fail). For polls no fix is possible.
-Take an origin that tests a receive from the later one until it succeeds, and another that gives up after *n* tests. The first needs the later origin served early, or the job hangs; the promise wants it served
-second for the other. The library sees the same *n* calls from both, so it must serve early after some number of them, and for a larger *n* timing decides whether they are all made by then. A delay would only make that rarer, and be paid in every
-epoch of the first program. Threads are the same case, since one that computes may or may not go on to make the call. For wildcards and locks, a search that waits until *every* possible sender is stuck would be exact. It has not been built.
+**What remains.** An origin that polls counts as waiting, so a later one may be served first in one run and second in the next (`start-epoch-poll.py`, expected to fail).
+
+**Proof that no fix is possible.** Let origin 1 fetch, complete, and then send to origin 0. In program A, origin 0 tests its receive until that succeeds, and then fetches. In program B(*n*) it tests *n* times, fetches, and then waits.
+Both are legal, and neither reads a clock or uses what its tests say for anything else.
+
+1. A must end. Origin 1 cannot send before it has its value, and origin 0 does not fetch before that message. So in any run of A the target serves origin 1 first, when origin 0 has made some finite number *k* of tests.
+2. Up to that moment, B(*k* + 1) can make the same calls at the same times on every rank. The library knows a program only by those, so it can serve origin 1 first there too.
+3. But in B(*k* + 1) origin 0 waits for nobody before it fetches, so P31 wants it served first.
+
+So every library either hangs in A or breaks the order in some B(*n*). Holding origin 1's answer back is no way out, since step 1 needs it given, and nor is undoing it, since origin 1 may have printed it.
+A delay only raises *k*, and is paid in every epoch of A. Threads are the same case, with a thread that computes for a while in place of the tests.
+The proof does not cover wildcards and locks. There a search that waits until *every* possible sender is stuck would be exact. It has not been built, and would not close this bug.
 
 The standard leaves the order of different origins open, and on stock MPICH that program's first origin also drew ticket 1 when the second was punctual, and 0 when it was late. So the answer is a legal one.
 It stays a known issue because P31 promises more than MPI does.

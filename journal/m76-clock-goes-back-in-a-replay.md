@@ -9,7 +9,7 @@ ended with code 0 and another count of steps back than MPICH's 0. That breaks P2
 A thread's own processor clock has one too. Any such sequence could have been a first run's, and the replay check finds a raised value that is sent or printed.
 
 So that few are raised, an added reading is held at the next one that any thread has on record. A loop that waits for the clock would then never end, so a place in the program that has been
-held for a second and 16 readings is let go for the rest of that replay. Where a journal ended among readings that a replay then left out, a record says so: a later replay that was given them would pass the times that this one sent.
+held for a second and 16 readings is let go for the rest of that replay, [unless other threads are at work](m81-raised-time-is-sent.md). Where a journal ended among readings that a replay then left out, a record says so: a later replay that was given them would pass the times that this one sent.
 
 **Tests.** `added-readings-go-back.py` and `long-wait-goes-back.py` in `tests/bugs/process`. The programs of `varying-readings-end-job.py` also outlived six kills at random moments in each of over 30 runs.
 

@@ -10,10 +10,17 @@ and is given its recorded, earlier time. The code is 0. That breaks P25.
 But a worker that spins on the clock until the first thread is done then raised the time that the first thread sends ([M81](m81-raised-time-is-sent.md)): that job was stopped in three of four runs, and in none of four before.
 Replays also stood still for 30 s, and three threads took 7.7 s for 0.3 s to read a timer a million times each.
 
-**No replay can be right for every such program.** Let helpers share out items by a dynamic schedule, and spin on the clock for a millisecond in each. The first thread then reads a time *t* and sends it.
-A replay may give one helper all the items, and its clock must then pass *t*, or it never ends. The first thread can now be given *t*, which goes back, or a later time, which is not what its receiver has acted on.
-Only a record of every race between threads would avoid the choice. The runtime can see that it has to choose, but not whether the program compares the two threads' times.
-To raise the time, or to stop the job there, would end the many jobs that never do, and that are right today: any with a progress bar's thread and a printed time. So *t* is given.
+**Proof that no fix is possible,** for a library that does not see threads' loads and stores. Take this program. The first thread reads the time *s*, prints it, and starts a helper. If the helper wins a race for a variable,
+it spins until its clock has passed *s* + 1. The first thread joins it, reads the time *t*, and prints that. Let the helper lose in the first run, so that *t* < *s* + 1, and let both lines be published. Then let it win in the replay,
+which no record of calls can prevent, since the race is decided before the helper makes one. The replay must print *s* again, so one of three things happens:
+
+1. The helper's clock never passes *s* + 1, and the job hangs.
+2. It does, and the first thread is given *t*. The clock has gone back.
+3. It does, and the first thread is given a later time. That is not what was published, and no rollback can take that back, so the job must stop (P27).
+
+Each breaks a promise, whichever clocks are recorded. It remains to choose. The second is wrong only if the program then compares the two threads' times. It does that in its own memory, so up to there
+the library sees the same calls from one that does and from one that does not. Any rule that stops the first therefore stops the second, which is right today, as is every job with a progress bar's thread and a printed time.
+The attempt above showed that. So *t* is given. Only running a rank's threads one at a time, with each switch recorded, would avoid the choice.
 
 **Rejected.** Holding such a thread's clock at the next recorded reading would cover a helper that is merely late. But the deadlines that it works out would come early, and a sleep would seem shorter than it was,
 in programs that are right today.

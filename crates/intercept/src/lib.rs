@@ -6,6 +6,7 @@
 //! In a process that never attaches, such as a script's helper, the first kind pass through, and of the second there are
 //! only the writes. A rank's first process has those on names from its start (`files::early`).
 
+mod callers;
 mod children;
 mod clocks;
 mod early_files;
@@ -19,6 +20,7 @@ mod openmp;
 mod other_interfaces;
 mod pipes;
 mod python;
+mod python_lines;
 mod python_time;
 mod random;
 mod redirect;

@@ -18,6 +18,7 @@ use crate::sole_thread::SECOND_THREAD;
 use crate::{deadlock, turns};
 
 /// The kinds of those records. The first has the count of messages sent, since a send takes no index.
+/// The second says whether an answer has ended the run, which the poll that takes a synchronous send makes.
 const BEGINNING: u8 = 246;
 const END: u8 = 247;
 /// A replay that only adds polls for so many seconds is waiting for something that it did not wait for at first.
@@ -100,8 +101,13 @@ impl Runtime {
     /// Before a send, and before all that takes an index and is no poll.
     #[inline]
     pub fn end_polls(&mut self) {
+        self.end_polls_by(false);
+    }
+
+    #[inline]
+    pub fn end_polls_by(&mut self, is_answer: bool) {
         if self.poll_runs.is_open || holdfast_image::has_started_threads() && self.enter_recorded_run() {
-            self.leave_run();
+            self.leave_run(is_answer);
         }
     }
 
@@ -132,7 +138,8 @@ impl Runtime {
         looks >= LOOKS
     }
 
-    /// How many messages the first run took in the polls of this run that the replay has yet to make.
+    /// How many messages the first run took in the polls of this run that the replay has yet to make. An answer counts as
+    /// one too, and the loop may have gone on in a run that follows it at once.
     pub fn messages_left_in_run(&mut self) -> u64 {
         let index = self.journal.index;
         if !self.poll_runs.is_open
@@ -141,13 +148,19 @@ impl Runtime {
             return 0;
         }
         let (arena, mut replay, mut messages) = (&self.link.arena, self.link.ticket.replay, 0);
+        // Between two runs: the index at which the second must begin.
+        let mut sequel = None;
         while replay.available(arena) > 0 {
             let header = OutcomeHeader::read(&mut replay, arena);
-            if matches!(header.kind, END | SECOND_THREAD) {
-                break;
+            let bytes = replay.read_to_vec(arena, header.length as usize);
+            match header.kind {
+                _ if sequel.is_some_and(|index| header.index > index) => break,
+                BEGINNING => sequel = None,
+                CHOICE if sequel.is_none() => messages += 1,
+                END if bytes == [1] => (messages, sequel) = (messages + 1, Some(header.index + 1)),
+                END | SECOND_THREAD => break,
+                _ => {}
             }
-            replay.read_to_vec(arena, header.length as usize);
-            messages += u64::from(header.kind == CHOICE);
         }
         messages
     }
@@ -160,10 +173,10 @@ impl Runtime {
             .all(|(port, count)| self.ports.sources.find(port).is_some_and(|end| end.has(&self.link.arena, count)))
     }
 
-    fn leave_run(&mut self) {
+    fn leave_run(&mut self, is_answer: bool) {
         self.poll_runs.close();
         if !self.pass_over_polls() {
-            self.record(END, &[]);
+            self.record(END, &[is_answer.into()]);
         }
     }
 
@@ -173,7 +186,7 @@ impl Runtime {
             if next.index > self.journal.index {
                 self.journal.index = next.index;
             } else if next.kind == END {
-                self.read_replayed(&mut []);
+                self.read_replayed(&mut [0]);
                 return true;
             } else if next.kind == SECOND_THREAD {
                 return true;

@@ -123,7 +123,7 @@ impl Runtime {
     #[inline]
     pub fn send(&mut self, port: Port, envelope: Envelope, payload: &[u8]) {
         self.end_busy_wait();
-        self.end_polls();
+        self.end_polls_by(port.lane == Lane::Ack);
         self.poll_runs.sent += 1;
         self.ports.synchronous |= envelope.token != 0 || port.lane == Lane::Ack;
         let index = self.ports.logs.index(port);

@@ -1,7 +1,7 @@
 //! Clock readings of a program that has threads. Scheduling may decide how many a thread makes, so a replay may make more or fewer.
 //!
 //! They take no index and no turn, so the choices and outcomes around them keep theirs. A reading is known instead by its
-//! thread, by how many messages that has sent and taken, by the call's place in the program, and by how many were made there
+//! thread, by how many messages that has sent and taken, by the call's [`Place`] in the program, and by how many were made there
 //! since the last message. A replay is given the reading that was known in the same way, wherever in the journal it lies, and
 //! otherwise a new one. If that makes a difference to a message or to output, the replay check finds it.
 //!
@@ -10,6 +10,13 @@
 //! Once one of those has failed to come, a thread that does not communicate is held at them instead.
 
 mod after_polls;
+mod holding;
+mod in_order;
+mod places;
+
+use holding::{Held, Holding};
+pub(crate) use in_order::read_in_order;
+use places::Place;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +28,7 @@ use holdfast_shm::{Cursor, OutcomeHeader};
 use rustix::time::ClockId;
 
 use crate::link::seconds;
-use crate::runtime::{Runtime, visit};
+use crate::runtime::Runtime;
 use crate::turns;
 
 /// The kind of such a record.
@@ -30,21 +37,10 @@ pub(crate) const UNNUMBERED: u8 = 253;
 const REPEATS: u16 = 4096;
 /// In place of that count: the record is no reading, and only replaces earlier ones.
 const LEFT_OUT: u16 = u16::MAX;
-/// A thread that has been held for so many seconds may be waiting for the clock, which must then go on. No pause
-/// between two readings counts for more than the second number.
-const HELD_SECONDS: f64 = 1.0;
-const PAUSE_MAX: f64 = HELD_SECONDS / 16.0;
-/// A reading that another thread has not asked for after so many seconds, beyond twice the time that first led up to it, may
-/// never be. The first at a place outside parallel regions is seldom left out.
-const PATIENCE: f64 = 2.0;
-const PATIENCE_FOR_A_FIRST: f64 = 30.0;
-/// A thread that sleeps between its readings sleeps as long in a replay, however fast the others are. That is waited for
-/// up to so many seconds.
-const PATIENCE_FOR_A_SLEEPER: f64 = 120.0;
 /// Threads come and go, so only so many of their last readings are kept.
 const GIVEN_MAX: usize = 4096;
-/// No look for a reading counts for longer, since the whole process may have stood still.
-const LOOK_MAX: f64 = 0.2;
+/// A recursive program has any number of places, so no more are kept from before a message.
+const SITES_MAX: usize = 256;
 /// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
 const MPI_THREAD: u64 = 1;
 /// The name of the thread that a process begins with.
@@ -75,8 +71,8 @@ impl Clock {
 }
 
 /// The clock's kind and number, whether it is shared, and where it is read.
-type Site = (u8, i32, bool, u16);
-const FIRST_SITE: Site = (0, i32::MIN, false, 0);
+type Site = (u8, i32, bool, Place);
+const FIRST_SITE: Site = (0, i32::MIN, false, (0, 0));
 /// A thread, its count of messages, a site, and the count of readings there.
 type Key = (u64, u64, Site, u64);
 /// With the value, and how often it may be repeated.
@@ -101,8 +97,7 @@ pub(crate) struct Unnumbered {
     moved: BTreeMap<Key, (Value, u16)>,
     /// This replay has given up their order.
     is_unordered: bool,
-    /// Where a thread seemed to wait for the clock, which this replay does not hold there again.
-    awaited: BTreeSet<Site>,
+    holding: Holding,
     /// When this process was restored.
     restored_at: f64,
     /// Of the shared clocks, now and at the restore. The journal may show this process readings that its image has had.
@@ -137,8 +132,7 @@ struct Run {
     was_repeated: bool,
     /// The process that read the value, by its [`Unnumbered::restored_at`]. None for a replayed one.
     read_by: Option<f64>,
-    /// For how long the value has been held, and when it last was.
-    held: (f64, f64),
+    held: Held,
 }
 
 thread_local! {
@@ -169,37 +163,6 @@ pub(crate) fn name_this_thread() {
 
 pub(crate) fn is_named() -> bool {
     IS_NAMED.get()
-}
-
-/// Within an outermost [`turns::Call`], or where threads take no turns. A replay's threads may wait here for each other.
-pub(crate) fn read_in_order(clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
-    let (mut awaited, mut waited) = (None, 0.0);
-    loop {
-        let Some((floor, (earlier, key))) = visit().earlier_reading(clock, place) else { break };
-        if awaited.replace(key) != Some(key) {
-            waited = 0.0;
-        }
-        let is_first = key.3 == 0 && usize::from(key.2.3) < crate::PAGE;
-        let overdue = waited - if is_first { PATIENCE_FOR_A_FIRST } else { PATIENCE };
-        let is_late = overdue > 0.0 && (floor == i64::MIN || clock.after(floor, overdue / 2.0) > earlier);
-        let previous = visit().unnumbered.given.get(&(key.0, clock.kind, clock.number)).copied();
-        let may_be_asleep = |previous| clock.after(previous, (waited - PATIENCE).max(0.0)) < earlier;
-        if is_late && !(waited < PATIENCE_FOR_A_SLEEPER && previous.is_some_and(may_be_asleep)) {
-            visit().unnumbered.is_unordered = true;
-        } else {
-            let began = seconds(ClockId::Monotonic);
-            visit().elapsed.excuse_stall();
-            turns::await_reading();
-            waited += (seconds(ClockId::Monotonic) - began).clamp(0.0, LOOK_MAX);
-        }
-    }
-    let mut runtime = visit();
-    let unread = runtime.unnumbered.unread.len();
-    let value = runtime.read_clock_unnumbered(clock, place, live);
-    if runtime.unnumbered.unread.len() != unread {
-        turns::announce_reading();
-    }
-    value
 }
 
 impl Unnumbered {
@@ -257,14 +220,6 @@ impl Unnumbered {
     }
 }
 
-impl Run {
-    /// Counts a reading that was held. True once the thread seems to wait for the clock.
-    fn note_held(&mut self, now: f64) -> bool {
-        self.held = (self.held.0 + (now - self.held.1).clamp(0.0, PAUSE_MAX), now);
-        self.held.0 > HELD_SECONDS
-    }
-}
-
 impl Runtime {
     #[inline]
     pub fn note_message(&mut self) {
@@ -279,7 +234,7 @@ impl Runtime {
     pub fn resume_readings(&mut self) {
         let known = &mut self.unnumbered;
         (known.searched, known.is_unordered, known.restored_at) = (None, false, seconds(ClockId::Monotonic));
-        known.awaited.clear();
+        known.holding = Holding::default();
         known.latest_at_restore = known.latest.clone();
         // The journal may show those of the image again. Found only after they were given, they would seem to be due once more.
         if !known.unread.is_empty() {
@@ -318,27 +273,6 @@ impl Runtime {
         if holdfast_image::has_started_threads() { self.with_own_reader(|_, _, _, reader| reader.made) } else { 0 }
     }
 
-    /// The clock's last value, and a reading that another thread has yet to be given and that came before the caller's next.
-    fn earlier_reading(&mut self, clock: Clock, place: u16) -> Option<(i64, (i64, Key))> {
-        self.with_own_reader(|runtime, thread, messages, reader| {
-            let site = (clock.kind, clock.number, clock.is_shared, place);
-            let run = reader.sites.get(&site).copied().filter(|run| run.messages == messages).unwrap_or_default();
-            let key = (thread, messages, site, run.made);
-            runtime.search_journal(|known| known.has_later(key));
-            let known = &runtime.unnumbered;
-            let own = match known.unread.get(&key) {
-                _ if known.is_unordered || !clock.is_shared => return None,
-                Some(&(value, _)) => i64::from_le_bytes(value),
-                None if run.repeats_left > 0 || known.has_unread(thread, messages) => return None,
-                // The journal ends before this reading.
-                None => i64::MAX,
-            };
-            let latest = known.latest.get(&(clock.kind, clock.number));
-            let floor = latest.map_or(i64::MIN, |&(value, _)| i64::from_le_bytes(value));
-            Some((floor, runtime.first_due(key, floor..own, |other| other != thread)?))
-        })
-    }
-
     /// The least of these values that a `wanted` thread may yet be given by the clock of `key`.
     fn first_due(&mut self, key: Key, values: Range<i64>, wanted: impl Fn(u64) -> bool) -> Option<(i64, Key)> {
         let is_replay = self.has_more_to_replay() || self.may_be_repeating();
@@ -352,7 +286,7 @@ impl Runtime {
         self.has_more_to_replay() || self.may_be_repeating() || self.unnumbered.has_later(key)
     }
 
-    pub fn read_clock_unnumbered(&mut self, clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
+    pub fn read_clock_unnumbered(&mut self, clock: Clock, place: Place, live: impl FnOnce() -> Value) -> Value {
         self.with_own_reader(|runtime, thread, messages, reader| {
             if reader.messages != messages {
                 runtime.leave_out(thread, messages, reader);
@@ -380,14 +314,15 @@ impl Runtime {
                 let restored_at = runtime.unnumbered.restored_at;
                 let since = |at| (now - if (restored_at..=now).contains(&at) { at } else { restored_at }).max(0.0);
                 let behind = clock.later.zip(latest).map(|(later, (value, at))| later(value, since(at)));
+                let of_other_callers = runtime.reading_of_other_callers(key, last);
                 runtime.read_afresh(key, run, || {
-                    let value = i64::from_le_bytes(behind.unwrap_or_else(live));
-                    value.min(ceiling.unwrap_or(i64::MAX)).max(floor).to_le_bytes()
+                    let value = i64::from_le_bytes(behind.unwrap_or_else(live)).min(ceiling.unwrap_or(i64::MAX));
+                    of_other_callers.unwrap_or(value).max(floor).to_le_bytes()
                 });
                 if run.value != previous {
-                    run.held = (0.0, now);
-                } else if ceiling == Some(i64::from_le_bytes(run.value)) && run.note_held(now) {
-                    runtime.unnumbered.awaited.insert(site);
+                    run.held = Held::new(now);
+                } else if ceiling == Some(i64::from_le_bytes(run.value)) {
+                    runtime.note_held(key, &mut run.held, now);
                 }
                 i64::from_le_bytes(run.value)
             };
@@ -399,7 +334,7 @@ impl Runtime {
             if clock.is_shared {
                 runtime.unnumbered.note_given((thread, clock.kind, clock.number), value);
             }
-            let stream = thread ^ (u64::from(place) + 1) << 32;
+            let stream = thread ^ (u64::from(place.0) + 1) << 32;
             runtime.rerun.as_mut().map_or(value, |rerun| rerun.in_place_of(clock.kind, clock.number, stream, value))
         })
     }
@@ -415,6 +350,9 @@ impl Runtime {
                 self.append_reading(((thread, since, site, made), Value::default(), LEFT_OUT));
             }
             self.unnumbered.forget(key..(thread, since, site, u64::MAX));
+        }
+        if reader.sites.len() > SITES_MAX {
+            reader.sites.clear();
         }
     }
 
@@ -445,15 +383,6 @@ impl Runtime {
         }
         self.readings.forget(kind, number);
         true
-    }
-
-    /// What a reading that a replay adds must not exceed.
-    fn ceiling(&mut self, key: Key, last: i64) -> Option<i64> {
-        if self.unnumbered.awaited.contains(&key.2) {
-            return None;
-        }
-        self.search_journal(|known| known.in_order(key, last).next().is_some());
-        self.first_due(key, last..i64::MAX, |_| true).map(|(value, _)| value)
     }
 
     /// Looks ahead for readings until `enough` are known.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M81. Expected to fail.
+# Bug M81.
 """A time that is sent must replay, also after a loop on the clock that the replay has made seconds longer."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R351. Expected to fail.
+# Bug R351.
 """A replay that leaves a loop of polls early must be given the same time, also if those had taken a synchronous send."""
 import sys
 sys.dont_write_bytecode = True
