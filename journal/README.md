@@ -256,6 +256,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M32: two jobs share scratch files in /dev/shm](m32-two-jobs-share-shm.md)
 - [M40: a shared mapping of a file misses later writes](m40-mapping-misses-writes.md)
 - [M301: each lock had a whole mapped file read again](m301-lock-copies-mapping-again.md)
+- [M460: each lock copies a mapped file that is being written](m460-lock-copies-written-mapping.md)
+- [M461: a lock missed a write that kept the file's time](m461-lock-misses-backdated-write.md)
 - [M41: rarer file calls differ from Linux's](m41-rare-file-calls.md)
 - [M42: commands and children lack their rank's environment and open files](m42-children-inherit-too-little.md)
 - [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)

@@ -24,7 +24,8 @@ which ends it, and tries for 3 s to take the locks again. `cancel` and `restart`
 The tests are `lock-lapses-without-launcher.py` and `lock-outlasts-launchers.py`. The cost is a process, two messages to it each time a file is locked, and that a new run meets the locks of a job that nobody has cancelled.
 
 **Open.** The locks end with the keeper (`lock-lapses-with-keeper.sh`), and are free for a moment when another computer takes over. If the next launcher finds one taken, it says so and
-keeps that file's locks among ranks only. It does not refuse, since the holder is most likely a launcher that stands still.
+keeps that file's locks among ranks only. It does not refuse, since the holder may be a launcher that stands still.
+But that is proof of two holders, so it is on record, and the job ends with 1 under any later launcher (`broken-lock-goes-unseen.py`). That costs a field in the records, and code 1 where the other holder has done no harm.
 
 For these no fix is possible: a local file system forgets all locks as it boots, a server gives up those of a lost client and passes none between clients, and the job may have no other process that reaches the file.
 Nor does `attach` refuse a locked file that has changed meanwhile: the last launcher's uncommitted writes, direct writes and children's look the same, and HDF5 locks every file that it writes.

@@ -23,6 +23,10 @@ A library of the job's that the loader has opened for another is recorded [as in
 
 Python's script and modules in the job's directory are read at the launcher too (`replay-runs-edited-modules.py`). An import is told that they have no bytecode, since its requests would depend on that; so they are compiled at each start.
 
+A replay from the start, or its child, is refused a read on the machine of a file in the job's directory or a temporary folder that has been written since the rank first joined. So `cp restart input` stops the job, where it
+copied the newer file with code 0 (the case `read` of `replay-changes-later-files.py`). That also covers files over 256 MiB. It cannot hold elsewhere: on a machine that was set up after the rank joined, every file is newer.
+The loader's reads, listings and `stat` are not checked.
+
 **Open.** The job pauses if it has rebuilt a library that is opened for another (`needed-library-replays-newer-file.py`). A copy would not do: the loader would not know it by its name, and it has no `$ORIGIN`.
 
 **Attacked** by running `dlopen` of a library that finds another by `$ORIGIN`; `time` and `strace` as wrappers; and `numpy.load`, also mapped, with a file left open across a restore. All work.

@@ -22,8 +22,11 @@ The tests are `saved-store-is-updated-twice.sh`, `early-files-are-handed-over.py
 
 **Its cost.** The file's later calls go through the launcher, after one `fdatasync`. One more determinant. A lock is free for a moment; if another program takes it then, the job stops.
 
-**Open.** A file stays the machine's if it is mapped, renamed, opened twice or by another thread, or is open beside such a file or a running child. The job is then lost (`tests/bugs/process/kept-store-stops-job.sh`),
-and appends to one that is not open for reading are repeated.
+**Fourth fix.** Appends to a file that is not open for reading were doubled with code 0. Now a snapshot notes its size. If a restore after a loss finds it longer, and the rank appends, the file is named at the rank's end and the code is 1
+(`kept-log-is-doubled.py`). A move repeats nothing, and the ticket now says which it is. The cost is code 1 where only other ranks had appended. A replay from the start is [refused an update](r41-calls-that-bypass-the-launcher.md) of such a file.
+
+**Open.** A file stays the machine's if it is mapped, renamed, opened twice or by another thread, or is open beside such a file or a running child. The job is then lost (`tests/bugs/process/kept-store-stops-job.sh`).
+Writes at a position are made again, over whatever another program has since put there. That cannot be detected: the file does not tell whose bytes it has.
 Putting back saved contents would undo what other ranks have written to a common file. Refusing all snapshots would leave a job with such a file without checkpoints, and would not help one that the rank has not made.
 
 **Attacked** with a log and an SQLite database that is only read, which go on, and with one that is written, which stopped the job before too.

@@ -10,3 +10,5 @@
 
 **Cost.** If a program outside the job stores through its own mapping of such a file, a lock shows that only once the file's time moves.
 A file that is being written is still copied at each lock: a transaction on that database takes 0.4 s. Leave `mmap_size` at 0 there.
+
+**Attacked** with a writer that sets the file's time back, which found [M461](m461-lock-misses-backdated-write.md). The cost above is [M460](m460-lock-copies-written-mapping.md).

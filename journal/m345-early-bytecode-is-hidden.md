@@ -8,11 +8,12 @@
 
 **Test.** `tests/bugs/process/early-bytecode-is-hidden.py`.
 
-**Open.** A program that makes the very calls of an import is still refused (`bytecode-read-like-import.sh`). Bytecode is also read on the machine, so a program whose other reads depend on it, as with `PyZipFile`, may stop a replay from the start.
+**Second fix.** A program that made the very calls of an import was still refused. Now Python is also asked whose code is running, and only `importlib`'s loaders are told that there is no bytecode (`intercept/src/python.rs`).
+That takes the interpreter's lock for a moment. The test is `bytecode-read-like-import.sh`. Bytecode is read on the machine, so what depends on it may stop a replay from the start, which is [M46](m46-early-habits-stop-replay.md).
 
 **Rejected.** Asking for the two `stat` calls of a search along `sys.path`. A module that is loaded by its file's name has only one, and its replay would run newer bytecode.
 
 **A regression.** At first every `open` made the process forget its last `stat`, also that of a folder which an import was about to list. After a command, the whole folder was then read on the machine,
 and a replay stopped. `replay-discards-results.py` showed it. Now only the look at a source is forgotten.
 
-**Attacked** only by reading, which found nothing.
+**Attacked** with `reload`, `runpy`, `inspect` and a module that is loaded by its file's name, beside a busy thread. With the source edited and one or two kills, each replay ran the old module.

@@ -6,4 +6,9 @@ or as `shelve` opens a Berkeley DB file that has changed. Such jobs were right b
 **Cause.** What is done before joining is not recorded, so a replay may not discard or update a file that the job has written since (`intercept/src/files/early/changes.rs` and `writes.rs`).
 Whether the program will write that file again is not known then.
 
-**Open.** `tests/bugs/process/harmless-rewrite-stops-replay.py`. No fix has been built. Without the refusal, the same calls lose a result with code 0 (`replay-discards-results.py`), which is worse.
+**Fix.** What would empty, replace or overwrite such a file now [gets a copy](r41-calls-that-bypass-the-launcher.md), so the file stays as the job has left it, whether or not it is written again.
+
+**Test.** `tests/bugs/process/harmless-rewrite-stops-replay.py`.
+
+**Open.** Removing, renaming or updating it still stops the job (`harmless-removal-stops-replay.sh`), also at a second replay if the first has made the file, as a linker does. To pass over a removal, every listing would have to leave the name out,
+and an update would read the newer bytes. Without the refusal, the same calls lose a result with code 0 (`replay-discards-results.py`), which is worse.

@@ -16,9 +16,13 @@ On a host with twice as much load as cores, an `MPI_Allreduce` of two ranks then
 whether the rank must [mark its messages](m133-mapped-input-needs-launcher.md), which carries the news through any chain of files and messages. That costs a further wait for each mapping and such call, and a byte in each reply.
 The tests are `mapping-misses-unannounced-writer.py` and `mapping-misses-writes-ordered-by-files.py`.
 
-**Open.** A thread that only watches the memory, and a writer outside the job of which the rank hears only by a message. Only writers that have the file open already are followed if it is read-only (`mapping-of-read-only-file-misses-writes.sh`), beyond 16 mappings, and for a thread without MPI,
-whose scheduling would decide the requests. The launcher cannot tell the rank instead: that might be computing, and the writer's next message would overtake the news.
-Read-only files were followed at first, and left out because a job then has no way to avoid the cost above.
+**Read-only files** were not followed, so that a job had a way to avoid the cost above. Now they are, and so are mappings beyond the first 16, up to 80 in all. They are looked at only once messages are marked, which opening one for writing brings about.
+A child does not, if all mapped files are read-only: the launcher has `inotify` watch them instead. The test is `mapping-of-read-only-file-misses-writes.sh`. Each takes two descriptors, and in a job whose messages are marked, a wait for each message and file call.
+
+**Open.** A thread that only watches the memory, and a writer outside the job of which the rank hears only by a message; for a read-only file or beyond 16 mappings, any such writer, and for the former a child on another computer that changes its mode.
+Only writers that have the file open already are followed beyond 80 mappings (`mapping-beyond-limit-misses-writes.sh`), and for a thread without MPI, whose scheduling would decide the requests.
+The launcher cannot tell the rank instead: that might be computing, and the writer's next message would overtake the news. With 80 followed, that script takes 5 s instead of 1 s, and without a limit thousands of inputs would use up the launcher's descriptors.
+Nor can the code be made 1: a later write is harmless if the file has been unmapped, and `munmap` is not seen.
 
 **Attacked** with a mapped input that never changes. That found the cost above, which it then had too, and that such a job [stood still without a launcher](m133-mapped-input-needs-launcher.md).
 

@@ -24,7 +24,7 @@ with `rmtree`. A module that it had just written could not be imported, even wit
 and finds it there until it joins (`early/writes.rs`, `unsaved-store-stops-replay.sh`).
 
 **Open.** The rest needs a replay from the start, and so a rank that was not [saved as it joined](r41-calls-that-bypass-the-launcher.md) (`early-store-stops-replay.py` passes since).
-That still stops if a varying name has no digit or is that of an older file, or if a child runs in only one of the two processes. It misses a file with a digit that another rank made early and that the first process found
+That still stops if a varying name has no digit or is that of an older file, if a child runs in only one of the two processes, or if the program's reads depend on bytecode, as with `PyZipFile`. It misses a file with a digit that another rank made early and that the first process found
 without polling. An SQLite connection that stays open keeps random bytes and an inode number from before joining, which are not recorded
 (`tests/bugs/process/unsaved-connection-stops-replay.sh`, expected to fail). `python -m mpi4py` avoids all of it.
 

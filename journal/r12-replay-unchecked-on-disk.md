@@ -53,3 +53,7 @@ By reading, the kind is fixed at launch, so a pool whose commonest kind changes 
 A file that a rank first reads after a restore or a move is compared with nothing (`library-first-loaded-elsewhere.sh`, expected to fail). The result is that of a run which began on the new machine, as under MPICH. The first machine's file is lost with it, so to compare that, every job would have to read all that is installed before it starts.
 The launcher's copy is no reference, since the launcher need not have the pool's software.
 A thread that does not use MPI records nothing while another is inside the runtime. A kind is a make and a level, so `cpuid` still tells models and caches apart; keeping to one model would leave little of a spot pool.
+
+**Tried** for `cpuid`: having the kernel trap it (`ARCH_SET_CPUID`), and answering in a handler of `SIGSEGV`. A Python that blocks its signals and then loads OpenSSL died of that, with no fault, and many processors cannot trap it.
+**Measured** for files: only listing what is installed took 4.5 s on one host (134,000 files, 6.8 GB), and machines that differ in any file that the job never reads would all be passed over.
+No comparison of less can tell: two runs that are lost at the same point leave the same records, whatever the lost machine had in a file that neither had read.

@@ -11,3 +11,5 @@ Each file counts as 64 KiB at least, so a rank remembers at most 16,384.
 **Test.** `tests/bugs/process/upgrade-holds-restore.py`.
 
 **Cost.** A `stat` of each such file for each snapshot, and the first on another machine reads them again. After an upgrade since the checkpoint, a restore or `restart` still waits for the old version, and names the file. That is R12's rule.
+
+**Attacked** with three upgrades by renaming, each with an old time, and a file that is removed; with two kills in a row, a drain straight after an upgrade, and a later kill. Each restore went on, and each version was read once.

@@ -30,9 +30,17 @@ so is a wrapper's truncation, for `| tee log`. It costs a determinant, and stops
 a wrapper in Python, whose child or successor finds the rank's place taken (`early-log-outlasts-replay.py`), and one that maps its file for writing (`early-store-cannot-be-mapped.py`).
 When a Python starts a child, nothing tells a command that must run once at the launcher from the MPI program, which must run here.
 
+**Fourth fix.** Writes in place, a wrapper's truncation, and changes to a file that another rank had written since the replay began still passed with code 0. Now one rule holds for wrappers and programs alike (`files/early/changes.rs`).
+The replay notes each name that it writes, so any other file with a later time is the job's, however young. What would empty, replace or overwrite such a file gets a copy in the agent's folder, which later calls on that name find too.
+Removing or renaming it is refused, and so is an update of a file that has been written since the launch. The job stops if a copy is still open as the rank joins.
+For `| tee log`, a wrapper's child records which files the rank's other processes have open for writing, once they all wait (`files/early/writers.rs`). The test is `replay-changes-later-files.py`.
+
+**Its cost.** A few `stat` calls for each early call of a replay, a look through `/proc` as it joins, and up to 2 s at the start for a wrapper that stays busy. A changed record. A replay stops needlessly if it removes or reads what
+another replay, or a program that it cannot see, has just made.
+
 **Open.** A rank that is lost before that checkpoint, or cannot be saved, still runs its children again, so the job may stop (`unsaved-rank-repeats-actions.sh`). So does a wrapper that is the program's parent, which a restore would lose.
-Their writes in place are not refused, nor is a change to a file that another rank has written since the replay began.
-A repeated append is missed if another process has just written the file, or the child has left the rank's group or environment. Calls without libc are not seen.
+Calls without libc are not seen, nor are those of a child that has left the rank's environment. Folders have no rule, since the replay's own files move their times.
+If the rank had never joined, nothing tells what its first process had yet to do, so only appends and updates are refused.
 
 **Attacked** with a write that only the first process makes, which stopped the replay ([M46](m46-early-habits-stop-replay.md)), and with `logging` and `tempfile`, which work.
 The second fix was attacked with each `--protect` on one to three machines, 48 ranks, staggered starts, `holdfast check`, and a kill, crash, drain or launcher's kill during the wait. That found

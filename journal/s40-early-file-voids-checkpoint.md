@@ -15,8 +15,12 @@ appended to its contents, are recorded, since they may hold a time. So its later
 **Second fix.** A longer file, or one that was made by opening it for update, is copied to the launcher if that has none of its name. One that the launcher shares is [opened there](m132-early-store-updated-twice.md). Duplicate descriptors go along.
 The tests are `large-early-file-is-copied.py` and `early-update-voids-checkpoint.sh`. It costs the copy, which leaves out zeros.
 
-**Open.** A file that only the machine has, if it was there before, lies elsewhere, is opened twice, or has a name that the launcher has too (`tests/bugs/process/kept-store-voids-checkpoint.sh`).
-Copying those would merge the files of different machines, or overwrite the launcher's.
+**Third fix.** A file that stays, and that the launcher lacks, is in each checkpoint with its time (`SourceKind::Local`). A machine that has nothing at its path makes it again, with its folders, so nothing is merged or overwritten.
+The test is `kept-store-voids-checkpoint.sh`. It was also run with a renamed file, a thread's log and one that is only read, in a temporary folder of each machine's own, through two losses and a drain.
+It costs the file's size in each image, a new kind of source there, a determinant, and a request for each such file.
+
+**Open.** A file over 256 MiB, one that is locked and open only for writing, and one that is open for reading although the process has neither made nor emptied it (`tests/bugs/process/old-store-voids-checkpoint.sh`).
+Ranks of one machine may share the last kind, and with a copy each they would miss each other's writes, with code 0.
 Refusing the snapshot would leave such jobs without checkpoints also where all machines share the file.
 
 **Attacked** with a log that is named by the process id and a replay from the start, which works.

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
+use std::sync::OnceLock;
 
 use holdfast_image_format::{Descriptor, Origin, SAMPLE_LENGTH, Source, SourceKind, sample_identity, syscall};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -15,6 +16,15 @@ use crate::inheritance;
 use crate::procfs::{self, DescriptorPath, PATH_MAX};
 
 const BOUNCE_BYTES: usize = 256 << 10;
+/// A longer file that only this machine has is saved by its path alone.
+const LOCAL_BYTES_MAX: i64 = 256 << 20;
+
+static LOCAL_FILES: OnceLock<Vec<Vec<u8>>> = OnceLock::new();
+
+/// Says, once, at which paths this machine has files that others lack. An image has the contents of those that are open.
+pub fn set_local_files(paths: Vec<Vec<u8>>) {
+    LOCAL_FILES.get_or_init(|| paths);
+}
 
 #[derive(Clone, Copy)]
 struct Open {
@@ -68,6 +78,13 @@ impl Open {
         let seen = rustix::fs::fcntl_getfl(other.file());
         let _ = rustix::fs::fcntl_setfl(self.file(), self.flags);
         seen.is_ok_and(|seen| (seen ^ other.flags).contains(OFlags::NONBLOCK))
+    }
+
+    fn is_locked(&self, buffer: &mut [u8]) -> bool {
+        let mut path = [0; 32];
+        write!(&mut path[..], "/proc/self/fdinfo/{}", self.number).expect("the buffer holds any number");
+        let path = std::ffi::CStr::from_bytes_until_nul(&path).expect("the buffer is longer");
+        procfs::read(path, buffer).is_ok_and(|info| info.windows(5).any(|word| word == b"lock:"))
     }
 
     /// `/dev/null`, `zero`, `full`, `random` and `urandom`.
@@ -148,6 +165,9 @@ impl Saver<'_, '_> {
             _ if open.is_stateless_device() => SourceKind::Path,
             _ => return refuse("a device"),
         };
+        if open.kind() == FileType::RegularFile && !deleted {
+            self.save_if_local(open, name)?;
+        }
         if let Some(known) = self.draft.find_source(kind, open.status.st_ino, name) {
             return Ok(known);
         }
@@ -160,10 +180,34 @@ impl Saver<'_, '_> {
                 let sample = procfs::read(DescriptorPath::of(open.number).get(), &mut self.bounce[..SAMPLE_LENGTH]);
                 source.identity = sample_identity(sample.to("read an open file")?);
             }
-            SourceKind::Path | SourceKind::Installed => {}
+            SourceKind::Path | SourceKind::Installed | SourceKind::Local => {}
         }
         let name = without_own_pid(name, self.bounce);
         self.draft.add_source(open.status.st_ino, name, source)
+    }
+
+    /// Sources are opened in order, so this one comes before any that needs its file.
+    fn save_if_local(&mut self, open: &Open, name: &[u8]) -> Result<(), Failure> {
+        let Stat { st_ino, st_size, st_mode, st_mtime, st_mtime_nsec, .. } = open.status;
+        let is_local = LOCAL_FILES.get().is_some_and(|all| all.iter().any(|it| it == name));
+        if !is_local || st_size > LOCAL_BYTES_MAX || self.draft.find_source(SourceKind::Local, st_ino, name).is_some() {
+            return Ok(());
+        }
+        let mut same = self.all.iter().filter(|other| other.is_same_file(open) && !other.flags.contains(OFlags::PATH));
+        // Closing another descriptor would release the process's locks on the file.
+        if let Some(reader) = same.clone().find(|other| other.access() != OFlags::WRONLY) {
+            self.save_contents(reader, reader.file())?;
+        } else if !same.any(|other| other.is_locked(self.bounce))
+            && let Ok(file) = procfs::open(DescriptorPath::of(open.number).get())
+        {
+            self.save_contents(open, file.as_fd())?;
+        } else {
+            return Ok(());
+        }
+        let identity = st_mtime as u64 * 1_000_000_000 + st_mtime_nsec;
+        let (size, mode) = (st_size as u64, (st_mode & 0o777).into());
+        let source = Source { kind: SourceKind::Local, size, mode, identity, ..Source::default() };
+        self.draft.add_source(st_ino, name, source).map(drop)
     }
 
     /// Whether the other end is in this process too, or is closed.
@@ -195,21 +239,25 @@ impl Saver<'_, '_> {
         Ok(capacity as u64)
     }
 
-    /// Saves the contents of a file that has no name, skipping its holes.
     fn save_nameless(&mut self, open: &Open) -> Result<(), Failure> {
-        const ACTION: &str = "read a deleted file";
         // The process's descriptor may be for writing only; but the file's mode may forbid opening another.
         let reopened = procfs::open(DescriptorPath::of(open.number).get());
-        let file = reopened.as_ref().map_or(open.file(), AsFd::as_fd);
+        self.save_contents(open, reopened.as_ref().map_or(open.file(), AsFd::as_fd))
+    }
+
+    /// Saves what `file` has, up to the size that `open` had, skipping its holes.
+    fn save_contents(&mut self, open: &Open, file: BorrowedFd) -> Result<(), Failure> {
+        const ACTION: &str = "read an open file";
+        let size = open.status.st_size as u64;
         let (mut position, mut hole) = (0, 0);
         let saved = loop {
             if position == hole {
                 position = match rustix::fs::seek(file, SeekFrom::Data(hole)) {
-                    Ok(data) => data,
-                    Err(Errno::NXIO) => break Ok(()),
+                    Ok(data) if data < size => data,
+                    Ok(_) | Err(Errno::NXIO) => break Ok(()),
                     Err(errno) => break Err(errno).to(ACTION),
                 };
-                hole = rustix::fs::seek(file, SeekFrom::Hole(position)).unwrap_or(open.status.st_size as u64);
+                hole = rustix::fs::seek(file, SeekFrom::Hole(position)).unwrap_or(size).min(size);
             }
             let piece = &mut self.bounce[..BOUNCE_BYTES.min((hole - position) as usize)];
             let read = rustix::io::pread(file, &mut *piece, position).to(ACTION);

@@ -31,6 +31,7 @@ use holdfast_image_format::syscall;
 use rustix::fs::{Mode, OFlags};
 
 use crate::attributes::Attributes;
+pub use crate::descriptors::set_local_files;
 use crate::draft::Draft;
 pub use crate::error::Error;
 use crate::error::{Context, Failure};

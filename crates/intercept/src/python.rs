@@ -1,6 +1,6 @@
 //! What is special about a Python interpreter: it loads MPI late, and it reads the clock when its threads contend.
 
-use std::ffi::{CStr, OsStr, c_int};
+use std::ffi::{CStr, OsStr, c_char, c_int};
 use std::io::Read;
 use std::mem::transmute;
 use std::ops::Range;
@@ -15,6 +15,10 @@ struct Interpreter {
     holds_lock: extern "C" fn() -> c_int,
     release_lock: extern "C" fn() -> usize,
     take_lock: extern "C" fn(usize),
+    ensure_lock: extern "C" fn() -> c_int,
+    restore_lock: extern "C" fn(c_int),
+    globals: extern "C" fn() -> usize,
+    find_item: extern "C" fn(usize, *const c_char) -> usize,
 }
 
 static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
@@ -36,6 +40,10 @@ pub(crate) fn find() -> bool {
             holds_lock: transmute::<usize, extern "C" fn() -> c_int>(function),
             release_lock: transmute::<usize, extern "C" fn() -> usize>(find(c"PyEval_SaveThread")),
             take_lock: transmute::<usize, extern "C" fn(usize)>(find(c"PyEval_RestoreThread")),
+            ensure_lock: transmute::<usize, extern "C" fn() -> c_int>(find(c"PyGILState_Ensure")),
+            restore_lock: transmute::<usize, extern "C" fn(c_int)>(find(c"PyGILState_Release")),
+            globals: transmute::<usize, extern "C" fn() -> usize>(find(c"PyEval_GetGlobals")),
+            find_item: transmute::<usize, extern "C" fn(usize, *const c_char) -> usize>(find(c"PyDict_GetItemString")),
         }
     };
     // A build without the global lock, such as python3.13t, lays its objects out otherwise.
@@ -60,6 +68,18 @@ impl Interpreter {
     fn is_locked_by_caller(&self) -> bool {
         (self.is_running)() != 0 && (self.holds_lock)() != 0
     }
+}
+
+/// Whether Python code other than `importlib`'s loaders has made the file call that the process's first thread is in.
+pub(crate) fn is_outside_import() -> bool {
+    INTERPRETER.get().filter(|python| (python.is_running)() != 0).is_some_and(|python| {
+        let lock = (python.ensure_lock)();
+        let globals = (python.globals)();
+        // Only the module of those loaders defines this function.
+        let is_outside = globals != 0 && (python.find_item)(globals, c"_classify_pyc".as_ptr()) == 0;
+        (python.restore_lock)(lock);
+        is_outside
+    })
 }
 
 pub(crate) fn is_found() -> bool {

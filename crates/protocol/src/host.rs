@@ -105,6 +105,8 @@ pub struct Start<'a> {
     /// The rank has run before, so its receive buffers may hold what it has yet to cause again. It must then serve no
     /// message out of turn, other than as its journal says, before [`Processes::end_replay`].
     pub replays: bool,
+    /// Its last process was handed over alive, and so has done nothing since this checkpoint.
+    pub is_moved: bool,
 }
 
 /// One job's processes on one machine.

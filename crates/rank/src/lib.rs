@@ -34,7 +34,7 @@ mod waiting;
 pub use exec::{Borrowed, luggage, prepare_exec, prepare_exec_again};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
-pub use holdfast_image::{entry_point, has_started_threads, open, parent_name, stack, thread_name};
+pub use holdfast_image::{entry_point, has_started_threads, open, parent_name, set_local_files, stack, thread_name};
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
@@ -324,6 +324,11 @@ pub fn scratch_dir_and_launch_of_group() -> Option<(PathBuf, f64)> {
 /// This machine's folder of the job's staged files. After a restore it may be another.
 pub fn staged_dir() -> Option<PathBuf> {
     link::read_ticket().map(|ticket| ticket.staged)
+}
+
+/// Whether this process goes on just where the rank's last one has stopped. It is known as soon as it is restored.
+pub fn is_moved() -> bool {
+    link::read_ticket().is_some_and(|ticket| ticket.is_moved)
 }
 
 /// When the job was launched, in Unix seconds. It is known before attaching, and tells one job from another.

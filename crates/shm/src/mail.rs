@@ -65,6 +65,8 @@ pub struct Ticket {
     pub polled: u64,
     /// The job's start in Unix seconds, which `MPI_Wtime` counts from.
     pub launched: f64,
+    /// The rank's last process has done nothing since the checkpoint from which this one is restored.
+    pub is_moved: bool,
     /// A folder for this process alone, which the agent deletes after it.
     pub scratch: PathBuf,
     /// This machine's copies of the job's program and libraries.

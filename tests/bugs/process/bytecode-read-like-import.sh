@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M345. Expected to fail.
+# Bug M345.
 BETWEEN=nothing exec "$(dirname "$0")/early-bytecode-is-hidden.py"

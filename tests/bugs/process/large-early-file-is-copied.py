@@ -6,7 +6,8 @@ sys.dont_write_bytecode = True
 from harness import *
 
 PYTHON = "/usr/bin/python3" if Path("/usr/bin/python3").exists() else sys.executable
-PROGRAM = """store, contents = open("{}/store", "w+b", 0), b"a" * 20000000 + bytes(3000000) + b"z" + bytes(3000000)
+PROGRAM = """mode = "r+b" if "old" in __import__("sys").argv else "w+b"
+store, contents = open("{}/store", mode, 0), b"a" * 20000000 + bytes(3000000) + b"z" + bytes(3000000)
 store.write(contents)
 if "twice" in __import__("sys").argv: other = open(store.name)
 exec(open("{}/reads_before_joining.py").read())
@@ -19,7 +20,8 @@ def test(folder):
     cwd, local = fresh(folder, "run"), fresh(folder, "local")
     for name, text in {"restart": "0", "hold": "", "model.py": PROGRAM.format(local, HERE)}.items():
         (cwd / name).write_text(text)
-    pool = Pool(folder, machines=4, slots=1, setup=lambda _: f"mount -t tmpfs local {local}")
+    old = f" && touch {local}/store" if "old" in sys.argv else ""
+    pool = Pool(folder, machines=4, slots=1, setup=lambda index: f"mount -t tmpfs local {local}" + old * (index == 0))
     job = Job(cwd, "-n", 1, "--checkpoint-every", "1s", PYTHON, "model.py", *sys.argv[1:], pool=pool)
     job.until("it holds, and is saved", lambda: "holding" in job.stdout and job.events("saved"))
     pool.crash(job.where(0)["machine"])

@@ -13,7 +13,9 @@ rank, how, WORLD, BYTE = int(os.environ["PMI_RANK"]), sys.argv[1], 0x44000000, 0
 def wait_for(name):
     while not os.path.exists(name): time.sleep(0.01)
 if rank == 0:
-    with open("table", "rb") as file: table = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+    with open("table", "rb") as file:
+        others = [mmap.mmap(os.open("lock", os.O_RDONLY), 0, prot=mmap.PROT_READ) for _ in range(80 * (how == "many"))]
+        table = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
 lock = open("lock")
 if rank == 2: fcntl.flock(lock, fcntl.LOCK_EX)
 mpi.MPI_Barrier(WORLD)
@@ -29,7 +31,7 @@ if rank == 2:
 if how == "lock" and rank == 0: fcntl.flock(lock, fcntl.LOCK_EX)
 elif how == "outside" and rank == 0: wait_for("written")
 elif rank == 0: mpi.MPI_Recv(None, 0, BYTE, 1, 0, WORLD, ctypes.c_void_p(1))
-elif rank == 1 and how in ("relayed", "background", "read-only"): wait_for("written"), mpi.MPI_Send(None, 0, BYTE, 0, 0, WORLD)
+elif rank == 1 and how in ("relayed", "background", "read-only", "many"): wait_for("written"), mpi.MPI_Send(None, 0, BYTE, 0, 0, WORLD)
 if rank == 0: print("result", table[:].decode(), flush=True)
 wait_for("go")
 mpi.MPI_Barrier(WORLD)
@@ -41,7 +43,7 @@ def test(folder):
     wrong = []
     for how in sys.argv[1:] or ["lock", "relayed", "background", "outside"]:
         cwd = fresh(folder, how)
-        for name, text in {"table": "1", "lock": "", "model.py": PROGRAM}.items():
+        for name, text in {"table": "1", "lock": "0", "model.py": PROGRAM}.items():
             (cwd / name).write_text(text)
         (cwd / "table").chmod(0o444 if how == "read-only" else 0o644)
         os.utime(cwd / "table", (0, 0))

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M40. Expected to fail.
+# Bug M40.
 exec "$(dirname "$0")/mapping-misses-writes-ordered-by-files.py" read-only

@@ -13,7 +13,7 @@ HARMFUL = {"remove": "os.system('rm -rf out; mkdir out')\n" + MODEL,
            "rename": "os.system('mv out out.$$; mkdir out')\n" + MODEL,
            "replace": "open('new', 'w').close(); os.replace('new', 'out/result')\n" + MODEL,
            "wrapper": "os.system('rm -rf out; mkdir out')\n" + WRAPPED.format("")}
-HARMLESS = {"inputs": "os.system('rm -f out/input; cp restart out/input')\n" + MODEL,
+HARMLESS = {"inputs": "os.system('rm -f out/input; cp model.py out/input')\n" + MODEL,
             "redirected": "os.system('rm -f log')\n" + WRAPPED.format("> log"),
             "piped": WRAPPED.format("| tee log")}
 

@@ -117,6 +117,7 @@ impl Job {
                 replay_at: start.manifest.journal,
                 polled: start.polled,
                 launched: runnable.program.launched,
+                is_moved: start.is_moved,
                 scratch: process.scratch.clone(),
                 staged: runnable.folder.clone(),
             };

@@ -79,6 +79,7 @@ struct Snapshot {
     unanswered: Vec<(u32, ByteBuf)>,
     input: Position,
     mapped: Mapped,
+    broken_lock: Option<String>,
 }
 
 impl Snapshot {
@@ -88,6 +89,7 @@ impl Snapshot {
             let part: Snapshot = postcard::from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
             sum.files.extend(part.files);
             (sum.unanswered, sum.input, sum.mapped) = (part.unanswered, part.input, part.mapped);
+            sum.broken_lock = part.broken_lock;
         }
         Ok(sum)
     }
@@ -149,6 +151,7 @@ impl FileService {
             files: if whole { self.files.closed() } else { changes },
             unanswered: Vec::new(),
             input: self.input.position.clone(),
+            broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
         };
         let doubts = self.lasting_doubts.values().cloned().collect();
@@ -244,6 +247,7 @@ impl FileService {
             files: self.files.closed_for_rollback()?,
             unanswered: unanswered.collect(),
             input: self.input.position.clone(),
+            broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
         };
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
@@ -254,10 +258,16 @@ impl FileService {
         dry_run.conclude(&Snapshot::sum(checkpoint).map_err(io::Error::other)?.files)
     }
 
+    /// The name of a file on which another process has been found with a lock that a rank believed it had.
+    pub fn broken_lock(&self) -> Option<&str> {
+        self.files.locking.broken.as_deref()
+    }
+
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
     /// fed. The error is for the user.
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
-        let Snapshot { mut files, unanswered, input, mapped } = Snapshot::sum(snapshots)?;
+        let Snapshot { mut files, unanswered, input, mapped, broken_lock } = Snapshot::sum(snapshots)?;
+        self.files.locking.broken = broken_lock;
         self.input.restore(input, &mut self.files.paths);
         for doubt in doubts {
             match doubt {

@@ -16,12 +16,14 @@ use crate::wire::{FileId, Lock, LockFamily, LockMode};
 /// A keeper on another computer has this long to let go.
 const DISMISSAL_TIME: Duration = Duration::from_secs(3);
 
-/// None of this is on record. The next launcher gets the kernel's locks from the keeper or takes them again, and ranks that wait ask it too.
+/// Only `broken` is on record. The next launcher gets the kernel's locks from the keeper or takes them again, and ranks that wait ask it too.
 #[derive(Default)]
 pub(super) struct Locking {
     kernel: HashMap<FileId, KernelLocks>,
     /// The files whose locks could not be taken again. A launcher that stands still may keep them for ever.
     contested: HashSet<FileId>,
+    /// The name of the first such file, under any launcher.
+    pub broken: Option<String>,
     /// By rank, the record lock that it waits for.
     waits: HashMap<u32, (FileId, Key, Lock)>,
     keeper: Option<Keeper>,
@@ -129,9 +131,10 @@ impl OpenFiles {
         }
         let name = self.handles_of(id).next().filter(|_| !refused.is_empty())?.name.clone();
         self.locking.contested.insert(id);
+        self.locking.broken.get_or_insert_with(|| name.clone());
         Some(format!(
             "holds a lock on {name}, but so does the last launcher or another process. From now on that file's locks may \
-             hold among ranks only"
+             hold among ranks only, and the job's code will be 1"
         ))
     }
 

@@ -3,13 +3,14 @@
 use std::collections::HashMap;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use serde::{Deserialize, Serialize};
 
-use super::open_files::{OpenFiles, Usage};
-use crate::wire::FileId;
+use super::open_files::{OpenFiles, Opened, Usage};
+use crate::wire::{FileId, Timestamp};
 
 /// A mapped file up to this size is read again at every lock.
 const SMALL_MAX: u64 = 1 << 20;
@@ -32,8 +33,8 @@ pub(super) struct Mappings {
     pub state: Mapped,
     inotify: Option<OwnedFd>,
     watches: HashMap<i32, FileId>,
-    /// The files' times of modification, if those were old at their last lock.
-    quiet: HashMap<FileId, SystemTime>,
+    /// The files' times of modification, if those were old at their last lock, and of their last change of status.
+    quiet: HashMap<FileId, (SystemTime, Timestamp)>,
 }
 
 impl OpenFiles {
@@ -67,15 +68,22 @@ impl OpenFiles {
     pub(super) fn has_stayed_quiet(&mut self, id: FileId) -> bool {
         let mapped = self.handles_of(id).next().filter(|_| self.files.get(&id).is_some_and(Usage::is_mapped));
         let large = mapped.and_then(|opened| opened.file.metadata().ok()).filter(|it| it.len() > SMALL_MAX);
-        let time = large.and_then(|it| it.modified().ok()).filter(|it| it.elapsed().is_ok_and(|age| age > QUIET_TIME));
+        // A writer may set the time of modification back, as `cp -p` does.
+        let times = large.and_then(|it| Some((it.modified().ok()?, (it.ctime(), it.ctime_nsec()))));
+        let time = times.filter(|it| it.0.elapsed().is_ok_and(|age| age > QUIET_TIME));
         self.mappings.quiet.retain(|id, _| self.files.contains_key(id));
         time.is_some_and(|time| self.mappings.quiet.insert(id, time) == Some(time))
     }
 
-    /// For a child, which may write on another computer.
+    /// For a child, which may write on another computer. Of read-only files, the kernel's word is taken.
     pub(super) fn doubt_mapped_files(&mut self) {
-        if self.files.values().any(Usage::is_mapped) {
-            self.mappings.state = Mapped::Changed;
+        let is_mapped = |opened: &&Opened| self.files.get(&opened.id).is_some_and(Usage::is_mapped);
+        let is_read_only = |opened: &Opened| opened.file.metadata().is_ok_and(|it| it.permissions().readonly());
+        let mut mapped = self.handles.values().filter(is_mapped).peekable();
+        match (mapped.peek().is_some(), mapped.all(is_read_only)) {
+            (false, _) => {}
+            (true, true) => self.watch_mapped_files(),
+            (true, false) => self.mappings.state = Mapped::Changed,
         }
     }
 

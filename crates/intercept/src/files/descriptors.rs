@@ -153,14 +153,14 @@ impl Files {
             self.bind(0, Description::new(Backing::Input(VecDeque::new()), libc::O_RDONLY)).ok();
         }
         let mut updates_any = false;
-        // Programs open few files before MPI_Init, and the lowest numbers are given out first.
-        for descriptor in (0..32).filter_map(|number| borrowed(number).ok()) {
+        for descriptor in (0..super::outputs::DESCRIPTORS_MAX).filter_map(|number| borrowed(number).ok()) {
             let Ok(flags) = rustix::fs::fcntl_getfl(descriptor) else { continue };
             let is_named_file =
                 |stat: rustix::fs::Stat| FileType::from_raw_mode(stat.st_mode).is_file() && stat.st_nlink > 0;
             if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && rustix::fs::fstat(descriptor).is_ok_and(is_named_file)
             {
                 updates_any |= flags.contains(OFlags::RDWR);
+                flags.contains(OFlags::APPEND).then(super::machine_files::watch);
                 let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
                 let path = std::fs::read_link(link).unwrap_or_default();
                 self.report(format!(

@@ -6,6 +6,7 @@
 pub(crate) mod changes;
 mod folders;
 mod reads;
+mod writers;
 mod writes;
 
 use holdfast_files::client::{Client, Direct, Link};
@@ -24,10 +25,11 @@ use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use super::borrowed;
 use super::decode::Call;
-use super::names::{Name, NameOperation};
+use super::names::{Name, NameOperation, Verdict};
 use super::places::{Place, Places, is_bytecode, is_within, last_part, tidy};
 use crate::Kind;
 use crate::kernel::{self, Plain};
+use changes::Use;
 use folders::{Folder, Listed};
 pub(super) use writes::is_output;
 use writes::{has_written_outputs, is_for_writing};
@@ -155,16 +157,14 @@ pub(crate) fn is_on() -> bool {
     SERVED.load(Relaxed) != 0
 }
 
-/// The result of the call, unless it is the kernel's.
-pub(super) fn serve(call: Call) -> Option<Result<usize>> {
-    use NameOperation::*;
-    let change = match call {
-        Call::OnName(name, Open { flags, mode }) => Some((name, Open { flags, mode })),
-        Call::OnName(name, Remove { folder }) => Some((name, Remove { folder })),
-        Call::OnName(name, Rename { from, flags }) => Some((name, Rename { from, flags })),
-        _ => None,
-    };
-    serve_thread(call).or_else(|| change.and_then(|(name, operation)| changes::check(name, &operation).err()).map(Err))
+pub(super) fn serve(call: Call) -> Result<Verdict> {
+    let checked =
+        if let Call::OnName(name, operation) = &call { Use::of(operation).map(|it| (*name, it)) } else { None };
+    match (serve_thread(call), checked) {
+        (Some(result), _) => result.map(Verdict::Done),
+        (None, Some((name, what))) => changes::check(name, what),
+        (None, None) => Ok(Verdict::Kernel),
+    }
 }
 
 fn serve_thread(call: Call) -> Option<Result<usize>> {
@@ -188,15 +188,20 @@ fn on_machine(name: Name) -> Result<rustix::fs::Stat> {
 }
 
 fn open_on_machine(name: Name, flags: c_int, mode: u32) -> Result<usize> {
-    changes::check(name, &NameOperation::Open { flags, mode })?;
-    let (folder, path) = (folder_of(name)?.as_raw_fd() as usize, CString::new(name.text).or(Err(Errno::INVAL))?);
+    let path = match changes::check(name, Use::Open(flags))? {
+        Verdict::KernelAt { path, .. } => path,
+        _ => CString::new(name.text).or(Err(Errno::INVAL))?,
+    };
+    let folder = folder_of(name)?.as_raw_fd() as usize;
     let arguments = [folder, path.as_ptr() as usize, flags as usize, mode as usize, 0, 0];
     // SAFETY: the path is a C string.
     unsafe { crate::kernel::call(libc::SYS_openat, arguments) }
 }
 
 fn remove_on_machine(name: Name, is_folder: bool) -> Result<()> {
-    changes::check(name, &NameOperation::Remove { folder: is_folder })?;
+    if !is_folder {
+        changes::check(name, Use::Remove)?;
+    }
     let flags = if is_folder { rustix::fs::AtFlags::REMOVEDIR } else { rustix::fs::AtFlags::empty() };
     rustix::io::retry_on_intr(|| rustix::fs::unlinkat(folder_of(name)?, name.text, flags))
 }
@@ -377,6 +382,7 @@ impl Early {
             && has_tag
             && source.ends_with(b".py")
             && module(&source) == module(text)
+            && !crate::python::is_outside_import()
     }
 
     fn on_code(&mut self, given: Name, name: &[u8], operation: &NameOperation) -> Option<Result<usize>> {

@@ -90,7 +90,7 @@ fn finish(filter: u64, is_stream_closed: bool) -> Result<usize> {
     if matches!(answer, Err(Errno::SRCH)) {
         files.lose_filter(filter);
     }
-    files.refresh_mappings(true);
+    files.refresh_mappings(true, true);
     let Filter { buffer, .. } = files.filters.running.remove(&filter).expect("just seen");
     if !is_stream_closed {
         std::mem::forget(buffer);

@@ -18,8 +18,10 @@ const PAGE: usize = 4096;
 const PIECE: u64 = 1 << 20;
 /// Above the descriptors that the program gets.
 const COPIES_FROM: c_int = 1012;
-/// Each watched mapping may cost a wait after every message. Beyond so many, only those are watched whose file has a writer.
-const WATCHED_MAX: usize = 16;
+/// Each watched mapping takes a descriptor here and at the launcher. Beyond so many, only those are watched whose file has a writer.
+const WATCHED_MAX: usize = 80;
+/// So many of them, if their files are not read-only, each cost a wait after every file call.
+const POLLED_MAX: usize = 16;
 /// After so many such waits the user is told of them.
 const WAITS_UNSAID: u64 = 4096;
 
@@ -32,6 +34,8 @@ pub(super) struct Followed {
     watched: Option<(Handle, u64)>,
     /// It is watched even while no other rank has the file open for writing.
     expects_writers: bool,
+    /// It is looked at after a file call even if no reply has said that a mapped file may have changed.
+    is_polled: bool,
     /// The last view has found another writer, or a change that the copy lacks. That writer may not mark its messages.
     is_due: bool,
     looks: u64,
@@ -83,7 +87,7 @@ impl Files {
     pub(super) fn follow_writes(&mut self, handle: Handle, path: &[u8], range: Range<u64>, copy: &OwnedFd) {
         let (id, (changes, has_writer)) = (self.client.id_of(handle), self.client.others_at(handle));
         // On another thread, scheduling would decide after which message the looks begin.
-        let may_change = holdfast_rank::recording() && self.client.status(handle).is_ok_and(|it| it.mode & 0o222 != 0);
+        let may_change = holdfast_rank::recording();
         if !may_change && !has_writer && !self.client.writes(id) {
             return;
         }
@@ -92,6 +96,9 @@ impl Files {
         if !expects_writers && !has_writer && !self.client.writes(id) {
             return self.report(format!("has over {WATCHED_MAX} files mapped; the further ones miss later writes"));
         }
+        let is_polled = expects_writers
+            && self.mappings.iter().filter(|it| it.is_polled).count() < POLLED_MAX
+            && self.client.status(handle).is_ok_and(|it| it.mode & 0o222 != 0);
         let Ok(copy) = rustix::io::fcntl_dupfd_cloexec(copy, COPIES_FROM) else {
             return self.report("has mappings that miss later writes to their files; raise `ulimit -n`".into());
         };
@@ -102,7 +109,17 @@ impl Files {
         watched.inspect(|_| holdfast_rank::arm_after_receive());
         let is_due = !expects_writers || self.client.others_at(handle) != (changes, false);
         let watched = watched.map(|handle| (handle, changes));
-        self.mappings.push(Followed { id, range, copy, watched, expects_writers, is_due, looks: 0, waits: 0 });
+        self.mappings.push(Followed {
+            id,
+            range,
+            copy,
+            watched,
+            expects_writers,
+            is_polled,
+            is_due,
+            looks: 0,
+            waits: 0,
+        });
     }
 
     /// That is recorded, since any thread may have unmapped them.
@@ -157,25 +174,25 @@ impl Files {
         let is_marked = holdfast_rank::marks_messages();
         let asked = self.mappings.iter_mut().filter(|it| it.watched.is_some() && (it.is_due || is_marked));
         asked.for_each(|it| it.waits += 1);
-        if self.mappings.iter().any(|it| it.expects_writers && it.waits == WAITS_UNSAID) {
+        if self.mappings.iter().any(|it| it.is_polled && it.waits == WAITS_UNSAID) {
             self.report(
                 "asks after each message whether a file that it has mapped has changed, which is slow. If it never does, \
                  make it read-only (chmod a-w)"
                     .into(),
             );
         }
-        self.refresh_mappings(is_marked);
+        self.refresh_mappings(is_marked, false);
     }
 
-    /// Unless any file `may_have_changed`, it asks only about those that have a writer.
-    pub(super) fn refresh_mappings(&mut self, may_have_changed: bool) {
+    /// It asks about the files that have a writer; `and_polled` about those too; and about all if any `may_have_changed`.
+    pub(super) fn refresh_mappings(&mut self, may_have_changed: bool, and_polled: bool) {
         if self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
             self.forget_unmapped();
         }
-        for Followed { range, copy, watched, expects_writers, is_due, looks, .. } in &mut self.mappings {
+        for Followed { range, copy, watched, expects_writers, is_polled, is_due, looks, .. } in &mut self.mappings {
             let Some((handle, seen)) = *watched else { continue };
             *looks += 1;
-            if !*is_due && !may_have_changed {
+            if !(*is_due || may_have_changed || and_polled && *is_polled) {
                 holdfast_rank::arm_after_receive();
                 continue;
             }

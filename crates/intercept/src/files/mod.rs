@@ -195,7 +195,7 @@ impl Drop for Entered {
         if self.replies.is_some_and(|before| before != self.client.replies() && !self.mappings.is_empty())
             && holdfast_rank::recording()
         {
-            self.refresh_mappings(true);
+            self.refresh_mappings(holdfast_rank::marks_messages(), true);
         }
         match self.files.as_mut().filter(|files| self.is_in_order && files.client.is_unsettled()) {
             // Scheduling would decide which send finds this thread's writes.
@@ -253,7 +253,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::L
 ///
 /// # Safety
 /// The arguments must be valid for the call.
-pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Result<usize> {
+pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
     // SAFETY: the caller says so.
     if let Some(result) = unsafe { children::dispatch(number, arguments) } {
         return result;
@@ -262,7 +262,7 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
     let call = unsafe { decode::decode(number, arguments) };
     if early::is_on() {
         // SAFETY: the caller says so.
-        return call.and_then(early::serve).unwrap_or_else(|| unsafe { kernel::call(number, arguments) });
+        return unsafe { carry_out(call.map_or(Ok(Verdict::Kernel), early::serve)?, number, arguments) };
     }
     machine_files::check(number, arguments);
     call.iter().for_each(children::before_call);
@@ -293,13 +293,11 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
         Some((Call::Fails(error), _)) => return Err(error),
         None => Verdict::Kernel,
     };
-    match &verdict {
-        Verdict::Done(result) => return Ok(*result),
-        Verdict::Kernel => {}
-        Verdict::KernelAt { argument, path } => arguments[*argument] = path.as_ptr() as usize,
+    if let Verdict::Done(result) = verdict {
+        return Ok(result);
     }
-    // SAFETY: the caller says so, and a path that was put in is a C string that outlives the call.
-    let result = unsafe { kernel::call(number, arguments) }?;
+    // SAFETY: the caller says so.
+    let result = unsafe { carry_out(verdict, number, arguments) }?;
     let status = match number {
         libc::SYS_fstat => arguments[1],
         libc::SYS_newfstatat => arguments[2],
@@ -308,6 +306,18 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
     // SAFETY: the kernel has just filled that structure.
     structures::make_repeatable(unsafe { &mut *(status as *mut libc::stat) }, arguments[0] as libc::c_int);
     Ok(result)
+}
+
+/// # Safety
+/// The arguments must be valid for the call.
+unsafe fn carry_out(verdict: Verdict, number: c_long, mut arguments: Arguments) -> Result<usize> {
+    match &verdict {
+        Verdict::Done(result) => return Ok(*result),
+        Verdict::Kernel => {}
+        Verdict::KernelAt { argument, path } => arguments[*argument] = path.as_ptr() as usize,
+    }
+    // SAFETY: the caller says so, and a path that was put in is a C string that outlives the call.
+    unsafe { kernel::call(number, arguments) }
 }
 
 /// Waits until writes to files that other ranks share have been made.
@@ -334,7 +344,11 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     let code = if children::finish(code == 0) { code } else { 1 };
     let code = if !filters::close_all() && code == 0 { 1 } else { code };
     enter().map_or(code, |mut files| {
-        let code = if code == 0 && !(files.finish_scratch() && files.finish_strays()) { 1 } else { code };
+        let code = if code == 0 && !(files.finish_scratch() && files.finish_strays() && machine_files::finish()) {
+            1
+        } else {
+            code
+        };
         files.client.unlock_all();
         files.finish_script(code)
     })
@@ -381,7 +395,7 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
     let Files { client, folder, environment, .. } = &mut *files;
     let answer = client.request(&Request::Run { command, folder, variables: environment.changes() });
-    files.refresh_mappings(true);
+    files.refresh_mappings(true, true);
     drop(files);
     Some(answer.map(print_output))
 }

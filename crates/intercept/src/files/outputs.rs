@@ -9,14 +9,14 @@ use libc::c_int;
 use rustix::fs::{FileType, FlockOperation, Mode, OFlags, Stat};
 use rustix::io::{Errno, FdFlags, Result};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::Mutex;
 
 use super::descriptors::Operation;
 use super::names::{NameOperation, shown};
-use super::places::last_part;
+use super::places::{Place, is_within, last_part};
 use super::{Files, borrowed, early};
 use crate::Kind;
 
@@ -48,6 +48,9 @@ pub(super) struct Opened {
 
 /// By device and inode. Each may have been closed since.
 static OPENED: Mutex<BTreeMap<(u64, u64), Opened>> = Mutex::new(BTreeMap::new());
+
+/// Those that it has emptied, or made exclusively, and so takes for its own.
+static EMPTIED: Mutex<BTreeSet<(u64, u64)>> = Mutex::new(BTreeSet::new());
 
 /// A file that is open as the process joins.
 #[derive(Serialize, Deserialize)]
@@ -100,6 +103,9 @@ fn modified(status: &Stat) -> Timestamp {
 
 pub(super) fn note(descriptor: c_int, mut opened: Opened) {
     let Some(id) = id_of(descriptor) else { return };
+    if opened.flags & (libc::O_TRUNC | libc::O_EXCL) != 0 {
+        EMPTIED.lock().expect("a panic aborts").insert(id);
+    }
     let mut all = OPENED.lock().expect("a panic aborts");
     opened.is_new |= all.get(&id).is_some_and(|earlier| earlier.is_new && earlier.path == opened.path);
     all.insert(id, opened);
@@ -143,7 +149,7 @@ fn examine(descriptors: &[c_int], opened: Opened) -> Option<Output> {
     (are_duplicates(descriptors).ok()? && (flags_of(first).ok()?.bits() as c_int ^ flags) & libc::O_ACCMODE == 0)
         .then_some(())?;
     // It may have been renamed or removed; or be what a replay has in its place.
-    let now = rustix::fs::readlink(format!("/proc/self/fd/{first}"), []).ok()?.into_bytes();
+    let now = path_of(first)?;
     (last_part(&now) == last_part(&opened.path) || now.starts_with(b"/memfd:")).then_some(())?;
     let file = borrowed(first).ok()?;
     let status = rustix::fs::fstat(file).ok().filter(|it| flags & libc::O_RDWR == 0 || !is_mapped(it.st_ino))?;
@@ -187,6 +193,24 @@ fn still_open(mut opened: BTreeMap<(u64, u64), Opened>) -> (Vec<Output>, bool) {
     (outputs, is_complete)
 }
 
+fn path_of(descriptor: c_int) -> Option<Vec<u8>> {
+    Some(rustix::fs::readlink(format!("/proc/self/fd/{descriptor}"), []).ok()?.into_bytes())
+}
+
+/// The machine's files of which a copy would do, by descriptor, path and inode. Through any other, ranks may tell each other things.
+fn staying() -> Vec<(c_int, Vec<u8>, u64)> {
+    let emptied = EMPTIED.lock().expect("a panic aborts");
+    let ids = Vec::from_iter((0..DESCRIPTORS_MAX).filter_map(|number| Some((number, id_of(number)?))));
+    let only_writes = |number| flags_of(number).is_ok_and(|it| it & OFlags::ACCMODE == OFlags::WRONLY);
+    let is_own = |id: &(u64, u64)| emptied.contains(id) || ids.iter().all(|it| it.1 != *id || only_writes(it.0));
+    let has_name = |number| borrowed(number).and_then(rustix::fs::fstat).is_ok_and(|it| it.st_nlink > 0);
+    let own = ids.iter().filter(|(number, id)| is_own(id) && has_name(*number));
+    // No other process can make a file in this one's scratch folder.
+    let scratch = holdfast_rank::scratch_dir();
+    let outside = |number| path_of(number).filter(|path| !is_within(path, scratch.as_os_str().as_bytes()));
+    own.filter_map(|(number, id)| Some((*number, outside(*number)?, id.1))).collect()
+}
+
 fn may_be_left_unwritten(opened: &Opened) -> bool {
     opened.is_in_workspace && (opened.is_new || early::is_output(opened.flags))
 }
@@ -219,6 +243,19 @@ impl Files {
                 holdfast_rank::abort(1, &format!("rank {rank} cannot hand {name} over to the launcher: {error}"));
             }
         }
+        self.find_local_files();
+    }
+
+    /// Has checkpoints hold the files that stay, if the launcher lacks them: no other machine may have them either.
+    fn find_local_files(&mut self) {
+        let staying = holdfast_rank::outcome_bytes(Kind::MachineFile as u8, || frame(&staying()));
+        let mut staying: Vec<(c_int, Vec<u8>, u64)> = script::receive(&staying[..]).expect("it was recorded so");
+        staying.retain(|(_, path, inode)| {
+            self.places.of(path) == Place::Job
+                && !self.client.status_at(path, true).is_ok_and(|it| it.id.inode == *inode)
+        });
+        // A replay's may have other names.
+        holdfast_rank::set_local_files(staying.iter().filter_map(|it| path_of(it.0)).collect());
     }
 
     fn write_again(&mut self, output: &Output) -> Result<()> {

@@ -10,7 +10,7 @@ use super::names::shown;
 use super::places::is_bytecode;
 
 /// Holdfast's own names in that folder, beside those that count the starts of a program.
-const OWN: [&[u8]; 7] = [b".", b"..", b"wrapper", b"program", b"replay", b"repeated", b"joining"];
+const OWN: [&[u8]; 8] = [b".", b"..", b"changed", b"wrapper", b"program", b"replay", b"repeated", b"joining"];
 
 /// Whether this very process has found [`Files::stray`], so that a later look can show that it has been removed.
 static IS_HERE: AtomicBool = AtomicBool::new(false);

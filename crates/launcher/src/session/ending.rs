@@ -39,6 +39,11 @@ impl Session {
         if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none())
             && if self.exits.is_aborted() { self.has_last_writes(now) } else { !self.files.awaits_background() }
         {
+            let ending = self.files.broken_lock().filter(|_| ending.code == 0).map_or(ending, |name| {
+                Ending::failure(format!(
+                    "another process has had a rank's lock on {name}, so updates of it may be lost"
+                ))
+            });
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
             match self.make_durable() {
                 Ok(()) => self.end(ending),

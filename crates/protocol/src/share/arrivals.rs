@@ -60,6 +60,7 @@ impl Share {
             replay: journal.rope_from(manifest.journal),
             polled: tip.polled,
             replays: Tenant::replays(context, post.epoch),
+            is_moved: post.origin == Origin::Move,
         };
         if let Err(reason) = host.start(start) {
             self.restores.insert(rank, Restore::unfit(rank, post.epoch, reason));
