@@ -2,6 +2,12 @@
 
 **How it showed.** A rank exited with 3 after `MPI_Finalize`, and its child's later output never came. MPICH waits for that child. Both give code 3.
 
-**Cause.** The agent kills the process group of a rank that has not ended well (`agent/src/job/process.rs`), and the exit passes on only what has been written until then.
+**Cause.** The agent killed the process group of a rank that had not ended well (`agent/src/job/process.rs`), and the exit passed on only what had been written until then.
 
-**Open.** The code tells of the failure. `tests/bugs/process/failed-rank-cuts-child-off.py` is expected to fail.
+**Fix.** Both treat any exit after `MPI_Finalize` alike, whatever its code. A rank that must cut its children off ([M52](m52-child-awaits-its-rank.md)) now kills them itself.
+
+**Test.** `tests/bugs/process/failed-rank-cuts-child-off.py`.
+
+**Cost.** A daemon that keeps such a rank's stdout holds the job, as under MPICH.
+
+**Limits.** A local pool whose job has failed still ends, as it closes, a child that leads a process group of its own and has neither stdout nor stderr. It cannot tell that from a script of the job's.

@@ -81,11 +81,11 @@ impl Child {
         self.status.is_none() && matches!(waitid(WaitId::Pid(self.pid), options), Ok(Some(_)))
     }
 
-    /// Whether it has ended with code 0, if it has ended. Its id stays taken.
-    pub fn has_succeeded(&self) -> Option<bool> {
+    /// Whether it has exited rather than been killed, if it has ended. Its id stays taken.
+    pub fn has_exited(&self) -> Option<bool> {
         let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
         let ended = self.status.is_none().then(|| waitid(WaitId::Pid(self.pid), options))?.ok()??;
-        Some(ended.exit_status() == Some(0))
+        Some(ended.exited())
     }
 
     /// How it ended, if it has.

@@ -207,14 +207,14 @@ impl Process {
     }
 
     pub fn has_ended(&self) -> bool {
-        matches!(&self.state, State::Alive { child, .. } if child.has_succeeded().is_some())
+        matches!(&self.state, State::Alive { child, .. } if child.has_exited().is_some())
     }
 
     /// The status and id of a child that has ended, and whose notes have been read. What it has left running is killed unless
-    /// it has ended well. Then, as under `mpiexec`, this gives none while anything still has its stdout or stderr.
+    /// it has exited after `MPI_Finalize`. Then, as under `mpiexec`, this gives none while anything still has its stdout or stderr.
     pub fn reap(&mut self, job: JobId, services: &Services) -> Option<(ExitStatus, u32)> {
         let State::Alive { child, .. } = &mut self.state else { return None };
-        if child.has_succeeded()? && self.finalized && self.abort.is_none() {
+        if child.has_exited()? && self.finalized && self.abort.is_none() {
             self.pipes.iter().all(|(_, pipe)| has_no_writer(pipe)).then_some(())?;
             // The job may be paused.
             signal_group(child, Signal::CONT);

@@ -338,10 +338,11 @@ pub(crate) fn refresh_mappings() {
 /// The code to end with, once the script that started the program has run to its end.
 pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     // A thread that fails must not wait for another, which may be blocked in MPI for ever.
-    if code != 0 && !holdfast_rank::recording() {
+    let ends_well = code == 0 || holdfast_rank::is_finalized();
+    if !ends_well && !holdfast_rank::recording() {
         return code;
     }
-    let code = if children::finish(code == 0) { code } else { 1 };
+    let code = if !children::finish(ends_well) && code == 0 { 1 } else { code };
     let code = if !filters::close_all() && code == 0 { 1 } else { code };
     enter().map_or(code, |mut files| {
         let code = if code == 0 && !(files.finish_scratch() && files.finish_strays() && machine_files::finish()) {

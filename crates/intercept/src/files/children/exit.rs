@@ -30,6 +30,7 @@ const PATIENCE: Duration = Duration::from_secs(30);
 #[derive(Clone, Copy, PartialEq)]
 enum End {
     Success,
+    /// With another code than 0, before `MPI_Finalize`.
     Failure,
     /// The process goes on as another program, with the descriptors that stay open.
     Exec,
@@ -76,7 +77,8 @@ fn leave(end: End) -> bool {
     if end != End::Exec {
         all.iter().for_each(restore_streams);
     }
-    let is_whole = !ends_well || await_children(&mut all, end);
+    let ids = Vec::from_iter(monitors(&mut all).map(|monitor| monitor.pid));
+    let is_whole = !ends_well || await_children(&mut all, &ids, end);
     let mut open = Vec::new();
     if ends_well {
         unwatched::close_all();
@@ -90,7 +92,11 @@ fn leave(end: End) -> bool {
     all.iter_mut().for_each(Child::pass_on_output);
     // The monitors may still be on their stacks.
     std::mem::forget(all);
-    is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)))
+    let is_whole = is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)));
+    if !(ends_well && is_whole) {
+        starts::kill_left_running(&ids);
+    }
+    is_whole
 }
 
 /// Takes back the streams that the program has since led into a child, such as `tee`, for what the exit has yet to print.
@@ -110,8 +116,7 @@ fn monitors(all: &mut [Child]) -> impl Iterator<Item = &mut Monitor> {
     all.iter_mut().flat_map(|child| &mut child.monitor)
 }
 
-fn await_children(all: &mut [Child], end: End) -> bool {
-    let ids: Vec<pid_t> = monitors(all).map(|monitor| monitor.pid).collect();
+fn await_children(all: &mut [Child], ids: &[pid_t], end: End) -> bool {
     let (pipes, has_handled_ends) = with_children(|children| (children.pipes.clone(), children.has_handled_ends));
     let scratch = holdfast_rank::scratch_dir();
     let lacks_directory =
@@ -128,8 +133,8 @@ fn await_children(all: &mut [Child], end: End) -> bool {
     let (began, mut is_said) = (now(), false);
     loop {
         let has_printers = monitors(all).any(Monitor::has_printers)
-            || has_handled_ends && has_real_children() && starts::has_printing_child(&ids);
-        if !has_printers && !starts::has_left_running(&ids) && !misses_file(all, &mut missing) {
+            || has_handled_ends && has_real_children() && starts::has_printing_child(ids);
+        if !has_printers && !starts::has_left_running(ids) && !misses_file(all, &mut missing) {
             return true;
         }
         let (waited, is_guarded) = (now() - began, monitors(all).any(Monitor::is_guarding));

@@ -4,8 +4,9 @@ use holdfast_files::wire::{frame, script};
 use holdfast_rank::{earlier_record, leave_record};
 use rustix::fs::{Dir, FileType, Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, getpgrp, getpid, test_kill_process_group};
+use rustix::process::{Pid, Signal, getpgrp, getpid, kill_process, test_kill_process_group};
 use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -107,6 +108,20 @@ pub(super) fn has_left_running(monitors: &[i32]) -> bool {
     let (files, rank) = (enter_out_of_turn(), getpid().as_raw_pid());
     files.is_some()
         && processes().any(|it| it.group == rank && it.id != rank && !it.is_zombie && !monitors.contains(&it.id))
+}
+
+/// Kills all else in the rank's group, which the agent does only before `MPI_Finalize`. One of the `monitors` might have the heap's lock.
+pub(super) fn kill_left_running(monitors: &[i32]) {
+    let Some(_files) = enter_out_of_turn() else { return };
+    let (rank, mut seen) = (getpid().as_raw_pid(), BTreeSet::from_iter(monitors.iter().copied()));
+    // Any of them may have started another meanwhile.
+    loop {
+        let new = Vec::from_iter(processes().filter(|it| it.group == rank && it.id != rank && seen.insert(it.id)));
+        if new.is_empty() {
+            return;
+        }
+        new.iter().filter_map(|it| Pid::from_raw(it.id)).for_each(|pid| _ = kill_process(pid, Signal::KILL));
+    }
 }
 
 /// Whether a child other than these `monitors` has the rank's stdout or stderr for one of its own.
