@@ -22,9 +22,14 @@ No replay repeats that point, so the rank cannot take over the position. A used 
 The tests are `unwatched-child-cannot-write.sh` and `unwatched-child-uses-open-file.py`. The cost is that such a child that only reads stops the job if the file is written before it is gone.
 Its `pwrite` arrives as if it had opened the file itself, and the rank's caches are not doubted for it.
 
-**Open.** The write still fails, and only the child is told, in two cases. The kernel refuses it before it touches the file, so the rank has nothing to look at. A file that takes it was tried for each.
+**Third fix** (`children/refusals.rs`). In the two cases below the kernel refuses the call, and only the child was told. Now the library in the child marks that descriptor, and the job stops when the child is collected, or at the exit.
+That holds for writes, and for `pread`, `ftruncate` and `SEEK_SET` on a pipe. The tests are `child-cannot-pwrite-at-end.py` and `childs-refused-write-goes-unnoticed.py`.
+The cost is that a child which tries such a call and then does without it stops the job too.
 
-- The rank is at the file's end, so that the child has a pipe, and it uses `pwrite` (`child-cannot-pwrite-at-end.py`). With the machine's file in place of the pipe that script passed, but two programs that work were stopped:
+**Open.** Those calls still fail, and go unnoticed in a child without the library (`bare-childs-write-is-refused.py`). Only a seccomp filter on every child would show them, and each `pwrite` and `lseek` would then wait for the monitor,
+which ends with the rank. A relative seek is not told from a probe. A file that takes the calls was tried for each case.
+
+- The rank is at the file's end, so that the child has a pipe, and it uses `pwrite`. With the machine's file in place of the pipe that worked, but two programs that work were stopped:
   two children that write one `w+` log, and a child whose stdout is a `TemporaryFile`. Both are far more common, and a fork does not show which it is.
 - The machine's file has over 16 MiB, and is not the launcher's or cannot be written. With no limit on the copy the write stopped the job, but four forked children that never used a file of 200 MiB held 800 MiB,
   so a pool beside a large data set would exhaust the memory. A decoy costs none, but would stop the children that only read, which work.
@@ -34,4 +39,4 @@ A process that outlives the child that has started it is not watched.
 **Rejected.** Giving the file back to the machine when a child starts, or undoing the fix of M132. Any log or database that is open beside a child would be unprotected again.
 
 **Attacked** with children that append, seek and map. A write through a mapping of a copy was lost unnoticed ([M372](m372-mapped-write-to-a-copy.md), fixed).
-A child that has a pipe, since its rank is at the file's end, cannot seek either.
+A child that had a pipe, since its rank was at the file's end, could not seek, and wrote in the wrong place with code 0; the third fix covers that.

@@ -14,7 +14,8 @@ use crate::{clocks, files, from_program, hardware, identity, pipes, random, wait
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
     files::children::prepare_if_child();
     // SAFETY: the caller says so.
-    unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) }
+    let result = unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) };
+    result.inspect_err(|error| files::children::note_failure(number, arguments, *error))
 }
 
 /// # Safety

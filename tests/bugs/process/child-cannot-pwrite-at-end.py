@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M340. Expected to fail.
+# Bug M340.
 """A child's pwrite while its rank is at the file's end must arrive, or else the job must fail."""
 import sys
 sys.dont_write_bytecode = True

@@ -90,6 +90,7 @@ fn leave(end: End) -> bool {
         }
     }
     all.iter_mut().for_each(Child::pass_on_output);
+    all.iter().filter(|_| ends_well).for_each(Child::check_refusals);
     // The monitors may still be on their stacks.
     std::mem::forget(all);
     let is_whole = is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)));

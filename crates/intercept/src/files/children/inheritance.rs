@@ -15,7 +15,7 @@ use super::destination::Destination;
 use super::guard::{self, Guard};
 use super::monitor::{self, Monitor, Output};
 use super::updates::Update;
-use super::{Child, Way};
+use super::{Child, Way, refusals};
 use crate::files::descriptors::{is_ours, on_placeholder};
 use crate::files::names::shown;
 use crate::files::places::Places;
@@ -190,6 +190,7 @@ impl Inventory {
         for destination in destinations {
             let (reader, writer) = pipe_with(PipeFlags::CLOEXEC)?;
             rustix::io::ioctl_fionbio(&reader, true)?;
+            destination.file().inspect(|_| refusals::watch(&writer));
             replacements.push((set_aside(writer)?, destination.numbers.clone()));
             outputs.push(Output::new(reader.as_raw_fd(), destination.stream().is_some(), destination.is_stderr()));
             monitors_ends.push(reader);

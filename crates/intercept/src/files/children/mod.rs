@@ -9,6 +9,7 @@ mod exit;
 mod guard;
 mod inheritance;
 mod monitor;
+mod refusals;
 mod starts;
 mod transcript;
 mod unwatched;
@@ -37,6 +38,7 @@ pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
+pub(crate) use refusals::note_failure;
 pub(crate) use unwatched::close_ended;
 pub(super) use writes::{Closed, before_call, before_process};
 
@@ -366,6 +368,7 @@ fn collect(pid: pid_t) {
         child.updates.extend(with_children(|children| children.take_updates(pid)));
         child.updates.drain(..).for_each(|update| update.finish(child.thread == this_thread()));
         child.pass_on_output();
+        child.check_refusals();
         // What it has left running may write more.
         if child.monitor.as_ref().is_some_and(Monitor::may_have_more) {
             note_other_channel();
@@ -385,6 +388,19 @@ fn collect(pid: pid_t) {
 }
 
 impl Child {
+    /// Stops the job if it has taken one of its pipes for the file that the rank has.
+    fn check_refusals(&self) {
+        if let Some(index) = self.monitor.as_ref().and_then(Monitor::refusing_pipe) {
+            let problem = "by position, but has only a pipe in its place";
+            let advice = "The job is stopped, since its answer could be wrong; let the child open the file";
+            let file = self.destinations[index].shown();
+            holdfast_rank::abort(
+                1,
+                &format!("a child process has used its rank's open file {file} {problem}. {advice}"),
+            );
+        }
+    }
+
     fn pass_on_output(&mut self) {
         let mut gathered = self.monitor.as_mut().map(Monitor::take_output).unwrap_or_default().into_iter();
         // Only a child that has run has a monitor, and that has passed stderr on already.

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use super::guard::{self, Guard};
 use super::inheritance::RUNTIME;
+use super::refusals::has_pipe_refused;
 use super::transcript::BYTES_MAX;
 use crate::files::descriptors::on_placeholder;
 use crate::files::{borrowed, write_all};
@@ -58,13 +59,15 @@ pub(super) struct Output {
     /// Then its bytes are passed on at once.
     is_stderr: bool,
     is_open: AtomicBool,
+    has_refused: AtomicBool,
     /// Reached only [`exclusively`].
     bytes: UnsafeCell<Vec<u8>>,
 }
 
 impl Output {
     pub fn new(pipe: RawFd, is_stream: bool, is_stderr: bool) -> Output {
-        Output { pipe, file: None, is_stream, is_stderr, is_open: true.into(), bytes: UnsafeCell::default() }
+        let (is_open, has_refused) = (true.into(), false.into());
+        Output { pipe, file: None, is_stream, is_stderr, is_open, has_refused, bytes: UnsafeCell::default() }
     }
 
     fn with_bytes<T>(&self, act: impl FnOnce(&mut Vec<u8>) -> T) -> T {
@@ -86,6 +89,7 @@ impl Output {
                 }
             }
         }
+        self.has_refused.fetch_or(!self.is_stream && has_pipe_refused(self.pipe), SeqCst);
     }
 }
 
@@ -227,8 +231,15 @@ impl Monitor {
         pipes
     }
 
+    /// The index of an output on which a call has failed that would work on its file.
+    pub fn refusing_pipe(&self) -> Option<usize> {
+        self.shared.outputs.iter().position(|output| output.has_refused.load(SeqCst))
+    }
+
     pub fn is_spent(&mut self) -> bool {
-        self.has_ended() && self.shared.outputs.iter().all(|output| output.with_bytes(|bytes| bytes.is_empty()))
+        self.has_ended()
+            && self.refusing_pipe().is_none()
+            && self.shared.outputs.iter().all(|output| output.with_bytes(|bytes| bytes.is_empty()))
     }
 }
 

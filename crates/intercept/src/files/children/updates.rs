@@ -13,8 +13,8 @@ use std::rc::{Rc, Weak};
 
 use super::decoy::clear_times;
 use super::inheritance::{FORKED_COPY_MAX, Input, set_aside};
-use super::observe;
 use super::starts::await_tick_after;
+use super::{observe, refusals};
 use crate::files::descriptors::Description;
 use crate::files::names::shown;
 use crate::files::{enter, write_all};
@@ -28,6 +28,8 @@ pub(super) struct Update {
     file: Option<(OwnedFd, Version)>,
     /// If that is a copy, its checksum then.
     copy: Option<u64>,
+    /// The child's open file, if it can have neither the launcher's nor a copy.
+    read_only: Option<OwnedFd>,
 }
 
 /// The size, and the time of the last write.
@@ -53,7 +55,7 @@ fn checksum(file: &OwnedFd) -> Result<u64> {
 impl Update {
     pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
         let start = description.borrow().position.unwrap_or(0);
-        Update { description: Rc::downgrade(description), path, start, file: None, copy: None }
+        Update { description: Rc::downgrade(description), path, start, file: None, copy: None, read_only: None }
     }
 
     /// What the child gets in place of `readable`, which it could only read.
@@ -68,7 +70,11 @@ impl Update {
             Input::Copied(contents) => self.copy_of(contents),
             _ => return readable,
         };
-        let Ok((own, childs)) = opened.and_then(|file| Ok((set_aside(&file)?, file))) else { return readable };
+        let Ok((own, childs)) = opened.and_then(|file| Ok((set_aside(&file)?, file))) else {
+            refusals::watch(&readable);
+            self.read_only = set_aside(&readable).ok();
+            return readable;
+        };
         let before = version(&childs);
         // Another child may just have written it, and this one's write must give it another time.
         before.inspect(|&(_, seconds, rest)| {
@@ -110,6 +116,9 @@ impl Update {
     }
 
     fn lost_write(&self) -> Option<String> {
+        if self.read_only.as_ref().is_some_and(refusals::has_file_refused) {
+            return Some(self.explain("and its write has failed, since its machine cannot write that"));
+        }
         let (sum, (file, _)) = self.copy.zip(self.file.as_ref())?;
         // A write through a mapping may leave the time of the last write alone, but the mapping counts as an access.
         let is_used = rustix::fs::fstat(file).is_ok_and(|it| it.st_atime != 0);
@@ -125,7 +134,7 @@ impl Update {
     }
 
     pub fn close(&mut self) {
-        self.file = None;
+        (self.file, self.read_only) = (None, None);
     }
 
     /// Stops the job if the child has written a copy.
