@@ -101,7 +101,10 @@ interpose! {
     fn getppid() -> pid_t = |_| first_pid(&PARENT, || rustix::process::Pid::as_raw(rustix::process::getppid()), |pid| pid);
 
     fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int =
-        |real| real(to_kernel(pid), signal, value);
+        |real| {
+        (!from_program()).then(|| files::children::before_signal(pid, signal));
+        real(to_kernel(pid), signal, value)
+    };
 }
 
 /// A handler runs within this call, and may never return, so only the part before it is on the second stack.

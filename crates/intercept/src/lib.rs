@@ -4,7 +4,8 @@
 //! name, which preloading makes win. Thin wrappers of system calls are *redirected*: once the process has attached,
 //! their entry points in libc jump to `system_calls`, which also catches libc's calls to itself, as from stdio.
 //! In a process that never attaches, such as a script's helper, the first kind pass through, and of the second there are
-//! only the writes and the calls by position. A rank's first process has those on names from its start (`files::early`).
+//! only the writes, the calls by position and `kill`.
+//! A rank's first process has those on names from its start (`files::early`).
 
 mod callers;
 mod children;

@@ -208,11 +208,11 @@ pub(crate) fn install_early() -> Result<(), String> {
 }
 
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
-/// And its rank must hear if a call fails on what it has in place of a job's file.
+/// And its rank must hear if a call fails on what it has in place of a job's file, or if it sends a signal.
 pub(crate) fn install_for_writes() {
-    let wanted = [c"write", c"writev", c"pwrite", c"pwritev", c"pwritev2", c"pread", c"lseek", c"ftruncate"];
-    let is_write = |names: &[&CStr]| wanted.contains(&names[0]);
-    redirect(&Vec::from_iter(on_descriptors().into_iter().filter(|(names, _)| is_write(names)))).ok();
+    let wanted = [c"write", c"writev", c"pwrite", c"pwritev", c"pwritev2", c"pread", c"lseek", c"ftruncate", c"kill"];
+    let all = on_descriptors().into_iter().chain(on_processes());
+    redirect(&Vec::from_iter(all.filter(|(names, _)| wanted.contains(&names[0])))).ok();
 }
 
 fn redirect(table: &Table) -> Result<(), String> {

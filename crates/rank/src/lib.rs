@@ -38,7 +38,7 @@ pub use holdfast_image::{entry_point, has_started_threads, open, parent_name, se
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
-pub use holdfast_shm::descriptors::STAGED_PATH;
+pub use holdfast_shm::descriptors::{STAGED_PATH, TICKET};
 pub use hooks::{
     Hooks, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading, note_told_alone,
     set_hooks, told_alone,

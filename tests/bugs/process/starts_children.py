@@ -253,11 +253,15 @@ def signalled():
     yield signal.sigtimedwait([signal.SIGUSR1], 3) is not None
 
 
-def handles_signal():
+def handles_signal(env=None):
     caught = []
     signal.signal(signal.SIGUSR1, lambda *_: caught.append(1))
-    subprocess.run("kill -USR1 $PPID", shell=True)
+    subprocess.run("kill -USR1 $PPID", shell=True, env=env)
     yield caught
+
+
+def handles_bare_signal():
+    return handles_signal({})
 
 
 def hold():

@@ -10,6 +10,7 @@ mod guard;
 mod inheritance;
 mod monitor;
 mod refusals;
+mod signals;
 mod starts;
 mod transcript;
 mod unwatched;
@@ -39,6 +40,7 @@ pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(crate) use refusals::note_failure;
+pub(crate) use signals::before_signal;
 pub(crate) use unwatched::close_ended;
 pub(super) use writes::{Closed, before_call, before_process};
 
@@ -438,6 +440,7 @@ fn end_transcript_if_last() {
     if IS_TRANSCRIBING.load(Relaxed) && (USERS_SIGNALS.into_iter().any(is_blocked) || real_time().any(is_expected)) {
         note_other_channel();
     }
+    signals::take().then(note_other_channel);
     // The program may read the rest later, when there is no transcript.
     if IS_TRANSCRIBING.load(Relaxed) {
         let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;

@@ -4,7 +4,7 @@
 //! the signal for `O_ASYNC`, which duplicates share and which does nothing by itself, and the mode of a pipe.
 
 use libc::{c_int, c_long};
-use rustix::fs::Mode;
+use rustix::fs::{FileType, Mode};
 use rustix::io::Errno;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 
@@ -37,9 +37,8 @@ pub(crate) fn note_failure(number: c_long, [descriptor, _, whence, ..]: Argument
     if is_refusal && on_placeholder(libc::SYS_fcntl, [descriptor, GET, 0]) == Ok(WATCHED as usize) {
         on_placeholder(libc::SYS_fcntl, [descriptor, SET, REFUSED]).ok();
         // Nobody else has this end of a pipe.
-        if super::inheritance::pipe_at(descriptor).is_some() {
-            borrowed(descriptor).and_then(|pipe| rustix::fs::fchmod(pipe, Mode::RWXU)).ok();
-        }
+        let is_pipe = |it: &_| rustix::fs::fstat(it).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_fifo());
+        borrowed(descriptor).ok().filter(is_pipe).inspect(|pipe| _ = rustix::fs::fchmod(pipe, Mode::RWXU));
     }
 }
 
