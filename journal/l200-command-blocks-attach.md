@@ -13,7 +13,7 @@ A launcher that leaves a job which goes on no longer kills such a command. The p
 **Tests.** In `tests/bugs/power`: `command-blocks-attach.py` and `command-outlives-launcher.py`. Four ranks ran 1,200 short commands while their launcher was replaced about every half second, with and without an archive. That found [L321](l321-supervisor-without-listener.md).
 
 **Cost.** On a pool, each command has one more `fork`, a file that is not synced, and a copy of its output. The diary's format changed.
-A command that changes a file after `SIGTERM` has ended its launcher makes a `restart` from an earlier set ask for `--force`, as after `SIGKILL` ([L40](l40-restart-repeats-commands.md)).
+With an archive, a command that is about to change a file waits for the next launcher ([L40](l40-restart-repeats-commands.md)).
 
 **Open.** The refusal stays where the end is not known: after a power cut (`power-cut-amid-command.sh` is expected to fail), on another computer, and if the parent has been killed, or the command by a signal that a shutdown sends.
 It also stays if a rank's append must be taken back, which could take the command's with it; in a job launched in a home folder, whose commands need the launcher to make names; and before Linux 5.9.

@@ -10,4 +10,8 @@
 
 **Cost.** That wait, and a second check if the job has run commands on a pool.
 
-**Limits.** The wait ends after 5 s. What a command has left in the background, or has moved to another process group, is not ended.
+**Limits.** The wait ends after 5 s. What a command has moved to another process group is not ended.
+
+**Attacked** with about 90 kills of the launcher amid commands, each followed by `attach` or `restart`; no file was wrong. By reading, the wait ended with the command's first process and not with its group,
+and a local pool's commands had no records, so `restart` ran beside them. Both are mended with [L371](l371-background-killed-with-launcher.md), as is work in the background.
+`cancel` could also return while the launcher was still ending commands, and a `restart` at once said that it "still runs". With an archive it now waits for the launcher's exit, for up to 6 s.

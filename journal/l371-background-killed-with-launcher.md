@@ -4,11 +4,17 @@
 
 **Cause.** A launcher killed its commands' process groups whenever the job had not ended well, even if it went on.
 
-**Fix.** In a job without an archive they now go on, as they do after `SIGKILL` (`end_commands` in `files/src/service/handover.rs`).
+**Fix.** The command's [waiter](l200-command-blocks-attach.md) stays until the group is empty and nothing has the command's output open (`files/src/service/background.rs`). It holds the lock of a file
+among the job's records, or beside its undo log, and removes that once the work has ended by itself and is synced. Commands now have a waiter wherever another launcher may come, so also with an archive on a local pool, and in a home folder.
 
-**Test.** `tests/bugs/power/background-killed-with-launcher.py`.
+No launcher that leaves kills the work. Whichever ends the job waits for it as `mpiexec` would, and `cancel`, `restart` and any end but 0 have the waiter end it.
+A file that is left without its lock stands for work that was cut short: the next launcher names the command at once, and the job ends with 1. A restart forgets the files of commands that it runs again.
 
-**Cost.** The next launcher does not know them. So it does not wait for them, and `cancel` does not end them.
+**Tests.** In `tests/bugs/power`: `background-killed-with-launcher.py`, `archived-background-killed.sh` and `background-work-forgotten.py`.
 
-**Open.** They are still killed if the job has an archive (`archived-background-killed.sh` is expected to fail), since a `restart` would run beside them ([L370](l370-restart-beside-old-command.md)) and may start them again.
-The same holds where commands have no waiting parent ([L200](l200-command-blocks-attach.md)). A full fix would have that parent stay until the command's group is empty. That has not been built.
+**Cost.** For each command that leaves something, a process that looks every 50 ms, and a `syncfs`. One more `fork` for each command in those two kinds of job. The formats of the diary and of archived sets changed.
+A lost daemon gives code 1 even if the job did not need it.
+
+**Open.** Work that was cut short is not done again, since nothing tells how far it got. That is so after a power cut, and for what was running both at a set and when the job was cancelled.
+In a home folder it needs its launcher to make names, so any change without one counts (`background-fails-in-home.sh` is expected to fail).
+The work of filters and scripts has no waiter, and ends with its launcher as they do ([M24](m24-filters-run-late.md), [L14](l14-script-lost-with-launcher.md)). Nor is there one before Linux 5.9.

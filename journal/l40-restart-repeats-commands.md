@@ -12,7 +12,10 @@ Such calls fail once nobody listens. So the listener is a process of its own, wh
 A command that runs when a set is taken runs again from its start. If it has only appended, to files of its own, the new log inherits that. Anything else ranks and other commands may have built on,
 so the set waits until no such command runs (`launcher/src/archivist.rs`). What an earlier one has left in the background does not run again, so its changes stay.
 
-Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`: the command has changed a file without a launcher, or could not be supervised (before Linux 5.9, or under another supervisor).
+On a pool, the supervisor holds up such calls while it has no launcher. The next one connects to it and logs them, and `cancel` or `restart` ends the command where it stands (`restart-after-orphaned-command.py` in `tests/bugs/power`).
+Before that, `restart` asked for `--force` in 3 of 28 ordinary jobs under random faults. Where [appends must stay](l85-restart-cuts-others-appends.md) and a command makes them again, the job names the file and ends with 1 (`undo/doubled.rs`, `restart-doubles-appends-unnoticed.py`).
+
+Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`: the command has changed a file without a launcher, on a local pool or in the background, or could not be supervised (before Linux 5.9, or under another supervisor).
 The same holds for a set that has waited 30 s, and for all the commands that first held it up, without a pause between later ones. Such a job would else never be archived.
 
 **Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py`, `command-precedes-first-set.sh` and `restart-repeats-*.py`.
@@ -20,7 +23,7 @@ The same holds for a set that has waited 30 s, and for all the commands that fir
 **Cost.** Only with `--archive`: a `fork` for each command, and two syncs or more for each name or file that it changes (a script that made 1,300 files took 4.5 s for 0.9). Once for each set, a copy of each old file that it opens for writing, even if it only reads.
 Its calls wait while the launcher is stopped. One of them [may fail with `EINTR`](l112-command-calls-interrupted.md). A command cannot install a seccomp listener of its own.
 A restart needs the folders in which commands have made files, as it does for ranks. The log's format changed.
-A long command that has changed a file holds up all sets, with a warning. If a launcher is killed amid a command that goes on to change files, a restart needs `--force`, even where repeating that would do no harm.
+A long command that has changed a file holds up all sets, with a warning. A command stands still at its next such call until `attach`. Where Yama keeps that launcher from reading its memory, a restart needs `--force` all the same.
 
 **Open.** Two programs' appends to one file ([L85](l85-restart-cuts-others-appends.md); `restart-cuts-appends-amid-command.py` is expected to fail). A file does not tell who wrote which bytes,
 and a seccomp filter cannot pick writes by their file, so every `write` of every command would have to wait for the launcher. The calls of 32-bit programs and of `io_uring` are not seen either.

@@ -10,6 +10,6 @@ A restart cuts the file only if those are still there and nothing follows. Other
 
 **Test.** `tests/bugs/process/restart-cuts-others-appends.py`. Since a command's renames are undone too, it expects the renamed file under its old name, with its old bytes.
 
-**Cost.** One more sync for each command that appends. Appends that others have since added to are doubled.
+**Cost.** One more sync for each command that appends. Appends that others have since added to are doubled, and the job then ends with 1.
 
 **Limits.** What another program appends to such a file *while* the command runs cannot be told from the command's own bytes, and goes with them. So do later bytes, if the launcher did not see the command end.

@@ -316,6 +316,8 @@ impl JobFolder {
             sync_path(&self.events()).and_then(|()| sync_path(from)).ok();
         } else if is_copied() && File::create(self.home.join("lock")).is_ok() && is_durable() {
             fs::remove_file(from.join("lock")).and_then(|()| fs::remove_dir_all(from)).ok();
+            // Else a power cut would bring it back.
+            from.parent().inspect(|directory| _ = sync_path(directory));
         }
     }
 
@@ -325,7 +327,9 @@ impl JobFolder {
         let Some(mut folder) = JobFolder::of(spec).ok().filter(|folder| folder.path().is_dir()) else { return false };
         let is_at_work = || folder.has_launcher() && (spec.protect == Protect::None || folder.diary().exists());
         let deadline = Instant::now() + FINISHING_TIME;
-        while is_at_work() && Instant::now() < deadline {
+        // A restart may follow, which needs the undo log.
+        let has_archive = decode::<Program>(&spec.program).is_some_and(|program| program.archive.is_some());
+        while (is_at_work() || has_archive && folder.has_launcher()) && Instant::now() < deadline {
             std::thread::sleep(COURTESY / 100);
         }
         // One that stands still would wake with writes in hand.

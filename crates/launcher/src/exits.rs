@@ -1,6 +1,6 @@
 //! When a job is over, and with which code.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::host::Exit;
@@ -15,7 +15,8 @@ pub(crate) struct Exits {
     arriving: BTreeMap<Rank, Vec<u8>>,
     /// Ranks that have ended, with output still on its way.
     pub unpublished: BTreeMap<Rank, Exit>,
-    done: u32,
+    /// Those of which all has come.
+    pub done: BTreeSet<u32>,
     /// The lowest rank with a code other than 0.
     failed: Option<(Rank, i32)>,
     aborted: Option<(Ending, Instant)>,
@@ -36,7 +37,7 @@ impl Exits {
         let complete =
             |rank: &Rank, exit: &mut Exit| exit.ends.iter().all(|&(lane, end)| published(*rank, lane) >= end);
         for (rank, Exit { code, abort, .. }) in self.unpublished.extract_if(.., complete) {
-            self.done += 1;
+            self.done.insert(rank.0);
             if code != 0 && self.failed.is_none_or(|(lowest, _)| rank < lowest) {
                 self.failed = Some((rank, code));
             }
@@ -57,7 +58,7 @@ impl Exits {
 
     /// How the job ends, if it is time. `served` says that no file request and no stderr is outstanding.
     pub fn ending(&self, size: u32, served: bool, now: Instant) -> Option<Ending> {
-        let all = self.done == size && served;
+        let all = self.done.len() == size as usize && served;
         match &self.aborted {
             Some((ending, due)) => (all || now >= *due).then(|| ending.clone()),
             None => all.then(|| match self.failed {

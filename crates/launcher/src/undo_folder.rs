@@ -12,6 +12,9 @@
 //! N/last-change    has the time of the last of those
 //! N/stdout         what was printed in that time
 //! N/spooled        what a restart has found in the spool of the job that stopped then
+//! background/      what commands have left running
+//! appends-*        the files in which a restart has left appends of commands
+//! commands/        the records of commands on a local pool
 //! spool-ID         the stdout of a job on a local pool
 //! ```
 //!
@@ -193,7 +196,8 @@ impl UndoFolder {
     /// this one. Returns the path of each, and of its copy.
     pub fn copy_later_files(&self, set: u64, policy: &Policy) -> io::Result<Vec<(PathBuf, PathBuf)>> {
         let folder = self.0.with_added_extension(format!("removed-{:08x}", holdfast_wire::random_id() as u32));
-        self.dry_run(set, policy)?.copy_later_files(&folder)
+        let dry_run = self.dry_run(set, policy)?;
+        dry_run.note_left_appends(&self.0).and_then(|()| dry_run.copy_later_files(&folder))
     }
 
     fn dry_run(&self, set: u64, policy: &Policy) -> io::Result<DryRun> {
@@ -238,5 +242,6 @@ impl UndoFolder {
     pub fn remove(&self) {
         // A set's checkpoint may be written meanwhile: its folder, a draft, and then the file.
         (0..4).find(|_| fs::remove_dir_all(&self.0).is_ok());
+        self.0.parent().inspect(|directory| _ = holdfast_files::sync_path(directory));
     }
 }

@@ -80,9 +80,9 @@ impl Groups {
         self.0.lock().expect("a panic aborts").iter().any(|group| group.id == id)
     }
 
-    /// Leaves the members of one to themselves, if its leader has not been waited for, or `even_reaped`.
-    pub fn forget(&self, id: Pid, even_reaped: bool) {
-        self.change(|all| all.retain(|group| group.id != id || group.is_reaped && !even_reaped));
+    /// Leaves the members of one to themselves.
+    pub fn forget(&self, id: Pid) {
+        self.change(|all| all.retain(|group| group.id != id));
     }
 
     /// Kills the members of one.

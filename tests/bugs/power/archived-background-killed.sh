@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug L371. Expected to fail.
+# Bug L371.
 exec "$(dirname "$0")/background-killed-with-launcher.py" archive

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
+use holdfast_files::{COMMANDS_FOLDER, end_recorded_commands};
 use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{Lane, MachineId, Rank};
@@ -147,7 +148,9 @@ impl Restart {
     ) -> Result<Option<Output>> {
         let records = JobFolder::of_stopped_job(earlier, &program.directory, self.force).context(STILL_RUNS)?;
         let spool = records.as_ref().map_or_else(|| folder.spool(earlier), |records| records.spool(Lane::Stdout));
-        let has_commands = records.as_ref().is_some_and(JobFolder::has_commands);
+        // On a local pool their records lie beside the undo log.
+        let has_commands =
+            records.as_ref().is_some_and(JobFolder::has_commands) || folder.0.join(COMMANDS_FOLDER).exists();
         let output = records.map(|records| Output::spooled(records, true)).transpose()?;
         if output.is_none() && spool.exists() {
             Spool::open(&spool, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
@@ -157,6 +160,7 @@ impl Restart {
             folder.note_spooled(legacy, std::iter::from_fn(|| reader.next_chunk().transpose()))?;
         }
         output.iter().for_each(Output::retire);
+        end_recorded_commands(&folder.0);
         has_commands.then(check).transpose()?;
         Ok(output)
     }

@@ -175,8 +175,13 @@ impl LocalPool {
         let is_alive = |pid| {
             matches!(process::waitid(WaitId::Pid(pid), Options::EXITED | Options::NOHANG | Options::NOWAIT), Ok(None))
         };
+        // A command's waiter may be about to exit, and leave us a daemon.
+        let is_agent = |pid: &Pid| self.agents.values().any(|(agent, _)| Pid::from_child(agent) == *pid);
+        let waiters = groups_of_children(process::getpid()).into_iter().filter(|pid| code == 0 && !is_agent(pid));
+        let daemons = Vec::from_iter(waiters.flat_map(groups_of_children));
         self.spared = groups_of_children(process::getpid());
         self.spared.retain(|leader| code == 0 && is_alive(*leader));
+        self.spared.extend(daemons);
         if [128 + libc::SIGINT, 128 + libc::SIGTERM].contains(&code) {
             let groups = groups_with_own_children().into_iter().filter(|group| !self.inherited.contains(group));
             let is_left = |group: &Pid| *group != process::getpgrp() && process::test_kill_process(*group).is_err();

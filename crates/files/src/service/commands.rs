@@ -16,9 +16,10 @@ use rustix::io::Errno;
 use rustix::process::Pid;
 use serde_bytes::ByteBuf;
 
+use super::background::is_held;
 use super::disk;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
-use super::waiter::{Record, Waiter};
+use super::waiter::{Orders, Waiter};
 use crate::wire::{Answer, Variables};
 
 /// A rank, and its number for a filter.
@@ -28,7 +29,7 @@ pub(super) struct Commands {
     pub policy: Policy,
     pub groups: Groups,
     filters: Mutex<HashMap<FilterKey, Running>>,
-    /// The groups of the commands that have had a waiter, unless they have been left to the next launcher.
+    /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
     /// The output of commands that had left something running when they ended. None if there has been no such command.
     background: Mutex<Option<Vec<File>>>,
@@ -61,24 +62,24 @@ impl Commands {
         Commands { policy, groups, filters, waited: Mutex::new(Some(HashSet::new())), background }
     }
 
-    /// With a `record`, the command gets a waiter.
+    /// With `orders`, the command gets a waiter.
     pub fn spawn(
         &self,
         mut shell: Command,
         input: Stdio,
         terms: Option<Terms>,
-        record: Option<Record>,
+        orders: Option<&Orders>,
     ) -> io::Result<Running> {
         let output = [unnamed_file()?, unnamed_file()?];
         // A record that stays would say that the command has not begun.
-        let interpose =
-            |record: Record| Waiter::interpose(&mut shell, &record, &output).inspect_err(|_| record.remove());
-        let waiter = record.map(interpose).and_then(Result::ok);
+        let interpose = |it: &Orders| Waiter::interpose(&mut shell, it, &output).inspect_err(|_| it.record.remove());
+        let waiter = orders.map(interpose).and_then(Result::ok);
         Sandbox::surround(&mut shell, &self.policy)?;
         shell.stdin(input).stdout(held(&output[0])?).stderr(held(&output[1])?);
         let report = terms.as_ref().map(|terms| terms.report.clone());
-        let (child, supervised) = self
-            .spawn_by(shell, terms, |shell| if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) });
+        let (child, supervised) = self.spawn_by(shell, (terms, orders), |shell| {
+            if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
+        });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
             child.iter().for_each(|_| report(Event::Unseen));
             report(Event::Ended);
@@ -86,7 +87,9 @@ impl Commands {
         let child = child?;
         let waiter = waiter.and_then(|mut waiter| {
             let (id, leader) = waiter.leader()?;
-            if let Some(waited) = &mut *self.waited() {
+            if orders.is_some_and(|it| !it.is_inheritable) {
+                self.groups.add(id, leader);
+            } else if let Some(waited) = &mut *self.waited() {
                 waited.insert(id);
                 self.groups.add(id, leader);
             }
@@ -99,45 +102,58 @@ impl Commands {
         self.waited.lock().expect("a panic aborts")
     }
 
-    /// Leaves the commands that have a waiter to the next launcher, and perhaps what earlier ones have left in the `background`.
-    pub fn leave_waited(&self, background: bool) {
-        self.waited().take().into_iter().flatten().for_each(|id| self.groups.forget(id, background));
+    /// Leaves those commands to the next launcher.
+    pub fn leave_waited(&self) {
+        self.waited().take().into_iter().flatten().for_each(|id| self.groups.forget(id));
     }
 
-    fn wait(&self, child: &mut Child, waiter: Option<(Waiter, Pid)>) -> io::Result<ExitStatus> {
-        let Some((waiter, id)) = waiter else { return self.groups.wait(child) };
-        let status = waiter.wait();
-        if status.is_none() {
-            self.groups.kill(id);
+    fn wait(&self, mut child: Child, waiter: Option<(Waiter, Pid)>) -> io::Result<ExitStatus> {
+        let Some((waiter, id)) = waiter else { return self.groups.wait(&mut child) };
+        let end = waiter.wait();
+        match end {
+            None => self.groups.kill(id),
+            // Only the waiter ends it now, which must not take a kill for the work's own end.
+            Some((_, true)) => self.groups.forget(id),
+            Some(_) => {}
         }
         self.groups.note_reaped(id);
         self.waited().iter_mut().for_each(|waited| waited.retain(|id| self.groups.has(*id)));
-        child.wait().map(|_| status.unwrap_or(ExitStatus::from_raw(libc::SIGKILL)))
+        if let Some((status, true)) = end {
+            std::thread::Builder::new().spawn(move || child.wait()).ok();
+            return Ok(status);
+        }
+        child.wait().map(|_| end.map_or(ExitStatus::from_raw(libc::SIGKILL), |(status, _)| status))
     }
 
     /// Starts `command`, which is in its sandbox. It has a supervisor if there are `terms`, or if it needs names made.
     pub fn spawn_supervised(&self, command: Command, terms: Option<Terms>) -> (io::Result<Child>, Option<Supervised>) {
-        self.spawn_by(command, terms, |command| self.groups.spawn(command))
+        self.spawn_by(command, (terms, None), |command| self.groups.spawn(command))
     }
 
     fn spawn_by(
         &self,
         mut command: Command,
-        terms: Option<Terms>,
+        (terms, orders): (Option<Terms>, Option<&Orders>),
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
         let making = self.policy.writable_homes().next().map(|_| self.policy.clone());
-        let unlogged = || Some(Terms { report: Arc::new(drop), mark: (unnamed_file().ok()?, Vec::new()) });
+        let unlogged =
+            || Some(Terms { report: Arc::new(drop), mark: (unnamed_file().ok()?, Vec::new()), record: None });
         let terms = terms.or_else(|| making.as_ref().and_then(|_| unlogged()));
-        let supervisor = terms.and_then(|terms| Supervisor::start(&mut command, terms).ok());
+        let record = || {
+            orders.and_then(|it| {
+                Some((it.record.open().ok()?, it.is_inheritable.then(|| it.record.listen().ok()).flatten()))
+            })
+        };
+        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, Terms { record: record(), ..it }).ok());
         let child = spawn(&mut command);
         drop(command);
         (child, supervisor.and_then(|it| it.follow(making)))
     }
 
     /// Ends its input, and waits for it.
-    pub fn finish(&self, Running { mut child, output, supervised, waiter }: Running) -> io::Result<Answer> {
-        let status = self.wait(&mut child, waiter)?;
+    pub fn finish(&self, Running { child, output, supervised, waiter }: Running) -> io::Result<Answer> {
+        let status = self.wait(child, waiter)?;
         supervised.into_iter().for_each(Supervised::finish);
         // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
         if status.signal().is_some() {
@@ -204,10 +220,6 @@ fn held(file: &File) -> io::Result<File> {
     let held = File::options().write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
     flock(&held, FlockOperation::LockShared)?;
     Ok(held)
-}
-
-fn is_held(file: &File) -> bool {
-    flock(file, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
 }
 
 fn contents(file: &File) -> io::Result<ByteBuf> {

@@ -1,6 +1,7 @@
 //! Requests that may take any time, and so get a thread: reading standard input, `fsync`, and running a command or a script.
 
 use std::collections::{HashMap, VecDeque};
+use std::ffi::OsString;
 use std::fs::File;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -10,11 +11,12 @@ use std::time::Instant;
 use holdfast_sandbox::{Policy, Sandbox};
 use rustix::io::Errno;
 
+use super::background::Background;
 use super::commands::{Commands, shell};
 use super::open_files::OpenFiles;
 use super::script::Script;
-use super::supervisor::{Event, Terms};
-use super::waiter::Record;
+use super::supervisor::{self, Event, Report, Terms};
+use super::waiter::{Orders, Record};
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply, Request};
 
@@ -34,6 +36,8 @@ pub(super) struct Errands {
     pub filters: HashMap<(u32, u64), Instant>,
     /// By rank, the record of the command that it waits for, and whether an earlier launcher has started that.
     pub records: HashMap<u32, (Record, bool)>,
+    /// Likewise, where no diary names it.
+    own_records: HashMap<u32, Record>,
     scripts: Waiting,
     commands: Arc<Commands>,
 }
@@ -57,6 +61,22 @@ impl Waiting {
     }
 }
 
+/// Waits for a command of an earlier launcher's. With an archive, the undo log goes on learning what it changes.
+fn inherit(record: Record, report: Option<Report>) -> std::io::Result<Answer> {
+    let follow = {
+        let (record, report) = (record.clone(), report.clone());
+        move || {
+            report.inspect(|report| {
+                record.adopt(|socket| supervisor::relay(&socket, &**report, None)).ok();
+                report(Event::Ended);
+            });
+            record.note_unfollowed();
+        }
+    };
+    std::thread::Builder::new().spawn(follow)?;
+    record.await_end().inspect(|_| report.iter().for_each(|report| report(Event::Returned)))
+}
+
 impl Drop for Errands {
     fn drop(&mut self) {
         self.commands.groups.kill_all();
@@ -78,6 +98,7 @@ impl Errands {
             due: VecDeque::new(),
             filters: HashMap::new(),
             records: HashMap::new(),
+            own_records: HashMap::new(),
             scripts: Waiting::default(),
             commands,
         }
@@ -88,6 +109,7 @@ impl Errands {
         if let Some((id, ends)) = self.awaited.remove(&rank) {
             self.due.extend(ends.into_iter().map(|event| (id, event)));
         }
+        self.own_records.remove(&rank).inspect(Record::remove);
         Some((rank, reply))
     }
 
@@ -108,7 +130,23 @@ impl Errands {
         let report = Arc::new(move |event| sender.send((id, event)).into_iter().for_each(|()| wake()));
         let mark = files.unlogged.begin_command(files.undo_log.as_mut(), id, text, is_awaited)?;
         let mark = mark.inspect_err(|_| [Event::Unseen, Event::Ended].into_iter().for_each(&*report));
-        Some(Terms { report, mark: mark.ok()? })
+        Some(Terms { report, mark: mark.ok()?, record: None })
+    }
+
+    /// None unless another launcher may come, by `attach` or `restart`.
+    fn orders(&mut self, rank: u32, files: &OpenFiles, text: &[u8]) -> Option<Orders> {
+        let (home, named) = (files.records_of_commands()?, self.records.get(&rank).map(|(record, _)| record.clone()));
+        let is_inheritable = named.is_some();
+        let record = named.or_else(|| Record::create(home).ok().map(|id| Record::at(home, id)))?;
+        self.own_records.extend((!is_inheritable).then(|| (rank, record.clone())));
+        let needs_launcher = self.commands.policy.writable_homes().next().is_some();
+        Some(Orders { record, is_inheritable, needs_launcher, background: files.background()?, text: text.into() })
+    }
+
+    /// The names in `background` of the commands whose ranks have their results.
+    pub fn returned(&self, background: &Background) -> Vec<OsString> {
+        let running = || self.records.values().map(|(record, _)| record).chain(self.own_records.values());
+        background.names().into_iter().filter(|name| running().all(|record| record.name() != name)).collect()
     }
 
     /// A large file may take minutes.
@@ -120,14 +158,18 @@ impl Errands {
     pub fn serve_command(&mut self, rank: u32, request: &Request, files: &mut OpenFiles) {
         let commands = self.commands.clone();
         match *request {
-            Request::Run { .. } if let Some((record, true)) = self.records.get(&rank).cloned() => {
-                self.start(rank, move || record.await_end());
+            Request::Run { command, .. } if let Some((record, true)) = self.records.get(&rank).cloned() => {
+                let report = self.supervise(files, command, true).map(|terms| terms.report);
+                self.awaited.insert(rank, (self.last_command, Vec::new()));
+                self.start(rank, move || inherit(record, report));
             }
             Request::Run { command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
-                let record = self.records.get(&rank).map(|(record, _)| record.clone());
-                self.start(rank, move || commands.finish(commands.spawn(shell, Stdio::null(), terms, record)?));
+                let orders = self.orders(rank, files, command);
+                self.start(rank, move || {
+                    commands.finish(commands.spawn(shell, Stdio::null(), terms, orders.as_ref())?)
+                });
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, false));
@@ -154,9 +196,9 @@ impl Errands {
         self.due.extend(held);
     }
 
-    /// Lets the commands whose ends will be on record outlive this launcher, and perhaps the `background`. Returns their numbers.
-    pub fn leave_commands(&self, background: bool) -> Vec<u64> {
-        self.commands.leave_waited(background);
+    /// Lets the commands whose ends will be on record outlive this launcher. Returns their numbers.
+    pub fn leave_commands(&self) -> Vec<u64> {
+        self.commands.leave_waited();
         self.records.keys().filter_map(|rank| Some(self.awaited.get(rank)?.0)).collect()
     }
 

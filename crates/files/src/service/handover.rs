@@ -14,11 +14,14 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::background::Background;
 use super::input::Position;
 use super::mappings::Mapped;
+use super::open_files::OpenFiles;
 use super::reopening::Closed;
 use super::supervisor::Event;
-use super::waiter::{Fate, Record};
+use super::undo::doubled_appends;
+use super::waiter::{Fate, Record, end_recorded_commands};
 use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
 use crate::wire::{self, Answer, Handle, Reply, Request};
@@ -80,6 +83,8 @@ struct Snapshot {
     input: Position,
     mapped: Mapped,
     broken_lock: Option<String>,
+    /// In a checkpoint, the commands that have left something running, and that a restart will not run again.
+    background: Option<Vec<OsString>>,
 }
 
 impl Snapshot {
@@ -90,6 +95,7 @@ impl Snapshot {
             sum.files.extend(part.files);
             (sum.unanswered, sum.input, sum.mapped) = (part.unanswered, part.input, part.mapped);
             sum.broken_lock = part.broken_lock;
+            sum.background = part.background;
         }
         Ok(sum)
     }
@@ -113,6 +119,17 @@ pub(super) fn is_unrepeatable(request: &Request) -> bool {
 
 fn is_exclusive(flags: u32) -> bool {
     OFlags::from_bits_retain(flags).contains(OFlags::CREATE | OFlags::EXCL)
+}
+
+impl OpenFiles {
+    /// The folder for the records of commands, if another launcher may come.
+    pub fn records_of_commands(&self) -> Option<&Path> {
+        self.records.as_deref().or(self.unlogged.folder.as_deref())
+    }
+
+    pub fn background(&self) -> Option<Background> {
+        self.unlogged.folder.as_deref().or(self.records.as_deref()).map(Background::of)
+    }
 }
 
 impl FileService {
@@ -153,6 +170,7 @@ impl FileService {
             input: self.input.position.clone(),
             broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
+            background: None,
         };
         let doubts = self.lasting_doubts.values().cloned().collect();
         Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
@@ -183,7 +201,7 @@ impl FileService {
 
     /// The numbers of the commands that a restart would run again on files that they have changed, if a log began now.
     pub fn half_done_commands(&self) -> Vec<u64> {
-        // No log sees what an earlier launcher's command does.
+        // It is not known what a command has done under an earlier launcher.
         let inherited = self.errands.inherited().map(|rank| u64::MAX - u64::from(rank));
         inherited.chain(self.files.unlogged.half_done(self.files.undo_log.as_ref())).collect()
     }
@@ -212,16 +230,39 @@ impl FileService {
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
     /// If the job `goes_on`, those whose ends will be on record go on too.
     pub fn end_commands(&mut self, goes_on: bool) {
-        // A restart could not end what is in the background, and may start it again.
-        let has_archive = self.files.unlogged.folder.is_some();
-        let left = if goes_on { self.errands.leave_commands(!has_archive) } else { Vec::new() };
-        let (began, Some(_)) = (Instant::now(), &self.files.undo_log) else { return };
+        let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
         self.errands.kill_commands();
+        self.files.records_of_commands().filter(|_| !goes_on).into_iter().for_each(end_recorded_commands);
+        let began = Instant::now();
         while self.files.undo_log.as_ref().is_some_and(|log| log.has_commands_but(&left)) && began.elapsed() < END_TIME
         {
             std::thread::sleep(Duration::from_millis(1));
             self.follow_commands();
         }
+    }
+
+    /// Whether a job whose ranks have ended must wait for something that a command has left running.
+    pub fn awaits_background(&mut self) -> bool {
+        let (own, is_noted) =
+            (self.errands.has_background(), self.files.background().is_some_and(|it| it.is_awaited()));
+        let is_running = own == Some(true) || is_noted;
+        self.files.unsynced.is_anywhere |= own.is_some() || is_noted;
+        let text = "waiting for a command that the job has left running in the background";
+        if is_running && self.notices.insert(text.into()) {
+            self.actions.push_back(Action::Notice(text.into()));
+        }
+        is_running
+    }
+
+    /// Why the job must not end with 0, if such work may not have been done, or a command has done its work twice.
+    pub fn flaw(&self) -> Option<String> {
+        self.files.background()?.loss().or_else(|| doubled_appends(self.files.unlogged.folder.as_ref()?))
+    }
+
+    /// Lets what commands have left running outlive the service, as it would outlive `mpiexec`.
+    pub fn release_background(&mut self) {
+        self.files.background().inspect(Background::release);
+        self.errands.release_background();
     }
 
     /// Notes in the undo log that all changes up to now may be the job's.
@@ -249,6 +290,7 @@ impl FileService {
             input: self.input.position.clone(),
             broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
+            background: self.files.background().map(|it| self.errands.returned(&it)),
         };
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
     }
@@ -266,8 +308,10 @@ impl FileService {
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
     /// fed. The error is for the user.
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
-        let Snapshot { mut files, unanswered, input, mapped, broken_lock } = Snapshot::sum(snapshots)?;
+        let Snapshot { mut files, unanswered, input, mapped, broken_lock, background } = Snapshot::sum(snapshots)?;
         self.files.locking.broken = broken_lock;
+        self.files.background().zip(background).inspect(|(all, kept)| all.retain(kept));
+        self.actions.extend(self.flaw().map(Action::Notice));
         self.input.restore(input, &mut self.files.paths);
         for doubt in doubts {
             match doubt {

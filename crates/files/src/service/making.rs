@@ -57,8 +57,7 @@ impl Maker {
     }
 
     pub fn is_waiting(&self, call: &seccomp_notif) -> bool {
-        // SAFETY: the kernel reads one id.
-        unsafe { libc::ioctl(self.listener.as_raw_fd(), IS_WAITING as _, &raw const call.id) == 0 }
+        is_waiting(&self.listener, call)
     }
 
     fn make(&mut self, call: &seccomp_notif) -> Option<Result<i32>> {
@@ -116,6 +115,11 @@ impl Maker {
             }
         })
     }
+}
+
+pub(super) fn is_waiting(listener: &OwnedFd, call: &seccomp_notif) -> bool {
+    // SAFETY: the kernel reads one id.
+    unsafe { libc::ioctl(listener.as_raw_fd(), IS_WAITING as _, &raw const call.id) == 0 }
 }
 
 /// Gives this thread the umask of another. Returns what is left to take off a mode, where a thread cannot have its own.

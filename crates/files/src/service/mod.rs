@@ -1,6 +1,7 @@
 //! The launcher's side: takes each rank's requests in order, and holds back those that could overtake another's.
 
 mod aliases;
+mod background;
 mod claims;
 mod commands;
 mod disk;
@@ -244,22 +245,6 @@ impl FileService {
     /// Whether every request fed so far has been carried out. The job's output is complete only then.
     pub fn is_idle(&self) -> bool {
         self.streams.values().all(|stream| !stream.held)
-    }
-
-    /// Whether a job whose ranks have ended must wait for something that a command has left running.
-    pub fn awaits_background(&mut self) -> bool {
-        let Some(is_running) = self.errands.has_background() else { return false };
-        self.files.unsynced.is_anywhere = true;
-        let text = "waiting for a command that the job has left running in the background";
-        if is_running && self.notices.insert(text.into()) {
-            self.actions.push_back(Action::Notice(text.into()));
-        }
-        is_running
-    }
-
-    /// Lets what commands have left running outlive the service, as it would outlive `mpiexec`.
-    pub fn release_background(&mut self) {
-        self.errands.release_background();
     }
 
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.

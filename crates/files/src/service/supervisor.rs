@@ -2,6 +2,7 @@
 //!
 //! A seccomp filter notifies a supervisor of those calls. They would fail once nobody listens, and a command may outlive its
 //! launcher. So the supervisor is a process of its own: it asks the launcher while there is one, and lasts as long as the command.
+//! If another launcher may come, it holds the calls up until one has connected, so that a restart finds nothing that the log lacks.
 
 #![expect(unsafe_code, reason = "no crate wraps these calls, and the supervisor is a `fork`")]
 
@@ -24,14 +25,16 @@ use rustix::net::{
 };
 use rustix::process::{self, Pid, WaitOptions};
 
-use super::making::Maker;
+use super::making::{Maker, is_waiting};
 use super::system_calls::{self, Calls, Change};
+use super::waiter;
 
 pub(super) const RECEIVE: u32 = 0xc050_2100;
 const RESPOND: u32 = 0xc018_2101;
 pub(super) const NOTIFICATION: usize = size_of::<seccomp_notif>();
 /// So many of a command's threads can wait in a call without a signal's interrupting it.
 const TAKEN_MAX: usize = 256;
+const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
 /// What a command does.
 pub(super) enum Event {
@@ -45,35 +48,39 @@ pub(super) enum Event {
     Ended,
 }
 
+pub(super) type Report = Arc<dyn Fn(Event) + Send + Sync>;
+
 /// What it takes to supervise a command.
 pub(super) struct Terms {
-    pub report: Arc<dyn Fn(Event) + Send + Sync>,
+    pub report: Report,
     /// A file, and what to append to it if the command changes any while it has no launcher.
     pub mark: (File, Vec<u8>),
+    /// The record that its waiter keeps, and where a later launcher would connect.
+    pub record: Option<(File, Option<OwnedFd>)>,
 }
 
 pub(super) struct Supervisor {
     socket: OwnedFd,
     group: Pid,
-    report: Arc<dyn Fn(Event) + Send + Sync>,
+    report: Report,
 }
 
 /// A command that has been started under a supervisor.
 pub(super) struct Supervised {
     listener: OwnedFd,
-    report: Arc<dyn Fn(Event) + Send + Sync>,
+    report: Report,
 }
 
 impl Supervisor {
     /// Starts one for `command`, which must be in its sandbox already.
-    pub fn start(command: &mut Command, Terms { report, mark }: Terms) -> io::Result<Supervisor> {
+    pub fn start(command: &mut Command, terms: Terms) -> io::Result<Supervisor> {
         // It came with Linux 5.9, as did the news that a filter's last process has ended.
         close_range(u32::MAX, u32::MAX)?;
         let (socket, other) = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
         let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter(Calls::Changing));
         // SAFETY: the child only makes system calls, and neither allocates nor locks.
         let Some(pid) = Pid::from_raw(check(unsafe { libc::fork() }.into())?) else {
-            let code = i32::from(supervise(other.as_fd(), &mark).is_err());
+            let code = i32::from(supervise(other.as_fd(), &terms).is_err());
             // SAFETY: it runs none of the launcher's handlers.
             unsafe { libc::_exit(code) }
         };
@@ -85,7 +92,7 @@ impl Supervisor {
         };
         // SAFETY: the closure only makes system calls, and neither allocates nor locks.
         unsafe { command.pre_exec(enter) };
-        Ok(Supervisor { socket, group: pid, report })
+        Ok(Supervisor { socket, group: pid, report: terms.report })
     }
 
     /// For when the `Command` has been spawned and dropped. None if it has no filter, as under another supervisor.
@@ -94,38 +101,39 @@ impl Supervisor {
         let (listener, report) = (receive(self.socket.as_fd(), RecvFlags::DONTWAIT).ok(), self.report.clone());
         let has_filter = listener.is_some();
         let maker = making.and_then(|policy| Some(Maker::new(policy, listener.as_ref()?.try_clone().ok()?)));
-        let relay = move || {
+        let follow = move || {
             if has_filter {
-                self.relay(maker);
+                relay(&self.socket, &*self.report, maker);
+                (self.report)(Event::Ended);
             }
             drop(self.socket);
             retry_on_intr(|| process::waitpgid(self.group, WaitOptions::empty())).ok();
         };
-        std::thread::Builder::new().spawn(relay).ok()?;
+        std::thread::Builder::new().spawn(follow).ok()?;
         Some(Supervised { listener: listener?, report })
     }
+}
 
-    fn relay(&self, mut maker: Option<Maker>) {
-        let mut bytes = [0; NOTIFICATION];
-        while retry_on_intr(|| rustix::io::read(&self.socket, &mut bytes)) == Ok(NOTIFICATION) {
-            // SAFETY: it consists of integers.
-            let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
-            let mut is_logged = true;
-            match Change::of(&call) {
-                Ok(Some(change)) => {
-                    let (logged, wait) = channel();
-                    (self.report)(Event::Changes(change, logged));
-                    is_logged = wait.recv().is_ok();
-                }
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => (self.report)(Event::Unseen),
-                // The call will fail, or its process is gone.
-                Ok(None) | Err(_) => {}
+/// Answers the supervisor at `socket` until it hangs up.
+pub(super) fn relay(socket: &OwnedFd, report: &dyn Fn(Event), mut maker: Option<Maker>) {
+    let mut bytes = [0; NOTIFICATION];
+    while retry_on_intr(|| rustix::io::read(socket, &mut bytes)) == Ok(NOTIFICATION) {
+        // SAFETY: it consists of integers.
+        let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
+        let mut is_logged = true;
+        match Change::of(&call) {
+            Ok(Some(change)) => {
+                let (logged, wait) = channel();
+                report(Event::Changes(change, logged));
+                is_logged = wait.recv().is_ok();
             }
-            // The supervisor's own response then comes too late, and fails.
-            maker.iter_mut().for_each(|maker| maker.answer(&call));
-            retry_on_intr(|| net::send(&self.socket, &[is_logged.into()], SendFlags::NOSIGNAL)).ok();
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => report(Event::Unseen),
+            // The call will fail, or its process is gone.
+            Ok(None) | Err(_) => {}
         }
-        (self.report)(Event::Ended);
+        // The supervisor's own response then comes too late, and fails.
+        maker.iter_mut().for_each(|maker| maker.answer(&call));
+        retry_on_intr(|| net::send(socket, &[is_logged.into()], SendFlags::NOSIGNAL)).ok();
     }
 }
 
@@ -145,6 +153,15 @@ pub(super) fn check(result: libc::c_long) -> io::Result<i32> {
 pub(super) fn close_range(first: u32, last: u32) -> io::Result<i32> {
     // SAFETY: only the supervisor, the keeper and the waiter close anything so, and they use none of that again.
     check(unsafe { libc::syscall(libc::SYS_close_range, first, last, 0) })
+}
+
+pub(super) fn close_all_but<const COUNT: usize>(mut kept: [u32; COUNT]) {
+    kept.sort_unstable();
+    let mut from = 0;
+    for to in kept.into_iter().chain([u32::MAX]) {
+        (from < to).then(|| close_range(from, to - 1));
+        from = to.saturating_add(1);
+    }
 }
 
 /// Returns the filter's listener.
@@ -181,7 +198,7 @@ pub(super) fn receive(socket: BorrowedFd, flags: RecvFlags) -> io::Result<OwnedF
 }
 
 /// The supervisor's life. It is a copy of a process with threads, so it only makes system calls.
-fn supervise(launcher: BorrowedFd, (marks, mark): &(File, Vec<u8>)) -> io::Result<()> {
+fn supervise(launcher: BorrowedFd, terms: &Terms) -> io::Result<()> {
     let mut all = MaybeUninit::uninit();
     // SAFETY: the set is filled before it is read.
     unsafe {
@@ -196,33 +213,48 @@ fn supervise(launcher: BorrowedFd, (marks, mark): &(File, Vec<u8>)) -> io::Resul
         return Ok(());
     }
     process::chdir(c"/").ok();
-    let (one, other) = (launcher.as_raw_fd() as u32, marks.as_raw_fd() as u32);
-    for (from, to) in [(0, one.min(other)), (one.min(other) + 1, one.max(other)), (one.max(other) + 1, u32::MAX)] {
-        (from < to).then(|| close_range(from, to - 1));
-    }
-    serve(receive(launcher, RecvFlags::empty())?, launcher, marks, mark);
+    let record = terms.record.as_ref().map_or(launcher, |(record, _)| record.as_fd());
+    let door = terms.record.as_ref().and_then(|(_, door)| door.as_ref()).map_or(launcher, AsFd::as_fd);
+    close_all_but([launcher, terms.mark.0.as_fd(), record, door].map(|it| it.as_raw_fd() as u32));
+    serve(receive(launcher, RecvFlags::empty())?, launcher, terms);
     Ok(())
 }
 
 /// Takes each call at once, since a signal would interrupt it until then, and asks the launcher about one after another.
-fn serve(listener: OwnedFd, launcher: BorrowedFd, marks: &File, mark: &[u8]) {
+fn serve(listener: OwnedFd, first: BorrowedFd, Terms { mark: (marks, mark), record, .. }: &Terms) {
     let (mut taken, mut waiting) = ([[0u64; NOTIFICATION / 8]; TAKEN_MAX], 0..0);
-    let (mut mark, mut is_asked) = (Some(mark), false);
+    let (mut mark, mut is_asked, mut has_launcher) = (Some(mark), false, true);
+    let (door, mut heir) = (record.as_ref().and_then(|(record, door)| Some((door.as_ref()?, record))), None);
+    // False if the call must wait for the next launcher.
     let mut let_go = |words, is_logged: bool| {
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
-        if let Some(mark) = mark.take_if(|_| !is_logged && system_calls::may_change(&call)) {
-            rustix::io::write(marks, mark).and_then(|_| rustix::fs::fdatasync(marks)).ok();
+        if !is_logged && mark.is_some() && system_calls::may_change(&call) {
+            if door.is_some_and(|(_, record)| waiter::expects_heir(record)) {
+                return false;
+            }
+            if let Some(mark) = mark.take_if(|_| is_waiting(&listener, &call)) {
+                rustix::io::write(marks, mark).and_then(|_| rustix::fs::fdatasync(marks)).ok();
+                record.iter().for_each(|(record, _)| waiter::note_unserved(record));
+            }
         }
         let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
         let response = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
         // SAFETY: the kernel reads one response.
         unsafe { libc::ioctl(listener.as_raw_fd(), RESPOND as _, &raw const response) };
+        true
     };
     loop {
         let wanted = if waiting.len() < TAKEN_MAX { PollFlags::IN } else { PollFlags::empty() };
+        if let Some(next) = door.and_then(|(door, record)| waiter::accept_heir(door, record)) {
+            (heir, has_launcher, is_asked) = (Some(next), true, false);
+        }
+        let launcher = heir.as_ref().map_or(first, AsFd::as_fd);
         let mut watched = [PollFd::new(&listener, wanted), PollFd::new(&launcher, PollFlags::IN)];
-        if poll(&mut watched[..=usize::from(is_asked)], None).is_ok() && watched[0].revents().contains(PollFlags::HUP) {
+        let timeout = (door.is_some() && !waiting.is_empty()).then_some(&LOOK_AGAIN);
+        if poll(&mut watched[..=usize::from(is_asked)], timeout).is_ok()
+            && watched[0].revents().contains(PollFlags::HUP)
+        {
             return;
         }
         let mut words = [0u64; NOTIFICATION / 8];
@@ -235,16 +267,17 @@ fn serve(listener: OwnedFd, launcher: BorrowedFd, marks: &File, mark: &[u8]) {
         if !watched[1].revents().is_empty() {
             let mut is_logged = [0];
             retry_on_intr(|| rustix::io::read(launcher, &mut is_logged)).ok();
-            let_go(taken[waiting.start % TAKEN_MAX], is_logged == [1]);
-            (waiting.start, is_asked) = (waiting.start + 1, false);
+            (has_launcher, is_asked) = (is_logged == [1], false);
+            waiting.start += usize::from(has_launcher && let_go(taken[waiting.start % TAKEN_MAX], true));
         }
         while !is_asked && !waiting.is_empty() {
             let words = taken[waiting.start % TAKEN_MAX];
-            is_asked = net::send(launcher, words.map(u64::to_ne_bytes).as_flattened(), SendFlags::NOSIGNAL).is_ok();
-            if !is_asked {
-                let_go(words, false);
-                waiting.start += 1;
+            let bytes = words.map(u64::to_ne_bytes);
+            is_asked = has_launcher && net::send(launcher, bytes.as_flattened(), SendFlags::NOSIGNAL).is_ok();
+            if is_asked || !let_go(words, false) {
+                break;
             }
+            waiting.start += 1;
         }
     }
 }

@@ -2,11 +2,11 @@
 //!
 //! The command's parent is a process outside its sandbox, which outlives the launcher. It writes the command's status and
 //! output to a file among the job's records, and has that locked until then. Nothing is synced, so a record counts only
-//! in the boot that has made it. Removing it ends the command.
+//! in the boot that has made it. Removing it ends the command. The waiter then stays for the [`super::background`].
 
 #![expect(unsafe_code, reason = "the waiter is a `fork`")]
 
-use std::ffi::CString;
+use std::ffi::{CString, OsStr};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::mem::MaybeUninit;
@@ -21,11 +21,13 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, FlockOperation, flock};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::{self, RecvFlags, SendFlags};
-use rustix::process::{self, Pid, PidfdFlags, Signal, WaitOptions};
+use rustix::net::sockopt::socket_peercred;
+use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
 
+use super::background::{self, Background, Watch, is_gone, is_locked};
 use super::disk;
-use super::supervisor::{self, check, close_range};
+use super::supervisor::{self, check, close_all_but, close_range};
 use crate::wire::Answer;
 
 /// Among the job's records.
@@ -35,6 +37,12 @@ const NEW: u8 = b'n';
 const WITHDRAWN: u8 = b'w';
 const BEGUN: u8 = b'b';
 const ENDED: u8 = b'e';
+/// The process id of the latest launcher to wait for the command, unless that is the first.
+const HEIR_AT: u64 = 56;
+/// This byte is set if such a launcher does not follow the command's calls.
+const UNFOLLOWED_AT: u64 = 62;
+/// And this once the command has gone on to change a file without a launcher.
+const UNSERVED_AT: u64 = 63;
 const STATUS_AT: u64 = 64;
 const OUTPUT_AT: u64 = STATUS_AT + 16;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
@@ -77,11 +85,15 @@ impl Record {
         made.inspect_err(|_| _ = fs::remove_file(&path)).map(|()| u64::from_ne_bytes(id))
     }
 
+    pub fn name(&self) -> &OsStr {
+        self.0.file_name().unwrap_or_default()
+    }
+
     pub fn remove(&self) {
         fs::remove_file(&self.0).ok();
     }
 
-    fn open(&self) -> io::Result<File> {
+    pub fn open(&self) -> io::Result<File> {
         File::options().read(true).write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(&self.0)
     }
 
@@ -102,6 +114,32 @@ impl Record {
         look().unwrap_or(Fate::Unknown)
     }
 
+    /// The name at which the command's supervisor takes calls from later launchers.
+    fn address(&self) -> io::Result<SocketAddrUnix> {
+        Ok(SocketAddrUnix::new_abstract_name(&[b"holdfast-command-", self.name().as_encoded_bytes()].concat())?)
+    }
+
+    pub fn listen(&self) -> io::Result<OwnedFd> {
+        let socket = socket(SocketFlags::NONBLOCK)?;
+        Ok(net::bind(&socket, &self.address()?).and_then(|()| net::listen(&socket, 16)).map(|()| socket)?)
+    }
+
+    /// Has the command's supervisor ask this launcher from now on, and `follow`s it until that hangs up.
+    pub fn adopt(&self, follow: impl FnOnce(OwnedFd)) -> io::Result<()> {
+        let (file, socket) = (self.open()?, socket(SocketFlags::empty())?);
+        file.write_all_at(&std::process::id().to_ne_bytes(), HEIR_AT)?;
+        net::connect(&socket, &self.address()?)?;
+        if socket_peercred(&socket)?.uid == process::geteuid() {
+            follow(socket);
+        }
+        Ok(())
+    }
+
+    /// Has the supervisor hold up no more calls.
+    pub fn note_unfollowed(&self) {
+        self.open().and_then(|file| file.write_all_at(&[1], UNFOLLOWED_AT)).ok();
+    }
+
     /// Waits for the command's end. Fails if that has not been recorded.
     pub fn await_end(&self) -> io::Result<Answer> {
         let file = self.open()?;
@@ -117,19 +155,63 @@ impl Record {
     }
 }
 
-/// Ends the commands that have outlived a job's launchers, and waits for that, since a restart may follow.
+fn is_set(record: &File, at: u64) -> bool {
+    let mut byte = [0];
+    record.read_exact_at(&mut byte, at).is_ok() && byte != [0]
+}
+
+fn socket(flags: SocketFlags) -> Result<OwnedFd, Errno> {
+    net::socket_with(AddressFamily::UNIX, SocketType::SEQPACKET, flags | SocketFlags::CLOEXEC, None)
+}
+
+/// Whether the command of this `record` still runs, so that a later launcher would follow its calls.
+pub(super) fn expects_heir(record: &File) -> bool {
+    !is_set(record, UNFOLLOWED_AT) && is_locked(record)
+}
+
+/// Anybody can connect, but only a launcher can write its id into the `record`.
+pub(super) fn accept_heir(socket: &OwnedFd, record: &File) -> Option<OwnedFd> {
+    let (heir, mut id) = (net::accept(socket).ok()?, [0; 4]);
+    record.read_exact_at(&mut id, HEIR_AT).ok()?;
+    let mut peer = libc::ucred { pid: 0, uid: 0, gid: 0 };
+    let (place, mut size) = ((&raw mut peer).cast(), size_of::<libc::ucred>() as u32);
+    // SAFETY: the kernel writes at most `size` bytes. The id is 0 for a process of another namespace, which `Pid` cannot be.
+    unsafe { libc::getsockopt(heir.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, place, &raw mut size) };
+    (peer.pid != 0 && peer.pid == i32::from_ne_bytes(id)).then_some(heir)
+}
+
+pub(super) fn note_unserved(record: &File) {
+    record.write_all_at(&[1], UNSERVED_AT).ok();
+}
+
+/// Ends the commands that have outlived a job's launchers and what they have left running, and waits for that, since a
+/// restart may follow.
 pub fn end_recorded_commands(records: &Path) {
     let (folder, began) = (records.join(COMMANDS_FOLDER), Instant::now());
-    let all = fs::read_dir(&folder).into_iter().flatten().flatten();
-    let is_locked = |file: &File| flock(file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK);
-    let running = Vec::from_iter(all.filter_map(|entry| Record(entry.path()).open().ok()).filter(is_locked));
-    fs::remove_dir_all(&folder).ok();
-    while running.iter().any(is_locked) && began.elapsed() < END_TIME {
-        std::thread::sleep(Duration::from_millis(5));
+    // A command that ends meanwhile may add a file, and NFS keeps a name for one that is open.
+    for _ in 0..3 {
+        let (Ok(opened), mut running) = (background::open_folder(&folder), Vec::new()) else { return };
+        for entry in fs::read_dir(&folder).into_iter().flatten().flatten() {
+            running.extend(Record(entry.path()).open().ok().filter(is_locked));
+            rustix::fs::unlinkat(&opened, entry.file_name(), AtFlags::empty()).ok();
+        }
+        while running.iter().any(is_locked) && began.elapsed() < END_TIME {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        drop(running);
+        fs::remove_dir(&folder).ok();
     }
-    // NFS keeps a name for a file that is open.
-    drop(running);
-    fs::remove_dir_all(&folder).ok();
+}
+
+/// What it takes to give a command a waiter.
+pub(super) struct Orders {
+    pub record: Record,
+    /// The diary names the record, so that a later launcher can give the rank the command's result.
+    pub is_inheritable: bool,
+    /// The launcher makes names for it.
+    pub needs_launcher: bool,
+    pub background: Background,
+    pub text: Vec<u8>,
 }
 
 /// The launcher's connection to a waiter.
@@ -142,16 +224,23 @@ struct Post {
     name: CString,
     record: File,
     output: [File; 2],
+    watch: Watch,
+    is_inheritable: bool,
+    needs_launcher: bool,
 }
 
 impl Waiter {
     /// Makes the process that `command` spawns the waiter, and the command its child. So this comes before the sandbox.
-    pub fn interpose(command: &mut Command, record: &Record, output: &[File; 2]) -> io::Result<Waiter> {
-        let (ours, launcher) = UnixStream::pair()?;
+    pub fn interpose(command: &mut Command, orders: &Orders, output: &[File; 2]) -> io::Result<Waiter> {
+        let ((ours, launcher), record) = (UnixStream::pair()?, &orders.record);
+        let name = CString::new(record.name().as_encoded_bytes())?;
         let post = Post {
             launcher,
             folder: File::open(record.0.with_file_name(""))?,
-            name: CString::new(record.0.file_name().unwrap_or_default().as_encoded_bytes())?,
+            watch: Watch::new(&orders.background, &name, &orders.text)?,
+            name,
+            is_inheritable: orders.is_inheritable,
+            needs_launcher: orders.needs_launcher,
             record: record.open()?,
             output: [output[0].try_clone()?, output[1].try_clone()?],
         };
@@ -167,10 +256,12 @@ impl Waiter {
         Some((Pid::from_raw(i32::from_ne_bytes(id))?, supervisor::receive(self.0.as_fd(), RecvFlags::empty()).ok()))
     }
 
-    /// Waits for the command. None if the waiter has been killed.
-    pub fn wait(mut self) -> Option<ExitStatus> {
-        let mut status = [0; 4];
-        self.0.read_exact(&mut status).ok().map(|()| ExitStatus::from_raw(i32::from_ne_bytes(status)))
+    /// Waits for the command, and tells whether the waiter stays for what that has left running. None if it has been killed.
+    pub fn wait(mut self) -> Option<(ExitStatus, bool)> {
+        let mut words = [[0; 4]; 2];
+        self.0.read_exact(words.as_flattened_mut()).ok()?;
+        let [status, stays] = words.map(i32::from_ne_bytes);
+        Some((ExitStatus::from_raw(status), stays != 0))
     }
 }
 
@@ -185,6 +276,8 @@ impl Post {
             return Err(Errno::CANCELED.into());
         }
         self.record.write_all_at(&[BEGUN], 0)?;
+        // An `init` that reaps nothing, as in a container, would keep the command's group from ever being empty.
+        process::set_child_subreaper(Some(process::getpid()))?;
         // SAFETY: without `CLONE_VM` this is a `fork`.
         let forked = unsafe { libc::syscall(libc::SYS_clone, libc::SIGCHLD as usize, 0usize, 0usize, 0usize) };
         let Some(command) = Pid::from_raw(check(forked)?) else { return Ok(()) };
@@ -202,22 +295,31 @@ impl Post {
         }
         let [stdout, stderr] = self.output.each_ref().map(AsFd::as_fd);
         let watched = leader.as_ref().map_or(stdout, AsFd::as_fd);
-        let kept = [self.launcher.as_fd(), self.folder.as_fd(), self.record.as_fd(), stdout, stderr, watched];
+        let [folder, record, background] = [&self.folder, &self.record, &self.watch.folder].map(AsFd::as_fd);
+        let kept = [self.launcher.as_fd(), folder, record, background, stdout, stderr, watched];
         close_all_but(kept.map(|it| it.as_raw_fd() as u32));
         process::chdir(c"/").ok();
-        while poll(&mut [PollFd::new(&watched, PollFlags::IN)], Some(&LOOK_AGAIN)) == Ok(0) {
-            if matches!(rustix::fs::statat(&self.folder, &*self.name, AtFlags::empty()), Err(Errno::NOENT)) {
-                process::kill_process_group(command, Signal::KILL).ok();
+        let mut ended = None;
+        while ended.is_none() && poll(&mut [PollFd::new(&watched, PollFlags::IN)], Some(&LOOK_AGAIN)) == Ok(0) {
+            if is_gone(&self.folder, &self.name) {
+                return background::end_group(command);
             }
+            ended = background::reap(command).0;
         }
-        let Ok(Some((_, status))) = retry_on_intr(|| process::waitpid(Some(command), WaitOptions::empty())) else {
-            return;
-        };
-        if !status.terminating_signal().is_some_and(|signal| STOPPING.contains(&signal)) {
+        let wait = || Some(retry_on_intr(|| process::waitpid(Some(command), WaitOptions::empty())).ok()??.1);
+        let Some(status) = ended.or_else(wait) else { return };
+        let has_left_any = background::reap(command).1;
+        let files = has_left_any.then(|| self.watch.begin(&self.folder).ok()).flatten();
+        if has_left_any && files.is_none() && is_gone(&self.folder, &self.name) {
+            return background::end_group(command);
+        }
+        if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| STOPPING.contains(&signal)) {
             self.write_end(status.as_raw()).ok();
         }
         flock(&self.record, FlockOperation::Unlock).ok();
-        self.tell(&status.as_raw().to_ne_bytes());
+        self.tell([status.as_raw(), files.is_some().into()].map(i32::to_ne_bytes).as_flattened());
+        let has_failed = || self.needs_launcher && is_set(&self.record, UNSERVED_AT);
+        files.into_iter().for_each(|files| self.watch.keep(files, (command, &self.output), &self.folder, has_failed));
     }
 
     fn tell(&self, bytes: &[u8]) {
@@ -252,14 +354,5 @@ fn take_default_signals() {
             libc::sigdelset(blocked.as_mut_ptr(), signal);
         }
         libc::sigprocmask(libc::SIG_SETMASK, blocked.as_ptr(), std::ptr::null_mut());
-    }
-}
-
-fn close_all_but(mut kept: [u32; 6]) {
-    kept.sort_unstable();
-    let mut from = 0;
-    for to in kept.into_iter().chain([u32::MAX]) {
-        (from < to).then(|| close_range(from, to - 1));
-        from = to.saturating_add(1);
     }
 }

@@ -44,9 +44,10 @@ impl Session {
                     "another process has had a rank's lock on {name}, so updates of it may be lost"
                 ))
             });
+            let flaw = self.files.flaw().filter(|_| ending.code == 0);
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
             match self.make_durable() {
-                Ok(()) => self.end(ending),
+                Ok(()) => self.end(flaw.map_or(ending, Ending::failure)),
                 Err(reason) => self.end(Ending::failure(format!("{reason}; put that right and run the job again"))),
             }
         }
@@ -59,7 +60,8 @@ impl Session {
             self.files.flush_writers();
             self.remote.wake();
         }
-        let ranks = self.files.unflushed();
+        // One that has ended amid its replay would never answer.
+        let ranks = &self.files.unflushed() - &self.exits.done;
         let is_late = self.flushing_since.is_some_and(|since| now >= since + LAST_WRITES);
         if let Some(rank) = ranks.first().filter(|_| is_late) {
             let count = ranks.len();

@@ -13,7 +13,7 @@ use rustix::io::Errno;
 
 use super::notes::{self, Note};
 use super::record::{Digest, Record};
-use super::{UndoLog, gone, status};
+use super::{UndoLog, doubled, gone, status};
 use crate::service::paths::{Paths, Place};
 use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
@@ -275,6 +275,7 @@ impl UndoLog {
         }
         let is_alone = !self.disturb_appends(&path) && !found.is_some_and(|it| is_open(it.id));
         if appends {
+            doubled::note_append(&self.folder, &path)?;
             found.map(|it| self.end_unwritten(it.id)).transpose()?;
             let from = found.map(|it| it.size);
             let record = (!is_logged).then(|| self.before_append(&path, from)).transpose()?;

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use super::notes::{Note, noted_records};
 use super::record::{self, DATA, Record};
 use super::rollback::{kept_at, permit};
-use super::{check_unnamed, commands, disk, gone, later};
+use super::{check_unnamed, commands, disk, doubled, gone, later};
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
 use crate::wire::FileId;
@@ -44,6 +44,8 @@ pub struct DryRun {
     sizes: HashMap<FileId, (PathBuf, u64)>,
     /// The size to which each file would have been cut.
     cuts: HashMap<FileId, u64>,
+    /// Where appends of commands begin that others have added to, and the name under which they were made.
+    left: HashMap<FileId, (u64, PathBuf)>,
     has_commands: bool,
     /// Where the files and links are now that would be removed, cut or overwritten, each with its name by then.
     pub(super) destroyed: BTreeMap<PathBuf, PathBuf>,
@@ -77,10 +79,9 @@ impl DryRun {
         records.iter().rev().for_each(|(_, record, _)| self.children.note(record));
         // A time alone is put back only where the file is still as the job left it.
         for (_, record, note) in records.iter().rev().filter(|it| !matches!(it.2, Some(Note::Touched { .. }))) {
-            let end = if let Some(Note::Appended { to, .. }) = note { *to } else { u64::MAX };
             self.has_commands |= matches!(record, Record::Command(_));
             let Some(path) = record.paths().first().copied() else { continue };
-            match self.apply(folder, record, end, policy) {
+            match self.apply(folder, record, note.as_ref(), policy) {
                 // The job may have taken away its own permission, which it would have back by now.
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::ACCESS) => {}
                 applied => applied.map_err(|error| record::cannot_restore(path, &error))?,
@@ -120,8 +121,14 @@ impl DryRun {
         Ok(())
     }
 
-    /// A command that has appended had left the file at the size `end`.
-    fn apply(&mut self, folder: &Path, record: &Record, end: u64, policy: &Policy) -> io::Result<()> {
+    /// Notes beside the logs in `folder` which appends of commands a rollback will leave.
+    pub fn note_left_appends(&self, folder: &Path) -> io::Result<()> {
+        let stays = |id, from| self.cuts.get(id).is_none_or(|size| *size > from);
+        let mut left = self.left.iter().filter(|(id, (from, _))| stays(*id, *from));
+        left.try_for_each(|(_, (_, path))| doubled::note_left(folder, path))
+    }
+
+    fn apply(&mut self, folder: &Path, record: &Record, note: Option<&Note>, policy: &Policy) -> io::Result<()> {
         if let Record::Mounted(path) = record {
             let path = Path::new(path);
             let device = |path: &Path| path.metadata().map(|it| it.dev()).ok();
@@ -181,7 +188,7 @@ impl DryRun {
                     (self.bytes[&id][0].end != old.size).then(|| self.destroy(path));
                 }
             }
-            &Record::Appending { from, .. } => self.cut_back(path, from, end)?,
+            &Record::Appending { from, .. } => self.cut_back(path, from, note)?,
             &Record::Contents { offset, length, at, checksum, .. } => {
                 let data = Place::of(&folder.join(DATA))?.open_plain(rustix::fs::OFlags::RDONLY)?;
                 if record::checksum(&data, at..at + length).ok() != Some(checksum) {
@@ -216,7 +223,9 @@ impl DryRun {
         Ok(())
     }
 
-    fn cut_back(&mut self, path: &Path, from: Option<u64>, to: u64) -> io::Result<()> {
+    fn cut_back(&mut self, path: &Path, from: Option<u64>, note: Option<&Note>) -> io::Result<()> {
+        let (to, start) =
+            if let Some(Note::Appended { to, start }) = note { (*to, &start[..]) } else { (u64::MAX, &[][..]) };
         let Some(id) = self.file(path)? else { return Ok(()) };
         let size = self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end);
         match from {
@@ -225,12 +234,20 @@ impl DryRun {
                 (from < size).then(|| self.destroy(path));
             }
             None if size <= to => self.remove(path),
-            _ => {}
+            _ => {
+                let (from, Entry::At(now)) = (from.unwrap_or(0), self.entry(path)) else { return Ok(()) };
+                if matches!(Note::of_end(&now, from), Some(Note::Appended { start: it, .. }) if it.starts_with(start)) {
+                    self.left.extend((to > from).then(|| (id, (from, path.into()))));
+                }
+            }
         }
         Ok(())
     }
 
     fn remove(&mut self, path: &Path) {
+        if !self.left.is_empty() {
+            self.file(path).ok().flatten().inspect(|id| _ = self.left.remove(id));
+        }
         self.destroy(path);
         self.set(path, Entry::Absent);
     }

@@ -8,6 +8,7 @@
 
 mod children;
 mod commands;
+mod doubled;
 mod dry_run;
 mod gone;
 mod later;
@@ -33,6 +34,7 @@ use super::unsynced::sync_path;
 use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Status, Target};
 pub(super) use commands::Unlogged;
+pub(super) use doubled::doubled_appends;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};

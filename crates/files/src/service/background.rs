@@ -1,0 +1,193 @@
+//! Keeps track of what commands leave running, for whichever launcher ends the job.
+//!
+//! A command's waiter stays for as long as its process group has members, or anything has its output open. Meanwhile it holds
+//! the lock of a file in [`Background`], which it removes once that work has ended by itself and is durable. So a file
+//! without a lock stands for work that was cut short. Removing the file releases the work; removing the waiter's other
+//! file, among the commands' records, ends it.
+
+use std::ffi::{CStr, CString, OsString};
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, flock};
+use rustix::io::{Errno, retry_on_intr};
+use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
+
+/// A file has one of these, the boot's id, and the command's text.
+const AWAITED: u8 = b'a';
+/// It has closed the command's output, so `mpiexec` would not wait for it.
+const DETACHED: u8 = b'd';
+/// This counts only in that boot, since nothing has been synced yet.
+const ENDED: u8 = b'e';
+const CUT_SHORT: u8 = b'c';
+const TEXT_AT: usize = 64;
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+
+/// The folder of those files. They have the names of their commands' records.
+pub(super) struct Background(PathBuf);
+
+impl Background {
+    /// `home` must outlast all launchers of the job, and its restarts.
+    pub fn of(home: &Path) -> Background {
+        Background(home.join("background"))
+    }
+
+    pub fn names(&self) -> Vec<OsString> {
+        Vec::from_iter(fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.file_name()))
+    }
+
+    /// Forgets the work of commands that will run again.
+    pub fn retain(&self, kept: &[OsString]) {
+        let Ok(folder) = open_folder(&self.0) else { return };
+        let others = self.names().into_iter().filter(|name| !kept.contains(name));
+        others.for_each(|name| _ = rustix::fs::unlinkat(&folder, name, AtFlags::empty()));
+    }
+
+    /// Lets it all outlive the job.
+    pub fn release(&self) {
+        fs::remove_dir_all(&self.0).ok();
+    }
+
+    /// How each command's work stands, and its text.
+    fn states(&self) -> impl Iterator<Item = (u8, String)> {
+        self.names().into_iter().filter_map(|name| {
+            let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+            let file = File::options().read(true).custom_flags(flags).open(self.0.join(&name)).ok()?;
+            let (is_watched, bytes) = (is_locked(&file), super::disk::read(&file, 0, 1 << 12).unwrap_or_default());
+            let state = match bytes.split_first() {
+                Some((state, _)) if is_watched => *state,
+                Some((&ENDED, boot)) if boot.starts_with(&crate::boot_id()) => ENDED,
+                _ if file.metadata().is_ok_and(|it| it.nlink() == 0) => ENDED,
+                _ => CUT_SHORT,
+            };
+            Some((state, String::from_utf8_lossy(bytes.get(TEXT_AT..).unwrap_or_default()).into_owned()))
+        })
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.states().any(|(state, _)| state == AWAITED)
+    }
+
+    /// Tells the user of work that may not have been done.
+    pub fn loss(&self) -> Option<String> {
+        let (_, text) = self.states().find(|(state, _)| *state == CUT_SHORT)?;
+        Some(format!("what `{text}` had left running in the background may have been cut short; finish that by hand"))
+    }
+}
+
+/// Follows no link: another job that may write in this one's directory could have planted one.
+pub(super) fn open_folder(path: &Path) -> io::Result<File> {
+    File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_DIRECTORY).open(path)
+}
+
+/// Whether somebody holds its exclusive lock.
+pub(super) fn is_locked(file: &File) -> bool {
+    let is_locked = flock(file, FlockOperation::NonBlockingLockShared) == Err(Errno::WOULDBLOCK);
+    flock(file, FlockOperation::Unlock).ok();
+    is_locked
+}
+
+/// Whether a process still has this output of a command open.
+pub(super) fn is_held(output: &File) -> bool {
+    flock(output, FlockOperation::NonBlockingLockExclusive) == Err(Errno::WOULDBLOCK)
+}
+
+pub(super) fn is_gone(folder: &File, name: &CStr) -> bool {
+    matches!(rustix::fs::statat(folder, name, AtFlags::empty()), Err(Errno::NOENT))
+}
+
+/// Reaps the orphans that have ended. Returns the status of `command` if it is among them, and whether any child is left.
+pub(super) fn reap(command: Pid) -> (Option<WaitStatus>, bool) {
+    let mut found = None;
+    loop {
+        match process::wait(WaitOptions::NOHANG) {
+            Ok(Some((id, status))) => found = found.or((id == command).then_some(status)),
+            other => return (found, other.is_ok()),
+        }
+    }
+}
+
+/// Kills the group of `command`, and waits for the members that are children of this process.
+pub(super) fn end_group(command: Pid) {
+    process::kill_process_group(command, Signal::KILL).ok();
+    while retry_on_intr(|| process::waitpgid(command, WaitOptions::empty())).is_ok() {}
+}
+
+/// What a waiter needs for its part. It is a copy of a process with threads, so it only makes system calls.
+pub(super) struct Watch {
+    pub folder: File,
+    name: CString,
+    /// That of the other file.
+    leash: CString,
+    contents: Vec<u8>,
+}
+
+impl Watch {
+    pub fn new(background: &Background, name: &CStr, text: &[u8]) -> io::Result<Watch> {
+        fs::create_dir(&background.0).ok();
+        let mut contents = [&[AWAITED], &crate::boot_id()[..]].concat();
+        contents.resize(TEXT_AT, 0);
+        contents.extend(text);
+        let leash = CString::new([name.to_bytes(), b".left"].concat())?;
+        Ok(Watch { folder: open_folder(&background.0)?, name: name.into(), leash, contents })
+    }
+
+    /// Makes both files, before the command's end is told.
+    pub fn begin(&self, records: &File) -> io::Result<[File; 2]> {
+        let make = |folder, name| {
+            let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL;
+            let file = File::from(rustix::fs::openat(folder, name, flags, Mode::RUSR | Mode::WUSR)?);
+            retry_on_intr(|| flock(&file, FlockOperation::LockExclusive)).map(|()| file)
+        };
+        let (leash, file) = (make(records, &self.leash)?, make(&self.folder, &self.name)?);
+        // On a full disk the later states are missing too, which errs on the safe side.
+        file.write_all_at(&self.contents, 0).ok();
+        Ok([file, leash])
+    }
+
+    /// Returns when the work of `command` has ended or is released. It `has_failed` if a call of its may have, for want of a launcher.
+    pub fn keep(
+        &self,
+        [file, leash]: [File; 2],
+        (command, output): (Pid, &[File; 2]),
+        records: &File,
+        has_failed: impl Fn() -> bool,
+    ) {
+        let (mut has_members, mut is_due, mut noted) = (true, false, AWAITED);
+        loop {
+            reap(command);
+            // The id of an empty group may be given to another.
+            has_members = has_members && process::test_kill_process_group(command).is_ok();
+            // A job releases its work before it removes its records. Work that is just ending gets one more look.
+            let (must_end, is_awaited) =
+                (std::mem::replace(&mut is_due, is_gone(records, &self.leash)), output.iter().any(is_held));
+            let is_over = !has_members && !is_awaited;
+            let state = match is_awaited {
+                true if !must_end => AWAITED,
+                _ if has_failed() || must_end && !is_over => CUT_SHORT,
+                _ if is_over => ENDED,
+                _ => DETACHED,
+            };
+            if is_gone(&self.folder, &self.name) {
+                break;
+            }
+            if std::mem::replace(&mut noted, state) != state {
+                file.write_all_at(&[state], 0).ok();
+            }
+            if is_over || must_end {
+                has_members.then(|| end_group(command));
+                break;
+            }
+            std::thread::sleep(LOOK_AGAIN);
+        }
+        drop(leash);
+        rustix::fs::unlinkat(records, &*self.leash, AtFlags::empty()).ok();
+        if noted == ENDED && rustix::fs::syncfs(&self.folder).is_ok() {
+            rustix::fs::unlinkat(&self.folder, &*self.name, AtFlags::empty()).ok();
+            self.folder.sync_all().ok();
+        }
+    }
+}
