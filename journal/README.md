@@ -308,6 +308,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M150: a replay stood still at a mutex that was no longer held across calls](m150-lock-without-call.md)
 - [M151: a replay may stand still for 30 s at a lock that is taken without a call](m151-unrecorded-passes.md)
 - [M160: a buffer that threads fill under a lock does not replay](m160-shared-buffer.md)
+- [M470: a removed lock file still had a link](m470-removed-file-has-a-link.md)
+- [M471: a restored rank could not name itself by its process id or its clocks' ids](m471-own-ids-after-restore.md)
 
 **Hangs and needless halts**
 

@@ -172,7 +172,20 @@ pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
     Source::Clock(clock).with_steady(|steady| steady.latest.fetch_max(reading, SeqCst));
 }
 
+/// The id from `pthread_getcpuclockid` holds a thread id, which a restore changes. The calling thread's gets its fixed name.
+fn by_fixed_name(clock: clockid_t) -> clockid_t {
+    /// The kernel's mark for the processor time of one thread.
+    const OF_THREAD: clockid_t = 6;
+    thread_local!(static FIRST: Cell<Option<clockid_t>> = const { Cell::new(None) });
+    if clock < 0 && (FIRST.get() == Some(clock) || clock == !rustix::thread::gettid().as_raw_pid() << 3 | OF_THREAD) {
+        FIRST.set(FIRST.get().or(Some(clock)));
+        return libc::CLOCK_THREAD_CPUTIME_ID;
+    }
+    clock
+}
+
 pub(crate) fn read(clock: clockid_t) -> Result<i64> {
+    let clock = by_fixed_name(clock);
     let later: fn(_, f64) -> _ = |value, seconds| (i64::from_le_bytes(value) + (seconds * 1e9) as i64).to_le_bytes();
     let later = (clock == libc::CLOCK_REALTIME).then_some(later);
     let is_own = clock == libc::CLOCK_THREAD_CPUTIME_ID;

@@ -16,7 +16,7 @@ use super::grants::end_grants;
 use super::open_files::{OpenFiles, Opened};
 use super::paths::{Place, Use, errno, is_the_launchers};
 use super::unsynced::sync_path;
-use crate::wire::{Answer, FileId, Handle, OPEN_FILES};
+use crate::wire::{Answer, FileId, Handle, OPEN_FILES, Status};
 
 const PREFIX: &str = "removed-";
 /// The search for a file's other name looks at no more names than this.
@@ -54,6 +54,15 @@ impl OpenFiles {
             None if own.is_file() && own.nlink() > u64::from(kept.is_some()) => Name::Unknown,
             None => Name::None,
         })
+    }
+
+    /// What ranks are told of a file. The launcher's own names for it do not count: programs take a count of 0 to
+    /// mean that their lock file has been removed.
+    pub fn as_job_sees(&self, real: Status) -> Status {
+        let status = self.aliases.status(real);
+        let log = self.undo_log.as_ref().filter(|_| real.links > 1 && !real.is_folder());
+        let own = u64::from(self.kept.contains(&status.id)) + log.map_or(0, |log| log.links_to(real.id));
+        Status { links: real.links.saturating_sub(own), ..status }
     }
 
     /// Gives a name to an open file, such as one of `O_TMPFILE`.
