@@ -310,6 +310,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M160: a buffer that threads fill under a lock does not replay](m160-shared-buffer.md)
 - [M470: a removed lock file still had a link](m470-removed-file-has-a-link.md)
 - [M471: a restored rank could not name itself by its process id or its clocks' ids](m471-own-ids-after-restore.md)
+- [M472: links to devices, `sendfile` and other rare ways with files differed from Linux's](m472-links-and-copies.md)
+- [M473: a rank's working directory does not follow another's rename](m473-working-directory-renamed.md)
 
 **Hangs and needless halts**
 

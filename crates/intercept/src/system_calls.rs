@@ -1,7 +1,7 @@
 //! Where every redirected call arrives: most go straight on to the kernel.
 
 use libc::{c_int, c_long, clockid_t};
-use rustix::io::Result;
+use rustix::io::{Errno, Result};
 
 use crate::kernel::{self, Arguments};
 use crate::{clocks, files, from_program, hardware, identity, pipes, random, waits};
@@ -22,7 +22,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
 /// As for [`dispatch`].
 #[inline]
 unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
-    let [first, second, _, fourth, ..] = arguments;
+    let [first, second, third, fourth, fifth, _] = arguments;
     // SAFETY: each arm uses the arguments as the kernel would.
     unsafe {
         match number {
@@ -72,6 +72,12 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                     },
                 );
             }
+            libc::SYS_sendfile if files::is_ours(first as c_int) || files::is_ours(second as c_int) => {
+                return copy((second, third as _), (first, std::ptr::null_mut()), fourth);
+            }
+            libc::SYS_copy_file_range if files::is_ours(first as c_int) || files::is_ours(third as c_int) => {
+                return copy((first, second as _), (third, fourth as _), fifth);
+            }
             libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 => {
                 holdfast_rank::before_output();
                 return files::dispatch(number, arguments);
@@ -79,5 +85,35 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             _ => return files::dispatch(number, arguments),
         }
         kernel::call(number, arguments)
+    }
+}
+
+/// `sendfile` and `copy_file_range`, by reading and writing. Each end is a descriptor, and an offset to use in place of its own.
+///
+/// # Safety
+/// Each offset must be null or valid.
+unsafe fn copy((from, from_at): (usize, *mut usize), (to, to_at): (usize, *mut usize), length: usize) -> Result<usize> {
+    const PIECE: usize = 1 << 20;
+    let (mut buffer, mut done) = (vec![0_u8; length.min(PIECE)], 0);
+    let bytes = buffer.as_mut_ptr() as usize;
+    // SAFETY: no count is more than the buffer has, and the caller vouches for the offsets.
+    unsafe {
+        let seek = |offset, origin: c_int| dispatch(libc::SYS_lseek, [from, offset, origin as usize, 0, 0, 0]);
+        let start = from_at.as_ref().map_or_else(|| seek(0, libc::SEEK_CUR).or(Err(Errno::INVAL)), |at| Ok(*at))?;
+        while done < length {
+            let read = dispatch(libc::SYS_pread64, [from, bytes, PIECE.min(length - done), start + done, 0, 0]);
+            let written = read.and_then(|count| match to_at.as_ref() {
+                _ if count == 0 => Ok(0),
+                Some(at) => dispatch(libc::SYS_pwrite64, [to, bytes, count, at + done, 0, 0]),
+                None => dispatch(libc::SYS_write, [to, bytes, count, 0, 0, 0]),
+            });
+            match written {
+                Err(error) if done == 0 => return Err(error),
+                Ok(0) | Err(_) => break,
+                Ok(count) => done += count,
+            }
+        }
+        [from_at, to_at].into_iter().filter_map(|at| at.as_mut()).for_each(|at| *at += done);
+        if from_at.is_null() { seek(start + done, libc::SEEK_SET).map(|_| done) } else { Ok(done) }
     }
 }

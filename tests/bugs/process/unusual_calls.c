@@ -7,6 +7,7 @@
 #include <string.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/sendfile.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <sys/wait.h>
@@ -85,6 +86,61 @@ static long renamed_folder(void) {
     rename("current", "previous"), mkdir("current", 0777);
     close(openat(folder, "result", O_WRONLY | O_CREAT, 0666));
     return size_of("previous/result") == 0;
+}
+
+static long removed_folder(void) {
+    mkdir("current", 0777);
+    int folder = open("current", O_RDONLY | O_DIRECTORY);
+    rename("current", "previous"), mkdir("current", 0777), rmdir("previous"), close(make("current/result", "new"));
+    unlinkat(folder, "result", 0);
+    return size_of("current/result");
+}
+
+/* Rank 0 renames the working directory of rank 1. */
+static long renamed_by_another(void) {
+    if (rank == 0) mkdir("current", 0777);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) chdir("current");
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 0) rename("current", "previous"), mkdir("current", 0777);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) close(make("result", "new"));
+    MPI_Barrier(MPI_COMM_WORLD);
+    return size_of("previous/result");
+}
+
+/* The digits tell where the source stands, what the offset is, and whether the copy has the right bytes. */
+static long copied(void) {
+    char text[16] = "";
+    int from = make("source", "abcdef"), to = make("copy", "");
+    off_t at = 1;
+    lseek(from, 2, SEEK_SET);
+    sendfile(to, from, NULL, 2), sendfile(to, from, &at, 2), copy_file_range(from, NULL, to, NULL, 1 << 30, 0);
+    pread(to, text, 15, 0);
+    return 100 * lseek(from, 0, SEEK_CUR) + 10 * at + !strcmp(text, "cdbcef");
+}
+
+static long linked_device(void) {
+    symlink("/dev/stdout", "log"), symlink("/dev/urandom", "seed");
+    long seed;
+    close(make("log", "res")), close(make("log", "ult "));
+    printf("%ld\n", read(open("seed", O_RDONLY), &seed, sizeof seed));
+    MPI_Finalize();
+    exit(0);
+}
+
+static long masked_command(void) {
+    struct stat status;
+    umask(077), system("touch result"), stat("result", &status);
+    return status.st_mode & 077;
+}
+
+static long renamed_mapping(void) {
+    int file = make("draft", "1");
+    rename("draft", "table");
+    volatile char *table = mmap(NULL, 1, PROT_READ, MAP_SHARED, file, 0);
+    system("printf 2 1<> table");
+    return *table - '0';
 }
 
 static long reopened(void) {
@@ -215,7 +271,9 @@ static const struct {
     {"flagged-writer", flagged_writer}, {"unmasked", unmasked},
     {"masked", masked}, {"environment", environment}, {"child-input", child_input}, {"thread-file", thread_file},
     {"listing", listing}, {"inheriting", inheriting}, {"version", version}, {"command", command}, {"input", input},
-    {"critical", critical}, {"scratch", scratch}, {"temporary", temporary},
+    {"critical", critical}, {"scratch", scratch}, {"temporary", temporary}, {"removed-folder", removed_folder},
+    {"renamed-by-another", renamed_by_another}, {"copied", copied}, {"linked-device", linked_device},
+    {"masked-command", masked_command}, {"renamed-mapping", renamed_mapping},
 };
 
 int main(int argc, char **argv) {

@@ -14,6 +14,8 @@ use holdfast_sandbox::{Access, Policy, data_folders_in_use, resolved};
 use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::{Errno, Result};
 
+use crate::wire::DEVICES;
+
 /// As in the kernel.
 const LINKS_MAX: usize = 40;
 const NULL: &str = "/dev/null";
@@ -31,6 +33,8 @@ impl Place {
         let mut path = PathBuf::from(OsStr::from_bytes(path));
         for _ in 0..LINKS_MAX {
             let place = Place::of(&path)?;
+            // Through `/dev/stdout` it would come to the launcher's own output.
+            let follow = follow && !is_the_launchers(&place.path);
             match follow.then(|| fs::readlinkat(&place.folder, place.name(), []).ok()).flatten() {
                 Some(text) => path = place.path.with_file_name(OsStr::from_bytes(text.as_bytes())),
                 None => return Ok(place),
@@ -201,6 +205,8 @@ impl Paths {
             false if usage == Use::Inspect && self.policy.leads_to_rule(path) => return Ok(()),
             // Libraries look for many settings that nobody has.
             false if wanted == Access::Read && place.stat().is_err() => return Err(Errno::NOENT),
+            // The rank follows such a link itself.
+            false if DEVICES.iter().any(|it| path == Path::new(it)) => return Err(Errno::ACCESS),
             false if is_the_launchers(path) => format!("may not use {} of the launcher's computer", path.display()),
             false => self.policy.refusal(path, wanted),
         });

@@ -12,6 +12,8 @@ pub struct Handle(pub u64);
 
 /// How a path begins that stands for a handle.
 pub const OPEN_FILES: &str = "/proc/self/fd/";
+/// Where a link among the job's files leads to one of these, the rank opens its own.
+pub const DEVICES: [&str; 6] = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/zero", "/dev/random", "/dev/urandom"];
 
 /// Among the flags of [`Request::Open`]: the rank has the file mapped. Linux has no flag there.
 pub const MAPPED: u32 = 1 << 30;

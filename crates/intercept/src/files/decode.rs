@@ -56,10 +56,8 @@ pub(super) unsafe fn decode<'a>(number: c_long, arguments: Arguments) -> Option<
             libc::SYS_umask => Some(Call::Mask(a as u32)),
             libc::SYS_sync => Some(Call::Sync),
             libc::SYS_syncfs if ours(a) => Some(Call::Sync),
-            // These are the errors on which callers fall back to reading and writing.
-            libc::SYS_sendfile if ours(a) || ours(b) => Some(Call::Fails(Errno::INVAL)),
+            // On this error callers fall back to reading and writing.
             libc::SYS_splice if ours(a) || ours(c) => Some(Call::Fails(Errno::INVAL)),
-            libc::SYS_copy_file_range if ours(a) || ours(c) => Some(Call::Fails(Errno::XDEV)),
             _ => match ours(a).then(|| on_descriptor(number, arguments)).flatten() {
                 Some(operation) => Some(Call::OnDescriptor(a as c_int, operation)),
                 None => on_name(number, arguments),

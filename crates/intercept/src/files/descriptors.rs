@@ -26,7 +26,7 @@ use crate::{Kind, kernel, random};
 static OURS: [AtomicU64; 1024] = [const { AtomicU64::new(0) }; 1024];
 
 #[inline]
-pub(super) fn is_ours(descriptor: c_int) -> bool {
+pub(crate) fn is_ours(descriptor: c_int) -> bool {
     OURS.get(descriptor as u32 as usize / 64).is_some_and(|word| word.load(Relaxed) >> (descriptor % 64) & 1 != 0)
 }
 
@@ -255,7 +255,9 @@ impl Files {
             return on_placeholder(libc::SYS_close, [descriptor, 0, 0]);
         }
         let shared = self.descriptors.get(&descriptor).ok_or(Errno::BADF)?.clone();
-        if let Operation::Enter = operation {
+        if matches!(operation, Operation::Enter)
+            || matches!(operation, Operation::Map { flags, .. } if flags & libc::MAP_SHARED != 0)
+        {
             self.follow_renaming(descriptor);
         }
         if !self.scratch.is_empty() {

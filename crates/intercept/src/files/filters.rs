@@ -31,6 +31,7 @@ struct Filter {
 /// `popen` for writing. None if the caller is not the program.
 pub(crate) fn open(command: &[u8]) -> Option<*mut FILE> {
     let mut files = enter_for_command(command)?;
+    let command = &files.under_mask(command);
     files.filters.opened += 1;
     let (filter, folder, variables) = (files.filters.opened, files.folder.clone(), files.environment.changes());
     let mut buffer = Vec::with_capacity(BUFFER);

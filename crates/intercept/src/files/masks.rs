@@ -19,6 +19,12 @@ impl Files {
         Ok(old as usize)
     }
 
+    /// A shell command that runs `command` under the program's mask.
+    pub(super) fn under_mask(&self, command: &[u8]) -> Vec<u8> {
+        let own = self.masks.filter(|(own, launchers)| own != launchers);
+        [own.map_or(String::new(), |(own, _)| format!("umask {own:03o}; ")).as_bytes(), command].concat()
+    }
+
     /// As [`Self::on_launchers_name`], under the program's mask.
     pub(super) fn masked(&mut self, given: &[u8], path: &[u8], mut operation: NameOperation) -> Result<usize> {
         let mode = match &mut operation {

@@ -50,7 +50,7 @@ use environment::Environment;
 use names::Verdict;
 use places::Places;
 
-pub(crate) use descriptors::borrowed;
+pub(crate) use descriptors::{borrowed, is_ours};
 pub(crate) use names::SHARED_MEMORY_NOTICE;
 pub(crate) use order::enter;
 
@@ -394,6 +394,7 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
 /// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
 pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
+    let command = &files.under_mask(command);
     let Files { client, folder, environment, .. } = &mut *files;
     let answer = client.request(&Request::Run { command, folder, variables: environment.changes() });
     files.refresh_mappings(true, true);

@@ -1,6 +1,6 @@
 //! Calls that name a file by its path.
 
-use holdfast_files::wire::{Answer, Entry, OPEN_FILES, Request, Target, Timestamp};
+use holdfast_files::wire::{Answer, DEVICES, Entry, OPEN_FILES, Request, Target, Timestamp};
 use libc::c_int;
 use rustix::io::{Errno, Result};
 use std::ffi::CString;
@@ -66,7 +66,7 @@ impl NameOperation<'_> {
 
 impl Files {
     pub(super) fn operate_on_name(&mut self, name: Name, operation: NameOperation) -> Result<Verdict> {
-        self.follow_folders(name, &operation);
+        self.follow_folders(name, &operation)?;
         let path = self.absolute(name)?;
         let place = self.places.of(&path);
         let changes = operation.changes_something();
@@ -76,7 +76,12 @@ impl Files {
             (Place::Job, operation) => {
                 let has_one_name = !matches!(operation, NameOperation::Rename { .. } | NameOperation::Link { .. });
                 let may_be_here = has_one_name && !matches!(operation, NameOperation::Enter);
+                let opening =
+                    if let NameOperation::Open { flags, mode } = operation { Some((flags, mode)) } else { None };
                 return match self.at_launcher(&path, operation) {
+                    Err(Errno::ACCESS) if let Some((flags, mode)) = opening => {
+                        self.open_linked_device(&path, name.argument, flags, mode)
+                    }
                     Err(Errno::NOENT) if may_be_here && self.places.is_in_memory(&path) => {
                         self.seek_on_machine(&path, name.argument)
                     }
@@ -133,6 +138,17 @@ impl Files {
             return Ok(Verdict::Kernel);
         }
         Ok(Verdict::KernelAt { argument: name.argument, path: CString::new(path).expect("made of C strings") })
+    }
+
+    /// The launcher refuses a link to a device, such as a log that leads to `/dev/stdout`. The rank has its own.
+    fn open_linked_device(&mut self, link: &[u8], argument: usize, flags: c_int, mode: u32) -> Result<Verdict> {
+        let text = self.request_bytes(&Request::ReadLink { path: link }).or(Err(Errno::ACCESS))?;
+        DEVICES.iter().find(|it| it.as_bytes() == text).ok_or(Errno::ACCESS)?;
+        let device = Name { folder: libc::AT_FDCWD, text: &text, argument };
+        Ok(match self.operate_on_name(device, NameOperation::Open { flags, mode })? {
+            Verdict::Kernel => Verdict::KernelAt { argument, path: CString::new(text).expect("it is one of those") },
+            verdict => verdict,
+        })
     }
 
     /// A standard stream does not count: whoever opens `/dev/stdout` means to write on where that stands.

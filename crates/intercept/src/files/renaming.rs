@@ -2,21 +2,25 @@
 
 use holdfast_files::wire::Request;
 use libc::c_int;
+use rustix::io::{Errno, Result};
 
 use super::Files;
 use super::names::{Name, NameOperation};
 use super::places::{is_within, tidy};
 
 impl Files {
-    /// For the open folders that a call's names are relative to.
-    pub(super) fn follow_folders(&mut self, name: Name, operation: &NameOperation) {
+    /// For the open folders that a call's names are relative to. Nothing is in one that has been removed, whatever has its name now.
+    pub(super) fn follow_folders(&mut self, name: Name, operation: &NameOperation) -> Result<()> {
         let source = match *operation {
             NameOperation::Rename { from, .. } | NameOperation::Link { from, .. } => Some(from),
             _ => None,
         };
         for relative in source.iter().chain([&name]).filter(|it| !it.text.starts_with(b"/")) {
-            self.follow_renaming(relative.folder);
+            if self.handle_of(relative.folder).is_some() {
+                self.follow_renaming(relative.folder).ok_or(Errno::NOENT)?;
+            }
         }
+        Ok(())
     }
 
     /// Gives the path that leads to an open file of the job's now, if one does.

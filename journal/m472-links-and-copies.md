@@ -1,0 +1,18 @@
+# M472: links to devices, `sendfile` and other rare ways with files differed from Linux's
+
+**How it showed.** Each ended with code 0 and another result than under MPICH, without a fault. Random file calls and small programs, compared with MPICH, found them.
+
+| The program | Cause | Fix |
+| --- | --- | --- |
+| wrote to a log that was a link to `/dev/stdout`, and emptied the file that had the job's output | The launcher followed the link to its own descriptor. | It follows no link in `/dev` or `/proc`. For a link to a standard stream, `/dev/zero` or a random device, the rank opens its own (`intercept/src/files/names.rs`). |
+| copied a file by `sendfile` or `copy_file_range`, and got an empty one | They failed, so that callers would fall back, which many do not. | They read and write (`intercept/src/system_calls.rs`). |
+| removed a file relative to a removed folder, and lost one in a new folder of that name | The descriptor kept its old path. | The call fails with `ENOENT`. |
+| set `umask(077)`, and its command made a file that all could read | Commands had the launcher's mask. | The command is prefixed with `umask`. |
+| mapped a file that had been renamed since it was opened, and missed later writes | It was watched under its old name. | The rank asks for the new one first. |
+
+**Test.** `tests/bugs/process/links-and-copies-differ.py`.
+
+**Cost.** A shared mapping, and an open that is refused, may wait once more for the launcher.
+
+**Also seen, and left.** A mapping of a file that has been removed may miss others' writes ([M40](m40-mapping-misses-writes.md)). `fstat` just after a rank's own write may give the time of modification from before it:
+asking would make each `fseek` to the end wait. A record lock was refused where Linux gave it, by reading because closing a duplicate descriptor releases none.
