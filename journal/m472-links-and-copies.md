@@ -12,7 +12,7 @@
 
 **Test.** `tests/bugs/process/links-and-copies-differ.py`.
 
-**Cost.** A shared mapping, and an open that is refused, may wait once more for the launcher.
+**Cost.** A shared mapping may wait once more for the launcher.
 
 **Also seen, and left.** A mapping of a file that has been removed may miss others' writes ([M40](m40-mapping-misses-writes.md)). `fstat` just after a rank's own write may give the time of modification from before it:
 asking would make each `fseek` to the end wait. A record lock was refused where Linux gave it, by reading because closing a duplicate descriptor releases none.

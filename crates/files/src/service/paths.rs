@@ -205,8 +205,8 @@ impl Paths {
             false if usage == Use::Inspect && self.policy.leads_to_rule(path) => return Ok(()),
             // Libraries look for many settings that nobody has.
             false if wanted == Access::Read && place.stat().is_err() => return Err(Errno::NOENT),
-            // The rank follows such a link itself.
-            false if DEVICES.iter().any(|it| path == Path::new(it)) => return Err(Errno::ACCESS),
+            // On this error the rank opens its own.
+            false if DEVICES.iter().any(|it| path == Path::new(it)) => return Err(Errno::NODEV),
             false if is_the_launchers(path) => format!("may not use {} of the launcher's computer", path.display()),
             false => self.policy.refusal(path, wanted),
         });

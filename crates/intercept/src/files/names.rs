@@ -79,7 +79,7 @@ impl Files {
                 let opening =
                     if let NameOperation::Open { flags, mode } = operation { Some((flags, mode)) } else { None };
                 return match self.at_launcher(&path, operation) {
-                    Err(Errno::ACCESS) if let Some((flags, mode)) = opening => {
+                    Err(Errno::NODEV) if let Some((flags, mode)) = opening => {
                         self.open_linked_device(&path, name.argument, flags, mode)
                     }
                     Err(Errno::NOENT) if may_be_here && self.places.is_in_memory(&path) => {
