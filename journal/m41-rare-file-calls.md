@@ -11,7 +11,7 @@ its own rank's renames. `/proc/self/fd/N` is opened afresh, and can be linked. O
 
 **Cost.** A call relative to a folder's descriptor may wait once more for the launcher, and so does the first `umask`. Two new requests.
 
-**Limits.** A mask that a script has set is not seen. On a named pool, linking an `O_TMPFILE` fails with `EXDEV` if the job's directory is on another file system.
+**Limits.** On a named pool, linking an `O_TMPFILE` fails with `EXDEV` if the job's directory is on another file system.
 
 **Test.** `tests/bugs/process/rare-file-calls-differ.py`.
 

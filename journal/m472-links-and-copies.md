@@ -8,11 +8,12 @@
 | copied a file by `sendfile` or `copy_file_range`, and got an empty one | They failed, so that callers would fall back, which many do not. | They read and write (`intercept/src/system_calls.rs`). |
 | removed a file relative to a removed folder, and lost one in a new folder of that name | The descriptor kept its old path. | The call fails with `ENOENT`. |
 | set `umask(077)`, and its command made a file that all could read | Commands had the launcher's mask. | The command is prefixed with `umask`. |
+| was started by a script that had set `umask 077`, and made such files itself | So had the rank. | The launcher reads the stand-in's mask, and passes it on with the script's other settings. |
 | mapped a file that had been renamed since it was opened, and missed later writes | It was watched under its old name. | The rank asks for the new one first. |
 
-**Test.** `tests/bugs/process/links-and-copies-differ.py`.
+**Tests.** `links-and-copies-differ.py` and `scripts-mask-is-lost.py` in `tests/bugs/process`.
 
-**Cost.** A shared mapping may wait once more for the launcher.
+**Cost.** A shared mapping may wait once more for the launcher. A new field in a script's setting.
 
 **Also seen, and left.** A mapping of a file that has been removed may miss others' writes ([M40](m40-mapping-misses-writes.md)). `fstat` just after a rank's own write may give the time of modification from before it:
 asking would make each `fseek` to the end wait. A record lock was refused where Linux gave it, by reading because closing a duplicate descriptor releases none.

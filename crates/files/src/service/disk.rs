@@ -113,11 +113,15 @@ pub(super) fn status(stat: Stat) -> Status {
     }
 }
 
-/// The system call would change it for a moment, also for other threads.
 pub(super) fn mask() -> Result<Answer> {
-    let status = std::fs::read_to_string("/proc/self/status").map_err(errno)?;
-    let digits = status.lines().find_map(|line| line.strip_prefix("Umask:")).ok_or(Errno::NOSYS)?;
-    Ok(Answer::Bytes(digits.trim().as_bytes().to_vec().into()))
+    Ok(Answer::Bytes(format!("{:04o}", mask_of("self")?).into_bytes().into()))
+}
+
+/// A process's `umask`. The system call would change ours for a moment, also for other threads.
+pub(super) fn mask_of(process: impl std::fmt::Display) -> Result<u32> {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).map_err(errno)?;
+    let digits = status.lines().find_map(|line| line.strip_prefix("Umask:"));
+    digits.and_then(|digits| u32::from_str_radix(digits.trim(), 8).ok()).ok_or(Errno::NOSYS)
 }
 
 fn space(file: OwnedFd) -> Result<Answer> {

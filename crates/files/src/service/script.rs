@@ -94,6 +94,8 @@ impl Script {
         drop(listener);
         let Greeting { invocation, folder, descriptors, late } = script::receive(&stand_in)?;
         let descriptors = origins(&descriptors, streams);
+        let masks =
+            disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
         let has_pipes = descriptors.iter().any(|(_, origin)| matches!(origin, Origin::Pipe { .. }));
         let awaited = has_pipes || pid != Pid::from_child(&self.child);
         self.stand_in = Some(stand_in);
@@ -109,7 +111,7 @@ impl Script {
                 .is_some_and(|(text, name)| ends_with_program(&text, &String::from_utf8_lossy(name)));
         Ok(Reached::Program(
             Box::new(invocation),
-            Setting { folder, descriptors, awaited, is_last, late, is_kept: false },
+            Setting { folder, descriptors, awaited, is_last, late, is_kept: false, masks },
         ))
     }
 

@@ -82,6 +82,8 @@ pub struct Setting {
     pub late: bool,
     /// The rank has read the program through the launcher, so a replay gets the same. Set on the rank's machine.
     pub is_kept: bool,
+    /// Its `umask` and the launcher's, if they differ.
+    pub masks: Option<(u32, u32)>,
 }
 
 /// What one of the program's descriptors is.

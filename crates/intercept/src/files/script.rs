@@ -39,6 +39,10 @@ impl Files {
                     .into(),
             );
         }
+        if let (None, Some((mask, _))) = (self.masks, setting.masks) {
+            self.masks = setting.masks;
+            self.set_mask(mask).ok();
+        }
         self.folder = setting.folder.into_vec();
         self.script = setting.awaited.then_some(Awaiting { output, is_last: setting.is_last });
     }
