@@ -18,7 +18,9 @@ Before that, `restart` asked for `--force` in 3 of 28 ordinary jobs under random
 Where the log knows that it lacks some, `restart` stops before it changes anything, until `--force`: the command has changed a file without a launcher, on a local pool or in the background, or could not be supervised (before Linux 5.9, or under another supervisor).
 The same holds for a set that has waited 30 s, and for all the commands that first held it up, without a pause between later ones. Such a job would else never be archived.
 
-**Tests.** In `tests/bugs/process`: `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py`, `command-precedes-first-set.sh` and `restart-repeats-*.py`.
+A 32-bit x86 program's changes are not decoded, but count as missing from the log. A supervised command or script gets `ENOSYS` for an `io_uring`, as in most containers.
+
+**Tests.** In `tests/bugs/process`: `restart-misses-32-bit-calls.py`, `restart-undoes-commands.py`, `restart-amid-command.py`, `restart-keeps-background-work.py`, `daemon-outlives-archived-job.py`, `command-precedes-first-set.sh` and `restart-repeats-*.py`.
 
 **Cost.** Only with `--archive`: a `fork` for each command, and two syncs or more for each name or file that it changes (a script that made 1,300 files took 4.5 s for 0.9). Once for each set, a copy of each old file that it opens for writing, even if it only reads.
 Its calls wait while the launcher is stopped. One of them [may fail with `EINTR`](l112-command-calls-interrupted.md). A command cannot install a seccomp listener of its own.
@@ -26,7 +28,7 @@ A restart needs the folders in which commands have made files, as it does for ra
 A long command that has changed a file holds up all sets, with a warning. A command stands still at its next such call until `attach`. Where Yama keeps that launcher from reading its memory, a restart needs `--force` all the same.
 
 **Open.** Two programs' appends to one file ([L85](l85-restart-cuts-others-appends.md); `restart-cuts-appends-amid-command.py` is expected to fail). A file does not tell who wrote which bytes,
-and a seccomp filter cannot pick writes by their file, so every `write` of every command would have to wait for the launcher. The calls of 32-bit programs and of `io_uring` are not seen either.
+and a seccomp filter cannot pick writes by their file, so every `write` of every command would have to wait for the launcher. On ARM the calls of 32-bit programs are not seen either.
 
 **Tried before.** Searching a command's text and scripts for `>>` missed most writers, and caused L85. Comparing files around a command cannot tell its changes from those of other programs.
 

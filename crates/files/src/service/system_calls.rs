@@ -18,6 +18,12 @@ const ARGUMENTS: u32 = 16;
 const NATIVE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
 const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
 
+const I386: u32 = 0x4000_0003;
+/// Its `open` and `openat`, with the arguments that have their flags; and its other calls that are like those of [`CALLS`].
+const I386_OPENS: [(u32, usize); 2] = [(5, 1), (295, 2)];
+const I386_CHANGES: [u32; 21] =
+    [8, 9, 10, 15, 38, 39, 40, 83, 92, 93, 193, 194, 296, 297, 301, 302, 303, 304, 306, 353, 437];
+
 /// Paths are absolute.
 pub(super) enum Change {
     Open(Vec<u8>, OFlags),
@@ -113,9 +119,21 @@ pub(super) fn filter(calls: Calls) -> Vec<sock_filter> {
     // Skips `then` or `otherwise` steps.
     let test = |kind, value, then, otherwise| step(BPF_JMP | kind | BPF_K, value, then, otherwise);
     let [notify, allow] = [libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW].map(|it| step(BPF_RET, it, 0, 0));
-    let mut steps = vec![load(ARCHITECTURE), test(BPF_JEQ, NATIVE, 1, 0), allow, load(NUMBER)];
     let only_if =
         |at: usize, kind, value| vec![load(ARGUMENTS + 8 * at as u32), test(kind, value, 0, 1), notify, allow];
+    let case = |number, then: Vec<sock_filter>| [vec![test(BPF_JEQ, number, 0, then.len() as u8)], then].concat();
+    let mut steps = vec![load(ARCHITECTURE)];
+    if calls == Calls::Changing {
+        let opens = I386_OPENS.map(|(number, at)| case(number, only_if(at, BPF_JSET, WRITING))).concat();
+        let others = I386_CHANGES.map(|number| case(number, vec![notify])).concat();
+        steps.extend(case(I386, [vec![load(NUMBER)], opens, others, vec![allow]].concat()));
+    }
+    steps.extend([test(BPF_JEQ, NATIVE, 1, 0), allow, load(NUMBER)]);
+    if calls == Calls::Changing {
+        // What a ring does cannot be seen. Programs do without one, as they must in most containers.
+        let refuse = step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32, 0, 0);
+        steps.extend(case(libc::SYS_io_uring_setup as u32, vec![refuse]));
+    }
     let picked = CALLS.iter().map(|&(number, call)| match (calls, call) {
         (Calls::Making, Call::Open(_, at)) => (number, only_if(at, BPF_JSET, libc::O_CREAT as u32)),
         (Calls::Changing, Call::Open(_, at)) => (number, only_if(at, BPF_JSET, WRITING)),
@@ -126,15 +144,15 @@ pub(super) fn filter(calls: Calls) -> Vec<sock_filter> {
     for (number, then) in
         picked.chain((calls == Calls::Guarded).then(|| (libc::SYS_seccomp, only_if(0, BPF_JEQ, JOIN))))
     {
-        steps.push(test(BPF_JEQ, number as u32, 0, then.len() as u8));
-        steps.extend(then);
+        steps.extend(case(number as u32, then));
     }
     steps.push(allow);
     steps
 }
 
 fn call_of(notification: &seccomp_notif) -> Option<Call> {
-    CALLS.iter().find(|(number, _)| *number == notification.data.nr.into()).map(|(_, call)| *call)
+    let found = CALLS.iter().find(|(number, _)| *number == notification.data.nr.into());
+    found.filter(|_| notification.data.arch != I386).map(|(_, call)| *call)
 }
 
 /// False if it only opens something like `/dev/null`. Allocates nothing.
@@ -196,7 +214,11 @@ impl Caller {
 }
 
 impl Change {
+    /// Fails with `PermissionDenied` if that cannot be learnt.
     pub fn of(notification: &seccomp_notif) -> io::Result<Option<Change>> {
+        if notification.data.arch == I386 {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         let (caller, arguments) = (Caller::of(notification)?, notification.data.args);
         let open = |name, flags: u32| {
             let change = |path| Change::Open(path, OFlags::from_bits_retain(flags));
