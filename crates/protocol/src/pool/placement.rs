@@ -8,6 +8,7 @@ use std::iter::repeat;
 
 use super::{Job, Member, Members, Origin, Place};
 use crate::ids::*;
+use crate::marks::mark;
 
 const PER_MILLION: u128 = 1_000_000;
 
@@ -205,7 +206,12 @@ impl Job {
                     let (lodging, is_home) = (&lodgings[*at], Some(*at) == home);
                     (lodging.sharing(), is_home && lodging.residents > lodging.cores, !is_home)
                 };
-                if let Some(at) = home.into_iter().chain(abroad).min_by_key(preference) {
+                // Were it lost together with its last replica, nobody could tell how far it had run.
+                let is_last_replica = abroad.is_some() && post.sources(members).eq([machine]);
+                if is_last_replica {
+                    mark("a rank replays away from its last replica");
+                }
+                if let Some(at) = home.filter(|_| !is_last_replica).into_iter().chain(abroad).min_by_key(preference) {
                     Lodging::vacancy((at, &lodgings[at])).map(|vacancy| vacancies.remove(&vacancy));
                     lodgings[at].replaying += 1;
                     vacancies.extend(Lodging::vacancy((at, &lodgings[at])));

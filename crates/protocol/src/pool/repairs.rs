@@ -35,9 +35,9 @@ impl Post {
         holder.ready || self.repairs.contains(&Repair { holder: holder.machine, is_done: true })
     }
 
-    /// Whether a repair has given any holder a copy in this epoch.
+    /// Whether a repair has made any holder ready in this epoch.
     pub(super) fn is_repaired(&self) -> bool {
-        self.repairs.iter().any(|repair| repair.is_done)
+        self.holders.iter().any(|it| it.ready && self.repairs.contains(&Repair { holder: it.machine, is_done: true }))
     }
 
     /// The live machines with such disks.

@@ -182,6 +182,17 @@ fn to_a_machine_for_good_whose_last_batch_has_reached_no_holder() {
     assert!(campaign.marks["a job completes"] == 40 && halts == 0, "{halts} halts");
 }
 
+/// Between the two returns a repair copies the rank to a new holder, which that does not make ready.
+#[test]
+fn to_a_machine_for_good_whose_holders_return_far_apart() {
+    completes(24, "decree Repaired", |timing| {
+        let mut scenario = Scenario { sync_determinants: true, ..plain(timing, 7, 7) };
+        (scenario.delays.link, scenario.jobs[0].program.clock_rate) = (10, 100);
+        let away = Burst(vec![Pause(HolderOf(4, 0), 7_000), Pause(HolderOf(4, 1), 16_000)]);
+        scenario.with(At(3_500 + 37 * timing), away).with(after("a holder is queried", 1, 0), Destroy(HostOf(4)))
+    });
+}
+
 /// The inquest discards that batch, so no message may have left on the new holders' answers to an empty one.
 #[test]
 fn to_a_machine_for_good_that_reaches_survivors_and_no_longer_its_new_holders() {
