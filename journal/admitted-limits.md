@@ -9,7 +9,7 @@ and each was reproduced. Many have been fixed since: the [known issues](../READM
 | 1 | No progress, and `running` | Fixed: H4, H5, H6 |
 | 2, 5, 14, 15, 33 | Halts with all three disks back | Fixed: H1, H2 |
 | 3 | A wait for copies for good | Fixed: S3 |
-| 4, 31, 32 | A holder that was given up no longer counts | Narrowed; **open**: S10 |
+| 4, 31, 32 | A holder that was given up no longer counts | Fixed: S10 |
 | 6 | The launcher leaves as the last machine returns | Fixed: H3 |
 | 7, 8 | A power cut, and both holders come back empty | **Open**: S11. The check that does this is right, and met it again |
 | 9 | Ranks are named that were not lost | Fixed for the error: H12. **Open** for the pause: H42 |

@@ -9,3 +9,6 @@
 **Test.** `a_loss_before_the_job_is_accepted_does_not_introduce_it` in `crates/cli`.
 
 **Cost.** None.
+
+**Attacked** with ten jobs on one pool, each begun within half a second of a machine's loss or restart. Three heard of the loss before they were accepted, and all gave their true number and size.
+The summary counts such a loss as the job's. By reading, `attach` has the right number from the earlier events, and `report` begins at the acceptance.

@@ -20,6 +20,12 @@ S11's fix is kept, since a lost job is worse.
 
 Both cannot hold while ranks are saved in generations. One entry commits all three ranks of a triple, and no disk knows beforehand whether it will be entered. For any one disk to be enough just
 before and just after it, each needs the old and the new image of all three: six files. Four would do only if ranks were saved one at a time, each with all the log that its receivers lack, which may be larger than the image.
+A disk that goes from three old images to three new ones through four files has some of each on the way, and only that log makes those fit. So a fifth file is needed, whether it is called an image or a log.
+
+Nor can own copies be left out just where that script looks. Its own pool and program were run (three machines, 48 MiB a rank), two machines destroyed and the third restarted, and the pool rebuilt.
+With the script's budget the job finished from that one disk. With a budget that leaves no room for own copies, under which four files hold, it waited for good for the survivor's own rank.
+To keep none on a file system that a holder shares would pass the script and fail `own-disk-is-last-copy.py`; to pack, compress or move them would only hide them from the count.
+A site that needs the four files more than that copy gets them with a small `--log-disk`.
 
 **What failed.** The change to the protocol alone left the test failing now and then. The cancelled drafts and the spares were found by reading.
 

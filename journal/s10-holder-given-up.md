@@ -34,8 +34,17 @@ Then no timing lost the job, and one in 40 halted it (`recovery/syncing-machine-
 So if a recipient is back without the last batch, and no holder has had a later one, nothing has been done on it, whenever the machine was last heard (`Inquest::is_last`).
 That script passes, and `to_a_machine_for_good_whose_last_batch_…` allows no halt where it had five in 40. It costs such a job one round trip and one write when a holder is lost.
 
-**What is left there.** Of 600 timings aimed at those milliseconds 6 still halt, and none breaks a promise. In each the destroyed machine was also the one holder left to a rank that had been restored from it a moment before,
-so the rescue needs disks for that rank and memory for the others (`recovery/syncing-machine-is-destroyed-as-it-restores-its-holders.sh`). The new rule does not reach those.
+**The last halts.** Of 600 timings aimed at those milliseconds 6 still halted, and with links of 10 ms one in four. They had two causes.
+
+- A holder's rank had been placed on the machine that was its last replica, which was then destroyed. Nobody could tell whether it had run there, and a verdict is for all of a machine's ranks or none.
+  A lost rank now replays elsewhere than on its last replica, if any machine that does not hold it has the memory (`Job::place_waiting`). Jobs that piggyback had halted so too.
+- If the holders returned far apart, a repair came between, and any repair kept the inquest from discarding the unused batch. Only one that has made a holder ready does so now (`Post::is_repaired`).
+
+`recovery/syncing-machine-is-destroyed-as-it-restores-its-holders.sh` halted in 30 of 120 timings, and `to_a_machine_for_good_whose_holders_return_far_apart` tests the second.
+Of 1,800 more timings, on 6 to 9 machines and with returns up to 9 s apart, none halts. Such a rank's checkpoint now crosses the network where it would have been read from the disk, and the rank migrates afterwards.
+
+*Tried and dropped:* stranding such a rank if its log was not stable yet. That passed the script, but left 40 of 600 other timings halting.
+Where no other machine can take the rank, it still runs on its last replica. If that is destroyed, its determinants may truly be gone, as above.
 
 **Attacked** with 600 simulated seeds in which the machine and one holder pause or restart, and the other is destroyed during the restore, half of them with a power cut. 22 lost the job ([S15](s15-log-on-one-disk.md)), and pass now.
 
