@@ -30,7 +30,7 @@ and each was reproduced. Many have been fixed since: the [known issues](../READM
 | 29 | `check` excuses wildcards | Narrowed; **open**: H10 |
 | 30 | Fixes that no script guards | No defect is known there |
 | 34 | A job that syncs needs the rank's own disk | No bug: determinants may then be gone, and P17 allows the halt |
-| 36 | A local pool's halt, or ten kills, end the job | Kills are fixed: S1. **Open**: S13 |
+| 36 | A local pool's halt, or ten kills, end the job | Fixed: S1, S13 |
 | 37 | No disk has room; fewer than three machines | No bug: there is nowhere to put a copy, and nothing is called saved (P20, P54) |
 | 38 | Cached messages of a replaced process | No bug: they were accepted before the fence |
 | 39, 51 | Differences that a replay misses | Logs on disk are fixed. **Open** for processors and modules: R12 |

@@ -34,8 +34,20 @@ With a crash, a drain, a loss or a power cut added, 2,500 of 2,500 completed. On
 ## What I had wrong, and what is left
 
 - *Ranks may migrate meanwhile.* A receiver's checksums stay behind when it moves, so the difference went unseen: **wrong messages** in 2 of 150 timings. No rank now migrates until the job is verified.
-- A replay from a short log that sends the same bytes is not noticed, and one that waits for a message which now never comes says `running`. Neither has been seen.
+- A replay from a short log that sends the same bytes is not noticed. No survivor can tell it from the first run.
 - *A halt leaves the job in the pool.* A local pool ends with its launcher, which left, and so took the checkpoints along. That launcher now stays, says how to consent, and takes SIGUSR2 as `attach --go-back`
   (`tests/bugs/process/local-halt-ends-job.py`). So an unattended run waits there unless it has `--go-back`. `chaos` and `check` are trials, and still end.
+
+## A replay that waits
+
+One that took another turn, and then waited for a message which nobody sends, differed in no byte. The job said `running` for good.
+
+**Fix.** An unverified job halts when, for 20 s, a replay is not over, every rank waits, no byte is written or delivered, the launcher is heard, and no other cause has been reported (`standstill.rs`).
+A sound replay cannot do that. What it waits for is in a log or is about to be written again, and polls and turns that are replayed count as computing.
+
+**Test.** `recovery/short-log-leaves-replay-waiting.py`, whose program looks for a file without libc in place of the lost determinant. By hand, a rank that replays 14 s of polls, and one that sleeps as long while
+another thread is in `MPI_Recv`, did not halt even with a limit of 8 s.
+
+**Cost.** No new frame or entry. While ranks go on exchanging messages, or one computes, the job is not halted; it is when they come to wait too.
 
 **Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.

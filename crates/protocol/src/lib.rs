@@ -44,6 +44,7 @@ pub mod rope;
 mod schedule;
 mod share;
 mod soundings;
+mod standstill;
 mod streams;
 mod tenant;
 mod write_numbers;

@@ -14,8 +14,9 @@ use crate::context::Context;
 use crate::event::{Activity, Event, Progress};
 use crate::frame::{Call, JobFrame, Order, Tally};
 use crate::ids::*;
-use crate::pool::{JobDecree, Protect};
+use crate::pool::{Job, JobDecree, Protect};
 use crate::schedule;
+use crate::standstill::Standstill;
 
 const FAN_OUT: usize = 8;
 /// The pauses between calls: when somebody waits for them, while a checkpoint or replay is under way, and otherwise.
@@ -52,6 +53,16 @@ struct Chair {
     may_have_missed: bool,
     /// A generation has been committed since then, so a log that was called full may be short now.
     has_committed: bool,
+    standstill: Standstill,
+}
+
+impl Chair {
+    /// A call that was made in this `layout` has not heard of ranks that run nowhere, or have moved meanwhile.
+    fn allow_for_missed_ranks(&self, job: &Job, layout: View, tally: &mut Tally) {
+        let homeless = job.posts.unplaced().next().is_some();
+        tally.replaying |= homeless || self.may_have_missed;
+        tally.unsettled |= homeless || self.may_have_missed || layout != job.layout;
+    }
 }
 
 #[derive(Default)]
@@ -113,6 +124,7 @@ impl RollCall {
             none_unreplicated: false,
             may_have_missed: false,
             has_committed: false,
+            standstill: Standstill::default(),
         };
         self.chair = (position == Some(0) && context.job.spec.protect != Protect::None).then(chair);
         if self.began_at.is_none() && !roster.is_empty() {
@@ -216,9 +228,8 @@ impl RollCall {
         self.report_progress(context, tally.progress);
         self.replays.note_round(tally.progress.activity, context.now);
         let (Some(chair), job) = (&mut self.chair, context.job) else { return };
-        let homeless = job.posts.unplaced().next().is_some();
-        tally.replaying |= homeless || chair.may_have_missed;
-        tally.unsettled |= homeless || chair.may_have_missed || self.call.layout != job.layout;
+        chair.allow_for_missed_ranks(job, self.call.layout, &mut tally);
+        chair.standstill.note_round(context, &tally);
         tally.wants_generation &= !std::mem::take(&mut chair.has_committed);
         let interval =
             schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &tally, &self.replays);

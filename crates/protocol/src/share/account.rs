@@ -82,6 +82,14 @@ impl Share {
         self.tenants.values().flat_map(Tenant::failing_holders)
     }
 
+    /// Whether the job is unverified, and messages have been written or have arrived since this was last asked (`standstill.rs`).
+    fn note_carried(&mut self, context: &Context, host: &mut dyn JobHost) -> bool {
+        context.job.is_unverified() && {
+            let carried = self.streams.all_written(host) + self.streams.all_delivered();
+            std::mem::replace(&mut self.carried, carried) != carried
+        }
+    }
+
     /// Answers once this machine's outcomes from before the call are held, and those that it holds are on disk.
     pub(super) fn answer_call(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         let Some(awaits) = self.roll_call.open.as_ref().map(|open| open.awaits) else { return };
@@ -121,7 +129,7 @@ impl Share {
                 || self.quota.wants_generation()
                 || is_global && self.tenants.keys().any(|rank| host.awaits_checkpoint(*rank)),
             unreplayed: self.streams.failure.is_some(),
-            computing: self.quota.is_computing,
+            computing: self.note_carried(context, host) || self.quota.is_computing,
             backlogged: self.quota.is_backlogged,
             hurry: self.gate.is_awaited(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),

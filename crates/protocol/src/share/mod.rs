@@ -75,6 +75,8 @@ pub(crate) struct Share {
     at_save: Gauges,
     meter: CostMeter,
     slack: SlackMeter,
+    /// The bytes that had been written or delivered here at the last roll call of an unverified job.
+    carried: u64,
     /// Nobody reads the output, and ranks here have ended or have used up its budget.
     pub awaits_reader: bool,
     /// Something has happened beyond messages passing.

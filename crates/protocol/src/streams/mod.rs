@@ -435,6 +435,11 @@ impl Streams {
         self.inbound.get(&stream).map_or(0, |inbound| inbound.delivered)
     }
 
+    /// The same of all streams.
+    pub fn all_delivered(&self) -> u64 {
+        self.inbound.values().map(|inbound| inbound.delivered).sum()
+    }
+
     /// Whether `rank` has written all that its receivers have, and each that it knows of has said how much that is.
     pub fn is_abreast(&self, tapes: &mut dyn Tapes, rank: Rank) -> bool {
         self.outbound.range(sent_by(rank)).all(|(_, out)| out.flow.is_some()) && self.lagging(tapes, rank).is_none()
