@@ -31,6 +31,7 @@ Some jobs now stop that used to repeat a child's writes, even where that did no 
 - What a rank has left running is not protected. If a replay has run it again, and it has left the rank's process group, its calls on names fail once the rank has ended.
 - Children use their machine's files, and the undo log lacks their changes. A restart does not notice a removal, a change outside the job's directory (`restart-repeats-child-elsewhere.sh`), or an old time that a child has put back.
   To log them, a monitor would have to hold each call until the launcher has saved the file. Its only way there is the rank's stream, which a replay must repeat byte for byte.
+  Stopping `restart` after any child at all was tried. It refused for a change elsewhere, but also for a child that had changed nothing, as in the test of [M330](m330-own-log-stops-restart.md), so that `--force` would become a habit.
 - Children that start within `daemon`, or `forkpty` where there is no sandbox, are neither replayed nor guarded. For those before joining see [R41](r41-calls-that-bypass-the-launcher.md).
 - The guard does not see that a file is missing because the first run has removed it. Where Yama hides a grandchild's memory, it lets all its reads pass, and none of its writes.
 

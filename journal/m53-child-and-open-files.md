@@ -23,6 +23,10 @@ While a child has a file for writing, and once afterwards, each call on it takes
 - A larger file ends the job (`child-misses-huge-nameless-input.py`). A copy of any size would exhaust the memory of a rank whose child never reads it.
 - Other ranks, other threads, and a `stat` under another name do not make the rank pass its child's writes on (`thread-overtakes-childs-write.py`). For threads the determinants would not repeat, and for ranks each send would need one.
 
+**What failed.** Passing the writes on before each message. Another rank then found them, also in a replay (`rank-misses-others-childs-write.py`, expected to fail), and a barrier beside such a child took 536 µs instead of 18.
+But a child that logs times or loads beside its rank then had its first lines in the file at once, and could not repeat them. So any loss of that rank stopped the job, which now goes on. That is far more common, and the change was undone.
+Recording the bytes instead would splice the output of two runs.
+
 **Rejected.** Records by key in place of determinants, which would cost nothing while the child is silent. A replay cannot tell from a missing one whether it has passed the end of its log.
 
 **Attacked** with two ranks that each share a log with 50 children, take turns with them across a barrier, and rename the log half way. After four kills among frequent checkpoints the logs were those of MPICH.

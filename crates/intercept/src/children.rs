@@ -119,6 +119,14 @@ interpose! {
         arguments: Strings, environment: Strings
     ) -> c_int = |real| spawning(name, pid, |pid| real(pid, name, actions, attributes, arguments, environment));
 
+    // libc makes that system call itself.
+    fn fexecve(program: c_int, arguments: Strings, environment: Strings) -> c_int = |real| {
+        if crate::from_program() {
+            children::before_exec(format!("/proc/self/fd/{program}\0").as_ptr().cast());
+        }
+        real(program, arguments, environment)
+    };
+
     // Other files in /dev/shm start as the job's.
     fn shm_open(name: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
         if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY {
