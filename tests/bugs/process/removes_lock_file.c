@@ -1,10 +1,8 @@
 /* Ranks count under a lock whose holder removes its file. So a rank that gets a removed file's lock must try again. */
 #include <fcntl.h>
-#include <mpi.h>
-#include <stdio.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <unistd.h>
+#include "steps.h"
 
 static int lock(void) {
     for (struct stat status;;) {
@@ -18,6 +16,12 @@ int main(int count, char **words) {
     MPI_Init(&count, &words);
     int rank, total = 0, counter = open("counter", O_RDWR | O_CREAT, 0644);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    hold();
+    if (rank == 0) {
+        struct stat status;
+        int old = open("old", O_RDONLY);
+        unlink("old"), fstat(old, &status), printf("%ld ", (long)status.st_nlink);
+    }
     MPI_Barrier(MPI_COMM_WORLD);
     for (int i = 0; i < 10; i++) {
         int file = lock();

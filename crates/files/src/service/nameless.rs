@@ -58,9 +58,10 @@ impl OpenFiles {
 
     /// What ranks are told of a file. The launcher's own names for it do not count: programs take a count of 0 to
     /// mean that their lock file has been removed.
-    pub fn as_job_sees(&self, real: Status) -> Status {
+    pub fn as_job_sees(&self, real: Status, opened: Option<&Opened>) -> Status {
         let status = self.aliases.status(real);
-        let log = self.undo_log.as_ref().filter(|_| real.links > 1 && !real.is_folder());
+        let is_removed = || real.links == 1 && opened.is_some_and(|it| matches!(self.name_of(it), Ok(Name::Unknown)));
+        let log = self.undo_log.as_ref().filter(|_| !real.is_folder() && (real.links > 1 || is_removed()));
         let own = u64::from(self.kept.contains(&status.id)) + log.map_or(0, |log| log.links_to(real.id));
         Status { links: real.links.saturating_sub(own), ..status }
     }

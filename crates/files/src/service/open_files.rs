@@ -327,7 +327,7 @@ impl OpenFiles {
             _ => match handle_of(request) {
                 Some(handle) => self.carry_out_on_handle(rank, handle, request),
                 None => disk::carry_out(&mut self.paths, request).map(|answer| match answer {
-                    Answer::Status(status) => Answer::Status(self.as_job_sees(status)),
+                    Answer::Status(status) => Answer::Status(self.as_job_sees(status, None)),
                     other => other,
                 }),
             },
@@ -407,7 +407,7 @@ impl OpenFiles {
 
     fn view(&mut self, rank: u32, handle: Handle, offset: u64, length: u32, if_changed: bool) -> Result<Answer> {
         let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
-        let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&opened.file)?)) };
+        let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&opened.file)?), Some(opened)) };
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
         // If no rank has changed it, something outside the job has.
         usage.changes +=
