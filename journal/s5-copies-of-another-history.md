@@ -32,7 +32,7 @@ operator deletes it, also on a machine that was away for 1,000 jobs. Two histori
 **Tried.** A side whose job ran on with its launcher put off giving way until that job had ended. The job then ended with the right output, but the old coordinators were not fenced meanwhile,
 so that was undone ([L114](l114-old-side-not-fenced.md)).
 
-Counting the other history's copies as if they were the pool's own was tried too, by leaving out the check of their provenance. The script's job still waited for three ranks, although their copies were on the returned disks.
+Counting the other history's copies as if they were the pool's own was tried too, by leaving out the check of their provenance. The script's job still waited for three ranks.
 
 **What is left.** No command brings a copy back from `set-aside/`. If the superseded side ran the job on, and the other has no copy of some rank, the job waits for good.
 Cutting such a copy back to the fork was considered: its older checkpoint is gone by then, and its `settled` would vouch for outcomes that it never had.
