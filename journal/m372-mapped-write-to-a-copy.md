@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/child-maps-nameless-file.py`.
 
 **Cost.** Each copy is read once more as it is made, and again if the child has used it.
+
+**Attacked** with mappings in another program, through a reopened descriptor, and with `SIGCHLD` ignored. Each write stopped the job, and a private mapping did not.
