@@ -159,6 +159,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L400: `restart` stops on a set that was taken amid a child that only reads](l400-set-amid-reading-child.md)
 - [L430: a power cut just after a job's end brought its records back](l430-records-return-after-cut.md)
 - [L431: a job that was stopped amid a replay waited 10 s for nothing](l431-abort-amid-replay-waits.md)
+- [L400: `restart` stopped on a set that was taken amid a child that only reads](l400-set-amid-reading-child.md)
 - [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
 - [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
 - [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)

@@ -1,11 +1,21 @@
-# L400: `restart` stops on a set that was taken amid a child that only reads
+# L400: `restart` stopped on a set that was taken amid a child that only reads
 
 **How it shows.** In the [promise check](promise-check.md), under seed 393931: a Python rank appended to a table, and had `subprocess` count its lines. After `restart` the job stopped with code 1,
 since the child "reads a file that has changed since". The file had as many lines as the child had first counted. `--force` does not help, so the set is useless. That breaks P45 and P7.
 
-**Cause,** by reading. The set has the record of the child's start and no transcript, so the child runs again under [the guard](m12-children.md). That takes a file for changed if its `ctime` is later than
+**Cause.** The set has the record of the child's start and no transcript, so the child runs again under [the guard](m12-children.md). That takes a file for changed if its `ctime` is later than
 the first start (`intercept/src/files/children/guard.rs`). The restart has just put the file back, which sets that time.
 
-**Open.** No fix has been tried.
+**Fix.** The undo log has each file's `ctime` from before its first change. A restart notes for each file that it has put back the inode and new `ctime`, the old `ctime`, and the moment of the set
+(`undo/put_back.rs`). The guard lets a child read such a file if its first start lies between those two times, since the file then has the contents that the first run saw. Any later change voids the note.
+Ranks read the notes in `.holdfast.times-*` in the job's directory, since `.holdfast-*` is hidden from them. A file without a note counts as changed, and writes are judged as before.
 
-**Test.** `tests/bugs/process/restart-amid-reading-child.py`. Its control, in which the child reads a file that never changes, passes.
+**Rejected.** To judge by the `mtime`, which a restart puts back, or by the time of the restart: another rank may have renamed an older file over the one that the child had read, before the set.
+To let sets wait for children: the launcher does not hear of their ends, and ranks may run them without a pause.
+
+**Cost.** Three kinds of undo record and the launcher's checkpoint have a new field. A restart reads the logs once more, and writes that file, which goes with the undo folder.
+
+**Limits.** These still end in the guard's stop, as after the loss of a rank ([M12](m12-children.md)): a child that opens such a file for update, as Fortran does by default; a file whose first change after the set
+was to its mode or links; a restart that is interrupted before its note; and ranks from which the note is hidden, as in a job that is launched in the home folder itself.
+
+**Tests.** `restart-amid-reading-child.py` and `restart-amid-child-puts-back.py` in `tests/bugs/process`. The second holds the set until the child has read, changes the file in five ways, and has the case that must stop.

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::mpsc::{Sender, channel};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
 use holdfast_archive::Archive;
@@ -48,6 +48,8 @@ pub(crate) struct Checkpoint {
     pub cut: Cut,
     pub replies: Vec<Stretch>,
     pub files: Bytes,
+    /// Since the Unix epoch.
+    pub time: Duration,
 }
 
 impl Checkpoint {
@@ -191,7 +193,8 @@ impl Archivist {
         // That also reaches a file system which `syncfs` does not.
         files.sync().map_err(io::Error::other)?;
         let (set, file_systems) = (self.begin_log(files)?, files.file_systems());
-        let checkpoint = Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into() };
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        let checkpoint = Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into(), time };
         let members = &launcher.pool().members;
         let (uploads, machines) = (Uploads::new(job, members), members.live.iter());
         let machines = machines.map(|(id, member)| (*id, member.spec.clone())).collect();

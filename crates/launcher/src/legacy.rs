@@ -105,7 +105,7 @@ impl Legacy {
 
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
-        let Checkpoint { cut, replies, files } = Checkpoint::read(folder, set)?;
+        let Checkpoint { cut, replies, files, .. } = Checkpoint::read(folder, set)?;
         let mut legacy = Legacy { files: vec![files], ..Legacy::default() };
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
         let (requests, printed) = cut.received.into_iter().partition(|(stream, _)| stream.lane == Lane::Files);

@@ -6,6 +6,7 @@
 //! lock             held by that job's launcher
 //! last             the highest N, so that a lost log is missed
 //! outputs          the files in the job's directory to which its launchers have printed
+//! times            the files that restarts have put back; ranks read a copy beside this folder
 //! unseen           the commands that have changed files while they had no launcher
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
@@ -28,10 +29,12 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::{DryRun, FileService, Policy, UNDO_PREFIX, UndoLog};
+use holdfast_files::wire::{frame, put_back};
+use holdfast_files::{DryRun, FileService, OldFiles, Policy, UNDO_PREFIX, UndoLog};
 use holdfast_protocol::{MachineId, Offset, Stream};
 use holdfast_wire::{ArchiveTerms, Program, decode, encode};
 
+use crate::archivist::Checkpoint;
 use crate::legacy::Legacy;
 use crate::lines::Chunk;
 use crate::{echoes, frames};
@@ -40,6 +43,7 @@ pub(crate) const CHECKPOINT: &str = "checkpoint";
 const OWNER: &str = "owner";
 const LAST: &str = "last";
 const OUTPUTS: &str = "outputs";
+const TIMES: &str = "times";
 
 /// The path of one.
 #[derive(Clone)]
@@ -211,8 +215,9 @@ impl UndoFolder {
 
     /// Returns the files to the moment of a set. Returns the commands that have run since.
     pub fn roll_back(&self, set: u64, policy: &Policy) -> io::Result<Vec<String>> {
-        let mut commands = Vec::new();
+        let (mut commands, mut old) = (Vec::new(), OldFiles::default());
         for number in self.back_to(set) {
+            old.add(&self.log(number));
             holdfast_files::roll_back(&self.log(number), policy, |command| commands.insert(0, command))?;
             // Before the next log takes the files beyond its moment.
             if number > set {
@@ -223,7 +228,28 @@ impl UndoFolder {
             }
         }
         UndoLog::forget_unseen(&self.log(set));
+        // Without the note a child that must read such a file again only stops the job.
+        self.note_put_back(set, old).ok();
         Ok(commands)
+    }
+
+    fn note_put_back(&self, set: u64, old: OldFiles) -> io::Result<()> {
+        let time = Checkpoint::read(self, set)?.time;
+        let earlier = self.read(TIMES).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let all = old.put_back((time.as_secs() as i64, time.subsec_nanos().into()), earlier);
+        if all.is_empty() {
+            return Ok(());
+        }
+        self.write(TIMES, &encode(&all))?;
+        // The job may have put a link under the copy's name, which a rename does not follow.
+        let part = self.0.join(TIMES).with_added_extension("part");
+        fs::write(&part, frame(&all))?;
+        fs::rename(part, self.times_for_ranks())
+    }
+
+    fn times_for_ranks(&self) -> PathBuf {
+        let name = self.0.file_name().unwrap_or_default().to_string_lossy();
+        self.0.with_file_name(format!("{}{}", put_back::PREFIX, name.trim_start_matches(UNDO_PREFIX)))
     }
 
     /// No restart will use this set. Its log stays, since it is on the way to earlier ones.
@@ -240,6 +266,7 @@ impl UndoFolder {
 
     /// For when no restart is wanted or possible.
     pub fn remove(&self) {
+        fs::remove_file(self.times_for_ranks()).ok();
         // A set's checkpoint may be written meanwhile: its folder, a draft, and then the file.
         (0..4).find(|_| fs::remove_dir_all(&self.0).is_ok());
         self.0.parent().inspect(|directory| _ = holdfast_files::sync_path(directory));

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L400. Expected to fail.
+# Bug L400.
 """A set that was taken while a child ran must restart, though the child reads a file that the restart has put back.
 
 The rank spends nearly all its time in such children. With the argument `control` they read a file that never changes."""

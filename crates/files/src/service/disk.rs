@@ -10,7 +10,6 @@ use rustix::fs::{self, Access, AtFlags, CWD, Mode, OFlags, RenameFlags, Stat, Ti
 use rustix::io::{Errno, ReadWriteFlags, Result};
 
 use super::paths::{Paths, Use, errno};
-use super::undo::UNDO_PREFIX;
 use super::unsynced::is_outage;
 use crate::wire::{Answer, Entry, FileId, Request, Space, Status, Target, Timestamp};
 
@@ -154,7 +153,7 @@ pub(super) fn list(folder: &File, new_since: Option<i64>) -> Result<Answer> {
         }
         entries.push(Entry::from(entry));
     }
-    entries.retain(|entry| !entry.name.starts_with(UNDO_PREFIX.as_bytes()));
+    entries.retain(|entry| !entry.name.starts_with(crate::wire::put_back::PREFIX.as_bytes()));
     for entry in entries.iter_mut().filter(|it| new_since.is_some() && it.name.iter().any(u8::is_ascii_digit)) {
         if birth(folder, &entry.name).is_none_or(|born| Some(born) > new_since) {
             entry.inode = 0;

@@ -45,7 +45,7 @@ pub use locking::release_kept_locks;
 use open_files::OpenFiles;
 pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
-pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
+pub use undo::{DryRun, OldFiles, UNDO_PREFIX, UndoLog, roll_back};
 use unsynced::is_outage;
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};

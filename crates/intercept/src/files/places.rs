@@ -59,7 +59,7 @@ pub(super) enum Place {
 
 #[derive(Clone)]
 pub(super) struct Places {
-    launched_in: Vec<u8>,
+    pub launched_in: Vec<u8>,
     /// Folders that the user says are alike on every machine.
     declared_local: Vec<Vec<u8>>,
 }

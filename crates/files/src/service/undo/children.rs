@@ -11,7 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 
 use super::record::Record;
 use super::{UNDO_PREFIX, status};
-use crate::wire::Timestamp;
+use crate::wire::{Timestamp, put_back};
 
 /// By the clock from which files get their times.
 pub(super) fn now() -> Timestamp {
@@ -47,7 +47,8 @@ impl Children {
         let first_start = self.first_start?;
         fs::read_dir(folder).ok()?.flatten().find_map(|entry| {
             let (path, name, kind) = (entry.path(), entry.file_name(), entry.file_type().ok()?);
-            let is_ours = name.as_encoded_bytes().starts_with(UNDO_PREFIX.as_bytes());
+            let is_ours =
+                [UNDO_PREFIX, put_back::PREFIX].iter().any(|it| name.as_encoded_bytes().starts_with(it.as_bytes()));
             if is_ours || name == "__pycache__" || policy.access(&path) != Access::Write {
                 return None;
             } else if kind.is_dir() {

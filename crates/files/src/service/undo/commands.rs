@@ -296,7 +296,7 @@ impl UndoLog {
 
     /// Returns the offset of its record.
     fn before_append(&mut self, path: &Path, from: Option<u64>) -> io::Result<u64> {
-        let record = Record::Appending { path: path.into(), from };
+        let record = Record::Appending { path: path.into(), from, old: status(path) };
         let length = record.encode().len() as u64;
         self.append(record).map(|()| self.log.1 - length)
     }

@@ -204,7 +204,7 @@ impl DryRun {
 
     /// A rollback takes a rename to have failed if its first name is in use.
     fn clear_the_way(&mut self, record: &Record) -> io::Result<()> {
-        let Record::Moved { from, to } = record else { return Ok(()) };
+        let Record::Moved { from, to, .. } = record else { return Ok(()) };
         let (from, to) = (Path::new(from), Path::new(to));
         let is_later = |(place, last)| later::is_later(&place, last);
         if matches!(self.entry(from), Entry::At(now) if now == from)

@@ -15,6 +15,7 @@ mod later;
 mod made;
 mod notes;
 mod parity;
+mod put_back;
 mod record;
 mod rollback;
 
@@ -37,6 +38,7 @@ pub(super) use commands::Unlogged;
 pub(super) use doubled::doubled_appends;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
+pub use put_back::OldFiles;
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
 pub use rollback::roll_back;
 
@@ -393,7 +395,7 @@ impl UndoLog {
                 let is_final = is_copied || status.links == 1 && !is_swapped;
                 let place = Place::of(&to).ok().filter(|_| is_final);
                 let digest = place.and_then(|kept| parity::protect_file(&self.folder, &kept).ok());
-                Record::File { path: path.into(), kept, digest }
+                Record::File { path: path.into(), kept, digest, old: status }
             }
             _ => return Ok(()),
         };
@@ -431,7 +433,7 @@ impl UndoLog {
             self.named.push(from);
             return Ok(());
         }
-        self.append(Record::Moved { from: from.into(), to: (&to).into() })
+        self.append(Record::Moved { from: from.into(), to: (&to).into(), old: moved })
     }
 
     fn sync_names(&mut self) -> io::Result<()> {

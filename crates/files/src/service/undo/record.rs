@@ -29,13 +29,13 @@ pub(super) enum Record {
     Absent(OsString),
     /// A file that was about to lose this name. It is kept beside the log under another.
     /// It has no digest if it can still be changed under a third.
-    File { path: OsString, kept: String, digest: Option<Digest> },
+    File { path: OsString, kept: String, digest: Option<Digest>, old: Status },
     /// A symbolic link that was about to be removed.
     Link { path: OsString, text: OsString },
     /// An empty folder that was about to be removed.
     Folder { path: OsString, mode: u32 },
     /// Whatever is at `to` was at `from`.
-    Moved { from: OsString, to: OsString },
+    Moved { from: OsString, to: OsString, old: Status },
     /// A size, mode and times.
     Attributes(OsString, Status),
     /// The file had at `offset` what [`DATA`] has at `at`.
@@ -45,7 +45,7 @@ pub(super) enum Record {
     /// A file system was mounted here, in which later records change something.
     Mounted(OsString),
     /// A command opened a file of this size, or one that was not there, to append to it.
-    Appending { path: OsString, from: Option<u64> },
+    Appending { path: OsString, from: Option<u64>, old: Option<Status> },
     /// A command has changed files in ways that the log lacks.
     Unseen(String),
     /// A kind and mode. A change to that alone says nothing of the contents, which others may change.
@@ -59,7 +59,7 @@ impl Record {
     pub fn paths(&self) -> Vec<&Path> {
         match self {
             Record::Command(_) | Record::Unseen(_) | Record::Child(_) => Vec::new(),
-            Record::Moved { from, to } => vec![from.as_ref(), to.as_ref()],
+            Record::Moved { from, to, .. } => vec![from.as_ref(), to.as_ref()],
             Record::Absent(path)
             | Record::Attributes(path, _)
             | Record::Mode(path, _)

@@ -4,16 +4,19 @@
 //! Nothing here may call libc.
 
 use holdfast_files::wire::guard::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, JOIN, MARK};
+use holdfast_files::wire::put_back::PutBack;
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, c_int, c_long, pid_t, sock_filter};
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
 
 use super::monitor::{close, exclusively, pause};
+use super::put_back;
 use crate::files::descriptors::on_placeholder;
 use crate::files::names::shown;
 use crate::files::places::{Place, Places, is_bytecode, tidy};
@@ -48,6 +51,7 @@ pub(super) struct Guard {
     is_done: bool,
     made: BTreeSet<Vec<u8>>,
     read: BTreeSet<Vec<u8>>,
+    put_back: OnceCell<Vec<PutBack>>,
 }
 
 /// What is known of the time since the child's first run.
@@ -220,13 +224,20 @@ fn path_of(process: u32, folder: c_int, address: u64) -> Option<Vec<u8>> {
 impl Guard {
     pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
-        Guard { rank: files.rank, process, places, first_start, standing, is_done, made: [].into(), read: [].into() }
+        let (made, read, put_back) = Default::default();
+        Guard { rank: files.rank, process, places, first_start, standing, is_done, made, read, put_back }
     }
 
     /// Whether this file has changed since the child was first started.
-    pub fn finds_changed(&self, status: &Stat) -> bool {
+    fn finds_changed(&self, status: &Stat) -> bool {
         let changed = (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec);
         FileType::from_raw_mode(status.st_mode).is_file() && changed > self.first_start
+    }
+
+    /// Likewise, unless a restart has undone all those changes. That is enough only for reading: the child's own are not undone.
+    pub fn finds_other_contents(&self, status: &Stat) -> bool {
+        let all = || self.put_back.get_or_init(|| put_back::read(&self.places.launched_in));
+        self.finds_changed(status) && !put_back::is_as_at(all(), status, self.first_start)
     }
 
     /// The listener that the child sends, or -1 if there is no child.
@@ -329,7 +340,7 @@ impl Guard {
         let makes = match how {
             Use::Read => {
                 self.read.extend(exists.then(|| path.to_vec()));
-                return !is_changed;
+                return !status.is_some_and(|status| self.finds_other_contents(&status));
             }
             _ if is_refused(if exists { path } else { parent }) => return true,
             Use::MakeFolder if exists => return true,

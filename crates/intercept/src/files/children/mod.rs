@@ -9,6 +9,7 @@ mod exit;
 mod guard;
 mod inheritance;
 mod monitor;
+mod put_back;
 mod refusals;
 mod signals;
 mod starts;
