@@ -15,6 +15,9 @@ The same rule for `/tmp`: jobs pass files to each other there, and commands use 
 **Tried, and taken out.** With that rule for `/tmp`, `two-jobs-share-tmp.py` passed. But a job that wrote a question to a file there, which a second job overwrote with the answer, then read its own
 question, with code 0. Both pairs of jobs make the same calls in the same order, and want opposite results. So no rule on calls can serve both, and one on placement would let results depend on it.
 
+**Why no rule serves both.** Job 1 writes `1` to `/tmp/f`, waits, and prints the file. Meanwhile job 2 writes `2` to it. If the file is scratch, job 1 must print 1; if job 2 answers by it, 2.
+Those are not even two programs, but one with two intentions, so an error for the first ends the second too. `mpiexec` on one computer prints 2, and so does Holdfast.
+
 **Cost.** Each call on a name in `/dev/shm` waits once more for the launcher. A new request.
 
 **Tests.** `two-jobs-share-shm.py` and `two-jobs-share-pids.py` in `tests/bugs/process`, and a unit test for the change of launcher.

@@ -16,3 +16,13 @@ those are also the calls of a common log or lock.
 **Open.** Ranks that all write from one offset, or all resize the file first, and then read it, still get their own with code 0. So does each `mkdir` of a name with a 0 succeed.
 These are the results that MPICH gives with one rank and one `/tmp` on each node. No fix is possible while each rank is its node's first: `scratch.0` for all and `scratch.<rank on the node>` are then the same calls, and need different answers.
 Neither [consistent rule](m5-wrong-files.md) does better.
+
+**Shown** by two programs. Three ranks in turn open a file by `O_RDWR | O_CREAT` and write their rank at its start; then rank 0 prints what it holds. `local` is the rank on the node.
+
+| The file's name | MPICH | Holdfast |
+| --- | --- | --- |
+| `sprintf(name, "/tmp/f.%d", local)` | 0 | 0 |
+| `sprintf(name, "/tmp/f.%d", 0)` | 2 | 0 |
+
+With `local` at 0 they differ in no call and no argument. One file for all makes the first wrong, and an error for the second ends the first too, which is the usual way to name scratch files.
+Another value of `local` [promises shared memory](m5-wrong-files.md).

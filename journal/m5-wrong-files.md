@@ -44,5 +44,19 @@ Only a true rank on the node would tell them apart, and that would promise share
 Those are right today, and under MPICH on one computer, so it was undone. The only other consistent rule is one node for all ranks, with one `/tmp`. Then `MPI_Win_allocate_shared` on the node's communicator must fail,
 which ends programs that work today. Nor can the open case be refused: the common log makes the same calls, and must end with code 0.
 
+**Why no rule serves all.** Three ranks run each of these, with `local` for the rank in the communicator of `MPI_Comm_split_type`. The last two columns were measured on one computer, with code 0.
+
+| | Program | MPICH | Holdfast |
+| --- | --- | --- | --- |
+| A | `if (local == 0) append("/tmp/f", "x"); barrier; print size("/tmp/f")` | 1 | 3 |
+| B | `append("/tmp/f", "x"); barrier; print size("/tmp/f")` | 3 | 3 |
+| C | Each node's ranks add 1,000 each to an atomic counter in `shm_open` memory; the nodes' first ranks sum the counters. | 3000 | 3000 |
+
+If every `local` is 0, A and B make the same calls with the same arguments, so they get the same result: one is wrong, or B is refused with A. If some `local` is not 0, C counts on two ranks
+sharing memory, and loses their additions once they are on different machines. So A, B and C cannot all be right for ranks that checkpoint and move one by one.
+
+**Tried: one node for programs that do not import `MPI_Win_allocate_shared`,** by giving the three `MPI_COMM_WORLD` for their node. A and B then gave 1 and 3. But C does not import it either, and is then right only while all its ranks
+use one `/dev/shm`, where today it is right on any pool. Its `shm_open` comes after the answer has been given, so it could only be refused. That would trade one legal program for another.
+
 **Attacked** by running gfortran's `unknown`, `new` and `delete` on four ranks without barriers, which found nothing. Ranks that share a name with a 0 on purpose were split silently, which is
 [M47](m47-shared-name-with-a-zero.md). By reading, `MPI_File_open` is safe, since only its first rank creates the file.

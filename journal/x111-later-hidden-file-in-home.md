@@ -10,4 +10,8 @@
 The script passed. But `cp /bin/echo tool && ./tool` was refused, since no supervisor can carry out an `execve`. So were a new named pipe, and `/dev/stdout` where that led to a new file.
 Those two are writes, so withholding only the right to write would break them too.
 
+**What a fix must do.** `~/tool` and `~/.netrc` both appear in one folder after the sandbox is made. The first must be run, and the second not read. A Landlock rule for the folder grants both, and without one both are refused;
+no rule or mount can name a file that is yet to come. Covers on empty stand-ins would change the user's account, since an empty `.bash_profile` shadows `.profile`, and fall off at a rename.
+To stop the job when a hidden file appears comes after the read, and would end jobs whenever an editor or a shell saves its own. So this too takes [a process that judges each `open`](x41-later-private-file.md).
+
 **Test.** `tests/bugs/security/home-job-reaches-later-file.py` is expected to fail.

@@ -26,4 +26,8 @@ files by their modes, and handed the descriptors over. Both scripts then passed,
 A supervisor that only checks, and lets the kernel open, is beaten by a thread that changes the path, and a watcher that covers new files by a loop that polls. What is left is a FUSE
 file system or a second user, and a user without privileges can count on neither.
 
+**What a fix must do.** A running child calls `cat ~/Downloads/f` on a file that has just been made. With mode 0644 that is a new input and must work; with 0600 it must fail. Only the bits for others differ, and no check of the kernel's
+that a user can set up reads those: permissions use the owner's bits, also in a user namespace and through an overlay, while Landlock's rules and mounts are fixed before the file exists. So a process must judge each `open`.
+One that opens all files itself needs no Landlock rule, which would mend `execve`, but each `open` of every job could then fail with `EINTR`, as above. That variant was not built.
+
 **Attacked** by reading, and with closed projects and environments at the top of the home folder, which still work.
