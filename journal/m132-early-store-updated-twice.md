@@ -35,3 +35,5 @@ The third fix was tried on three ranks with a kill: HDF5, zip and temporary file
 
 **Attacked again** with mpi4py, SQLite, HDF5, netCDF, locks and common files, also with four kills and a drain in one job. The results were right.
 A child could no longer write through such a descriptor ([M340](m340-child-cannot-write-update-file.md)). A loop of small SQLite queries takes twice as long (14 s for 12,000, against 6.5 s).
+
+**The fourth fix was attacked** with `logging`. A log that is opened once is handed over, and is right. If all ranks open one log twice, a kill now gives code 1 although no line is doubled: the cost above.

@@ -12,3 +12,6 @@ Whether the program will write that file again is not known then.
 
 **Open.** Removing, renaming or updating it still stops the job (`harmless-removal-stops-replay.sh`), also at a second replay if the first has made the file, as a linker does. To pass over a removal, every listing would have to leave the name out,
 and an update would read the newer bytes. Without the refusal, the same calls lose a result with code 0 (`replay-discards-results.py`), which is worse.
+
+**Attacked.** Since that fix a replay also stops if a command reads the job's results (`grep -r`), reads what it has made through a hard link or by a program that is static or run by `env -i`,
+or changes an SQLite database outside the job's directory. Nothing tells those from reading a newer restart file or counting twice, which gave wrong answers with code 0.

@@ -48,3 +48,6 @@ The second fix was attacked with each `--protect` on one to three machines, 48 r
 
 **Attacked again** with shell wrappers that remove, rename and lock files, which work. If the rank cannot be saved, a replay now stops at a status file that a command empties, or that lies outside the job's directory,
 and at a file that a slower rank has replaced. Those jobs were right before, since the file was written again ([M346](m346-harmless-rewrite-stops-replay.md)).
+
+**The fourth fix was attacked** with 17 wrappers and 10 habits of Python, killed once and twice, before and after a checkpoint, against the build before it. That found [M500](m500-own-early-file-stops-replay.md),
+and more of M346. A Python that is saved as it joins gave the same bytes throughout.

@@ -316,9 +316,19 @@ pub fn scratch_dir() -> PathBuf {
 /// [`scratch_dir`] and [`launched`], also for a child that has not inherited the rank's descriptors.
 pub fn scratch_dir_and_launch_of_group() -> Option<(PathBuf, f64)> {
     use rustix::fs::{Mode, OFlags};
-    let leaders = || format!("/proc/{}/fd/{}", rustix::process::getpgrp().as_raw_pid(), descriptors::TICKET);
-    let ticket = link::read_ticket()
-        .or_else(|| link::ticket_in(open(leaders(), OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok()?))?;
+    use rustix::process::{Pid, getpgid, getpgrp};
+    let open_of = |process: Pid, name: &str| {
+        open(format!("/proc/{}/{name}", process.as_raw_pid()), OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok()
+    };
+    let ticket_of = |leader| link::ticket_in(open_of(leader, &format!("fd/{}", descriptors::TICKET))?);
+    // `timeout` leads a group of its own.
+    let outer_group = || {
+        let mut status = [0; 128];
+        rustix::io::read(open_of(getpgrp(), "stat")?, &mut status).ok()?;
+        let parent = String::from_utf8_lossy(&status).rsplit(')').next()?.split(' ').nth(2)?.parse().ok()?;
+        getpgid(Some(Pid::from_raw(parent)?)).ok()
+    };
+    let ticket = link::read_ticket().or_else(|| ticket_of(getpgrp())).or_else(|| ticket_of(outer_group()?))?;
     Some((ticket.scratch, ticket.launched))
 }
 

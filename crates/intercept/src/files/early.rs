@@ -6,6 +6,7 @@
 pub(crate) mod changes;
 mod folders;
 mod reads;
+mod updates;
 mod writers;
 mod writes;
 

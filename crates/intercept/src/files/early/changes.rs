@@ -1,8 +1,9 @@
 //! Keeps a replay from the start from making again the changes that were made before the rank joined, by itself or by a child.
 //!
 //! Nothing records those. So a file that has been written since the rank first joined, and not by this replay, is left as it is:
-//! what would write it anew or in place gets a copy, and what would read, remove or rename it is refused. So is an append or an
-//! update of a file that has been written since the job's launch. After a refusal the job stops as the rank joins.
+//! what would write it anew or in place gets a copy, and what would read, remove or rename it is refused. So is an append to
+//! a file that has been written since the job's launch. An update of one gets a copy, and is refused afterwards if that has
+//! come to differ: Fortran opens every file so. After a refusal the job stops as the rank joins.
 
 use holdfast_files::wire::{frame, script};
 use libc::c_int;
@@ -15,7 +16,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-use super::{folder_of, writers};
+use super::{folder_of, updates, writers};
 use crate::Kind;
 use crate::files::names::{Name, NameOperation, Verdict, shown};
 use crate::files::places::{Places, is_bytecode, is_within, last_part, tidy};
@@ -28,6 +29,7 @@ const MARK: &str = "replay";
 const JOINING: &str = "joining";
 
 /// A folder there, with the replay's copies, and an empty file for each name that it has written on the machine.
+/// See also [`updates`].
 const CHANGED: &str = "changed";
 
 /// A longer file is not copied to be written in place.
@@ -150,15 +152,19 @@ pub(super) fn check(name: Name, what: Use) -> Result<Verdict> {
             }
         }
         Use::Open(flags) if flags & (libc::O_APPEND | libc::O_RDWR) != 0 => {
-            let action = if flags & libc::O_APPEND != 0 { "append to" } else { "update" };
-            file.refuse_if(action, file.has_bytes() && file.is_written_since(watched.launched))?;
+            if file.has_bytes() && file.is_written_since(watched.launched) {
+                file.refuse_if("append to", flags & libc::O_APPEND != 0)?;
+                file.refuse_if("update", file.is_later() || file.is_written_again())?;
+                return file.update_copy();
+            }
         }
         Use::Open(_) | Use::Resize if file.is_later() => return file.make_copy(true),
         Use::Open(_) | Use::Resize | Use::Link => {}
-        Use::Remove => file.refuse_if("remove", file.is_later())?,
+        Use::Remove => file.refuse_if("remove", file.is_later() || !updates::end(&file.copy))?,
         Use::Rename { from, flags } => {
             let Some(source) = watched.find(from, false) else { return Ok(Verdict::Kernel) };
-            source.refuse_if("rename", source.is_later() || source.is_later_folder())?;
+            source.refuse_if("rename", source.is_later() || source.is_later_folder() || !updates::end(&source.copy))?;
+            file.refuse_if("replace", !updates::end(&file.copy))?;
             if file.is_later() && flags == 0 && source.is_file() {
                 return file.replace_copy(&source);
             }
@@ -199,8 +205,12 @@ struct Found<'a> {
 impl Watched {
     /// None if the name's folder is missing.
     fn find<'a>(&'a self, name: Name<'a>, follows: bool) -> Option<Found<'a>> {
-        let (base, part) = (folder_of(name).ok()?, last_part(name.text));
-        let way = [name.text.strip_suffix(part).unwrap_or_default(), b"."].concat();
+        let base = folder_of(name).ok()?;
+        // A file is the same one through a symbolic link.
+        let target = (follows && is_link_to_file(name)).then(|| resolve(name).ok()).flatten();
+        let text = target.as_ref().map_or(name.text, CString::as_bytes);
+        let part = last_part(text);
+        let way = [text.strip_suffix(part).unwrap_or_default(), b"."].concat();
         let folder = rustix::fs::statat(base, &way[..], AtFlags::empty()).ok()?;
         let key = crate::random::mix((folder.st_dev, folder.st_ino, part));
         let how = if follows { AtFlags::empty() } else { AtFlags::SYMLINK_NOFOLLOW };
@@ -228,10 +238,13 @@ impl Found<'_> {
     /// Whether it holds what the job has written since the rank first joined, and the replay will not write again here.
     fn is_later(&self) -> bool {
         let path = self.name.text;
-        self.watched.joining.as_ref().is_some_and(|it| {
-            let is_written_again = it.written_here.iter().any(|it| it == last_part(path));
-            !(is_written_again || is_bytecode(path) || path.ends_with(b".pyc")) && self.is_written_since(it.time)
-        })
+        !(self.is_written_again() || is_bytecode(path) || path.ends_with(b".pyc"))
+            && self.watched.joining.as_ref().is_some_and(|it| self.is_written_since(it.time))
+    }
+
+    fn is_written_again(&self) -> bool {
+        let part = last_part(self.name.text);
+        self.watched.joining.as_ref().is_some_and(|it| it.written_here.iter().any(|it| it == part))
     }
 
     /// The replay's own changes move a folder's time too.
@@ -273,6 +286,12 @@ impl Found<'_> {
         self.in_copy()
     }
 
+    fn update_copy(&self) -> Result<Verdict> {
+        let begun = resolve(self.name).and_then(|original| updates::begin(&self.copy, &original));
+        begun.map_err(|_| refuse("update", self.name.text))?;
+        self.make_copy(true)
+    }
+
     /// For a rename over this file.
     fn replace_copy(&self, source: &Found) -> Result<Verdict> {
         self.fill_copy(Some(source)).map_err(|_| refuse("replace", self.name.text))?;
@@ -293,6 +312,18 @@ impl Found<'_> {
         }
         rustix::fs::fchmod(copy, Mode::from_raw_mode(status.st_mode) | Mode::RUSR | Mode::WUSR)
     }
+}
+
+fn is_link_to_file(name: Name) -> bool {
+    let kind = |how| rustix::fs::statat(folder_of(name)?, name.text, how).map(|it| FileType::from_raw_mode(it.st_mode));
+    kind(AtFlags::SYMLINK_NOFOLLOW) == Ok(FileType::Symlink) && kind(AtFlags::empty()) == Ok(FileType::RegularFile)
+}
+
+/// The file's path, without links.
+fn resolve(name: Name) -> Result<CString> {
+    let flags = OFlags::PATH | OFlags::CLOEXEC;
+    let file = retry_on_intr(|| rustix::fs::openat(folder_of(name)?, name.text, flags, Mode::empty()))?;
+    rustix::fs::readlink(link_to(&file), [])
 }
 
 fn link_to(file: &OwnedFd) -> String {
@@ -333,6 +364,9 @@ pub(crate) fn conclude(rank: u32) {
     retry_on_intr(|| rustix::fs::unlink(&mark)).ok();
     if length > 0 {
         holdfast_rank::abort(1, &format!("rank {rank} {}", shown(&refusal[..length])));
+    }
+    if let Some(name) = updates::first_changed(&holdfast_rank::scratch_dir().join(CHANGED)) {
+        holdfast_rank::abort(1, &format!("rank {rank} {}", problem("update", name.as_bytes())));
     }
     let is_copy = |path: &Vec<u8>| {
         let own = holdfast_rank::scratch_dir().join(CHANGED).join(std::ffi::OsStr::from_bytes(last_part(path)));
