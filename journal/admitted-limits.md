@@ -13,7 +13,7 @@ and each was reproduced. Many have been fixed since: the [known issues](../READM
 | 6 | The launcher leaves as the last machine returns | Fixed: H3 |
 | 7, 8 | A power cut, and both holders come back empty | **Open**: S11. The check that does this is right, and met it again |
 | 9 | Ranks are named that were not lost | Fixed for the error: H12. **Open** for the pause: H42 |
-| 10, 20 | The order of `caught_up`; an agent's memory | Fixed: H12, where the soak is still owed |
+| 10, 20 | The order of `caught_up`; an agent's memory | Fixed: H12 |
 | 11 | A rank replays if its destination dies just after the handover | No bug: its only process was on the lost machine |
 | 12, 13, 24 | SIGHUP to frozen agents; 104 s without a save; runs at scale that went away | Never seen again, so not judged. The kernel sends SIGHUP to a stopped, orphaned group. A save that fails is now reported (H6) |
 | 16, 35 | Old disks end the job | Fixed: S13 |

@@ -142,3 +142,33 @@ On three local machines that shared four cores of a busy host.
 
 The failure is `mt_pt2pt_msgrate`, which compares the rates of messages with and without threads, and failed before these fixes too on that host.
 `rma_contig` and `atomic_rmw_gacc` took two minutes each, before and after.
+
+## The suites at afc5812
+
+Each test had three local machines, and up to nine ran at once on four cores of a busy host. The counts are in [docs/supported-mpi.md](../docs/supported-mpi.md#what-other-peoples-tests-say).
+Stock MPICH ran only tests that failed here. No test that had passed gave a wrong answer.
+
+**The 20 forms of `writeall` and `writeatall` in Fortran and C++ no longer fit the suite's 180 s.** They had passed, and the last run left their folders out. Each makes 24,000 small collective accesses,
+and since [M10](m10-mpi-io-order.md) each of those has a barrier, and then waits for output commit. Two were stopped at 180 s. Two were given longer, and passed in 553 s. The rest were not run.
+Milliseconds for `MPI_File_write_at_all` of 4 bytes on 4 ranks, on an idle host, as medians of three runs:
+
+| | 1 machine | 3 machines |
+| --- | --- | --- |
+| ed641db | 0.002 | 0.002 |
+| ed641db, with a barrier before each | 0.47 | 13.6 |
+| dafdccf | 13.0 | 15.6 |
+
+Reading takes as long now. By the code, one machine pays too because of [R14](r14-silent-launcher.md): a file request takes the count of the rank's waits along, which must be durable first.
+Both fixes stay, at this cost. Two ways out were considered, and neither was built:
+
+- Ordering only accesses that overlap would let an independent access overtake another rank's last collective write, which is M10 again.
+- Letting output wait for `Streams::depends` instead of `Streams::exposed` changes output commit, and R14's count would still have to be durable.
+
+`adderr` fails, although the first run counted all of `errhan` as passed. It is no regression: the extension that it calls was refused at ed641db too.
+Of `dtpack`, which compares timings, no earlier result was kept. `mt_pt2pt_msgrate` was not run.
+
+Tests with very large messages write tens of GB of checkpoints and logs, and filled the disk once; they passed all the same. Give the pools a file system of their own.
+
+At f451c6c, the tests that had taken at most 3 s were run again, with the same results.
+
+`make demo` passes at afc5812. `make soak` passes at dafdccf, in 24 minutes: an agent has 33 MiB after 5,000 jobs and 38 after 10,000.
