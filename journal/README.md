@@ -314,6 +314,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M471: a restored rank could not name itself by its process id or its clocks' ids](m471-own-ids-after-restore.md)
 - [M472: links to devices, `sendfile` and other rare ways with files differed from Linux's](m472-links-and-copies.md)
 - [M473: a rank's working directory does not follow another's rename](m473-working-directory-renamed.md)
+- [M530: `zip` stopped the job if its stdout was the rank's file](m530-childs-probe-stops-job.md)
 
 **Hangs and needless halts**
 

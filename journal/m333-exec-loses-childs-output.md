@@ -11,3 +11,4 @@
 **Cost.** The new program has a `cat` as a child for each pipe that is still open. Where the exit would wait for children ([M52](m52-child-awaits-its-rank.md)), so does the `exec`.
 
 **Attacked** with a `tee` that the next program goes on to write to, whose output was lost ([M338](m338-stdout-led-into-child.md), fixed). So was all output after `fexecve`, which now counts too (`fexecve-loses-childs-output.py`).
+With `fexecve` and a child that prints a second later, two ranks gave the output of MPICH.

@@ -15,7 +15,8 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     files::children::prepare_if_child();
     // SAFETY: the caller says so.
     let result = unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) };
-    result.inspect_err(|error| files::children::note_failure(number, arguments, *error))
+    files::children::note_result(number, arguments, result);
+    result
 }
 
 /// # Safety

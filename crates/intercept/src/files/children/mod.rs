@@ -40,7 +40,7 @@ pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
-pub(crate) use refusals::note_failure;
+pub(crate) use refusals::note_result;
 pub(crate) use signals::before_signal;
 pub(crate) use unwatched::close_ended;
 pub(super) use writes::{Closed, before_call, before_process};

@@ -5,8 +5,9 @@
 
 use libc::{c_int, c_long};
 use rustix::fs::{FileType, Mode};
-use rustix::io::Errno;
+use rustix::io::{Errno, Result};
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use crate::files::borrowed;
 use crate::files::descriptors::on_placeholder;
@@ -18,22 +19,42 @@ const GET: c_int = 11;
 const WATCHED: c_int = 61;
 const REFUSED: c_int = 62;
 
+/// The pipe whose position was last asked for, until anything is written.
+static ASKED: AtomicI32 = AtomicI32::new(-1);
+
 pub(super) fn watch(descriptor: &OwnedFd) {
     on_placeholder(libc::SYS_fcntl, [descriptor.as_raw_fd(), SET, WATCHED]).ok();
 }
 
-/// Runs in any process for each redirected call that has failed. Programs ask for the position to tell a pipe from a file.
+/// Runs in any process after each redirected call.
+#[inline]
+pub(crate) fn note_result(number: c_long, arguments: Arguments, result: Result<usize>) {
+    match result {
+        Err(error) => note_failure(number, arguments, error),
+        Ok(_) if matches!(number, libc::SYS_write | libc::SYS_writev) && ASKED.load(Relaxed) != -1 => {
+            ASKED.store(-1, Relaxed);
+        }
+        Ok(_) => {}
+    }
+}
+
+/// Programs ask for the position to tell a pipe from a file. Some, like `zip`, then seek to the answer, which would move nothing.
 #[cold]
-pub(crate) fn note_failure(number: c_long, [descriptor, _, whence, ..]: Arguments, error: Errno) {
+fn note_failure(number: c_long, [descriptor, offset, whence, ..]: Arguments, error: Errno) {
+    let (descriptor, offset) = (descriptor as RawFd, offset as i64);
     let is_refusal = match number {
         libc::SYS_write | libc::SYS_writev => error == Errno::BADF,
         libc::SYS_pwrite64 | libc::SYS_pwritev | libc::SYS_pwritev2 => matches!(error, Errno::BADF | Errno::SPIPE),
         libc::SYS_pread64 => error == Errno::SPIPE,
-        libc::SYS_lseek => error == Errno::SPIPE && whence as c_int == libc::SEEK_SET,
+        libc::SYS_lseek if error == Errno::SPIPE => {
+            if (offset, whence as c_int) == (0, libc::SEEK_CUR) {
+                ASKED.store(descriptor, Relaxed);
+            }
+            whence as c_int == libc::SEEK_SET && (offset >= 0 || ASKED.load(Relaxed) != descriptor)
+        }
         libc::SYS_ftruncate => error == Errno::INVAL,
         _ => false,
     };
-    let descriptor = descriptor as RawFd;
     if is_refusal && on_placeholder(libc::SYS_fcntl, [descriptor, GET, 0]) == Ok(WATCHED as usize) {
         on_placeholder(libc::SYS_fcntl, [descriptor, SET, REFUSED]).ok();
         // Nobody else has this end of a pipe.
