@@ -9,3 +9,8 @@
 **Test.** `tests/bugs/process/threads-children-stop-replay.py`.
 
 **Cost.** A record for each such write.
+
+**Attacked** with a pool of four threads and 40 such children. Two replays of eight stopped, and five of five with an older build.
+
+**Open.** All starts still look alike. In a replay one thread may take another's place in the order, and then wait for a call that comes only after that one's start. The job stops
+(`threads-starts-stop-replay.py`, expected to fail). A fork does not show which task it is for, and the thread's last file does not either, since that may be of its task before.
