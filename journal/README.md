@@ -286,9 +286,11 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M76: a clock went back after the readings that a replay had added](m76-clock-goes-back-in-a-replay.md)
 - [M77: a replay lost the order of different threads' clock readings](m77-order-of-threads-clocks.md)
 - [M78: with `OMP_CANCELLATION`, a `single` that the first thread waits for never runs](m78-single-with-cancellation.md)
-- [M79: a time did not replay if its function was also called a varying number of times](m79-shared-timer.md)
+- [M79: a time does not replay if its function is also called a varying number of times](m79-shared-timer.md)
 - [M80: a clock goes back between a thread that is not recorded and one that is](m80-unrecorded-threads-clock.md)
 - [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
+- [M560: a clock that was read in a coroutine crashed its rank](m560-clock-in-coroutine.md)
+- [M561: timed work did not replay if timing shared it out between two callers](m561-timed-work-split-between-callers.md)
 - [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)
 - [M82: a thread that printed the time every few seconds stopped a replay](m82-sleeping-threads-clock.md)
 - [M100: `MPI_Wtime` was not recorded after another thread's call](m100-timer-after-helper.md)

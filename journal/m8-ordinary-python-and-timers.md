@@ -24,7 +24,7 @@ Two threads that spin on one clock at once are held to about 500,000 readings a 
 **Rejected.** Letting the count vary for each clock as a whole: Python's `perf_counter` and its locks read one clock, so a printed timing would have changed on replay. A first fix did so
 only in GNU's parallel regions and for `chrono`, and only until a second thread had used MPI. Holding the clock still for the readings that a replay adds: a loop that spins for a millisecond would never end.
 
-**Limits.** A time that is sent or printed is a race between threads if the same call was also made a varying number of times since the last message, by the same callers. The replay check then stops the job: [M79](m79-shared-timer.md).
+**Limits.** A time that is sent or printed is a race between threads if the same call was also made a varying number of times since the last message, as in Python or through one helper function. The replay check then stops the job: [M79](m79-shared-timer.md).
 Under `MPI_THREAD_MULTIPLE` polls must still repeat: [M75](m75-varying-polls.md).
 
 **Attacked** with a helper that is late in the replay only. Clocks went back, on one thread ([M76](m76-clock-goes-back-in-a-replay.md)) and between two ([M77](m77-order-of-threads-clocks.md)).

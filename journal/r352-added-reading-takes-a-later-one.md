@@ -8,6 +8,6 @@
 
 **Test.** `tests/bugs/process/timer-amid-polls.py`.
 
-**What remains** is part of [M79](m79-shared-timer.md), and since its fix needs the two calls to have the same callers. The clock cannot go back from the later reading, so those that other places make in between are changed. R111's fix is kept, since it serves any time that is read after such a loop.
+**What remains** is part of [M79](m79-shared-timer.md). The clock cannot go back from the later reading, so those that other places make in between are changed. R111's fix is kept, since it serves any time that is read after such a loop.
 
 **Attacked** only by reading, which found nothing.

@@ -28,14 +28,14 @@ static RELEASED: AtomicU64 = AtomicU64::new(0);
 static KEY: OnceLock<libc::pthread_key_t> = OnceLock::new();
 
 // The top of the calling thread's second stack; 0 while it is on that stack, or has none. `thread_local!` could not be
-// reached without a call, which would write to the program's stack. The next words are the `return_address` and the frame below it.
+// reached without a call, which would write to the program's stack. The word after it is the `return_address`.
 global_asm!(
     ".pushsection .tbss,\"awT\",@nobits",
     ".globl holdfast_second_stack",
     ".hidden holdfast_second_stack",
     ".type holdfast_second_stack, @tls_object",
     ".balign 8",
-    "holdfast_second_stack: .zero 24",
+    "holdfast_second_stack: .zero 16",
     ".popsection",
 );
 
@@ -50,14 +50,6 @@ pub fn return_address() -> usize {
     // SAFETY: the variable is this thread's own.
     unsafe { asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov {0}, fs:[{0} + 8]", out(reg) address) }
     address
-}
-
-/// Where the [`return_address`] lies on the program's stack.
-pub fn return_slot() -> Option<usize> {
-    let frame: usize;
-    // SAFETY: the variable is this thread's own.
-    unsafe { asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov {0}, fs:[{0} + 16]", out(reg) frame) }
-    (frame != 0).then_some(frame + 8)
 }
 
 /// Gives the main thread its second stack, and every thread that is started from now on.
@@ -204,7 +196,6 @@ pub unsafe extern "C" fn switch() {
         "mov qword ptr fs:[rbx], 0",
         "mov rsp, r12",
         "push [rbp + 8]; pop qword ptr fs:[rbx + 8]",
-        "mov fs:[rbx + 16], rbp",
         "2:",
         "test r10, r10",
         "jz 4f",

@@ -7,7 +7,6 @@
 //! only the writes, the calls by position and `kill`.
 //! A rank's first process has those on names from its start (`files::early`).
 
-mod callers;
 mod children;
 mod clocks;
 mod early_files;
@@ -21,7 +20,6 @@ mod openmp;
 mod other_interfaces;
 mod pipes;
 mod python;
-mod python_lines;
 mod python_time;
 mod random;
 mod redirect;

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 
-use crate::{loaded, python_lines, python_time};
+use crate::{loaded, python_time};
 
 struct Interpreter {
     code: Range<usize>,
@@ -49,7 +49,6 @@ pub(crate) fn find() -> bool {
     // A build without the global lock, such as python3.13t, lays its objects out otherwise.
     if !name.as_bytes().ends_with(b"t") {
         python_time::watch(find);
-        python_lines::prepare(find);
     }
     INTERPRETER.set(interpreter).is_ok()
 }
@@ -95,15 +94,6 @@ pub(crate) fn reads_for_itself(caller: usize, clock: libc::clockid_t) -> bool {
     INTERPRETER
         .get()
         .is_some_and(|python| python.code.contains(&caller) && ((python.holds_lock)() == 0 || is_for_wait()))
-}
-
-/// For [`holdfast_rank::Hooks::calling_lines`]. The interpreter's own stack would not do, since it calls a function in another
-/// way once it has often done so. Other code may read a clock where it cannot be entered, as an allocator does.
-pub(crate) fn calling_lines(is_mpis_clock: bool) -> Option<u16> {
-    let python = INTERPRETER.get()?;
-    let may_enter = is_mpis_clock || python.code.contains(&holdfast_rank::stack::return_address());
-    // SAFETY: the caller has the lock.
-    Some(if may_enter && python.is_locked_by_caller() { unsafe { python_lines::hash() } } else { 0 })
 }
 
 /// Whether this argument of Python's is `mpi4py`, or code or a script that imports it.

@@ -56,12 +56,9 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         before_blocking: python::release_lock,
         after_blocking: python::take_lock,
         shares_work: openmp::is_in_team,
-        calling_lines: python::calling_lines,
-        callers: crate::callers::hash,
         watch_locks: crate::thread_locks::install,
     });
     let early = std::env::var_os("HOLDFAST_ATTACH").is_none_or(|when| when != "init");
-    crate::callers::prepare();
     let is_python = python::find();
     let imports_mpi = || is_python && arguments().iter().any(|argument| python::names_mpi4py(argument));
     let links_mpi = || loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || loaded::needs_any(&LAYERS);

@@ -31,10 +31,6 @@ pub struct Hooks {
     pub after_blocking: fn(usize),
     /// Whether the calling thread shares work with others, so that scheduling is likely to decide how often it reads a clock.
     pub shares_work: fn() -> bool,
-    /// A hash of the lines from which an interpreter reads a clock, which may be MPI's. None in a compiled program.
-    pub calling_lines: fn(is_mpis_clock: bool) -> Option<u16>,
-    /// A hash of the calls that have led to this entry point. It runs inside the runtime.
-    pub callers: fn() -> u16,
     /// Runs once several threads may use MPI, to have the program's locks taken by [`take_lock`](crate::take_lock).
     pub watch_locks: fn(),
 }

@@ -245,17 +245,14 @@ pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
     lock_order::before_reading(clock.kind == WALL_TIME.kind);
     if has_started_threads() && (recording() || unnumbered::is_named() && caller() == Caller::OtherThread) {
         // That tells the readings in a parallel region from those around it, also where all come through one function.
-        let (mut shares_work, mut lines) = (false, None);
+        let mut shares_work = false;
         hooks::run(|hooks| shares_work = (hooks.shares_work)());
-        // Before the call, which may release the interpreter's lock.
-        hooks::run(|hooks| lines = (hooks.calling_lines)(clock.kind == WALL_TIME.kind));
+        let place = stack::return_address() % PAGE + usize::from(shares_work) * PAGE;
         let call = Call::local();
-        let address = stack::return_address() % PAGE + usize::from(shares_work) * PAGE;
-        let place = (address as u16, lines.unwrap_or_else(|| visit().callers()));
         if call.is_outermost() || unnumbered::is_named() && turns::is_recorded().is_none() {
-            return unnumbered::read_in_order(clock, place, live);
+            return unnumbered::read_in_order(clock, place as u16, live);
         }
-        return visit().read_clock_unnumbered(clock, place, live);
+        return visit().read_clock_unnumbered(clock, place as u16, live);
     }
     let Some(mut runtime) = try_enter() else { return live() };
     let own = runtime.read_clock(clock.kind, clock.number, live);

@@ -1,7 +1,7 @@
 //! Clock readings of a program that has threads. Scheduling may decide how many a thread makes, so a replay may make more or fewer.
 //!
 //! They take no index and no turn, so the choices and outcomes around them keep theirs. A reading is known instead by its
-//! thread, by how many messages that has sent and taken, by the call's [`Place`] in the program, and by how many were made there
+//! thread, by how many messages that has sent and taken, by the call's place in the program, and by how many were made there
 //! since the last message. A replay is given the reading that was known in the same way, wherever in the journal it lies, and
 //! otherwise a new one. If that makes a difference to a message or to output, the replay check finds it.
 //!
@@ -12,11 +12,9 @@
 mod after_polls;
 mod holding;
 mod in_order;
-mod places;
 
 use holding::{Held, Holding};
 pub(crate) use in_order::read_in_order;
-use places::Place;
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,8 +37,6 @@ const REPEATS: u16 = 4096;
 const LEFT_OUT: u16 = u16::MAX;
 /// Threads come and go, so only so many of their last readings are kept.
 const GIVEN_MAX: usize = 4096;
-/// A recursive program has any number of places, so no more are kept from before a message.
-const SITES_MAX: usize = 256;
 /// Below `MPI_THREAD_MULTIPLE`, the name of whichever thread last used MPI.
 const MPI_THREAD: u64 = 1;
 /// The name of the thread that a process begins with.
@@ -71,8 +67,8 @@ impl Clock {
 }
 
 /// The clock's kind and number, whether it is shared, and where it is read.
-type Site = (u8, i32, bool, Place);
-const FIRST_SITE: Site = (0, i32::MIN, false, (0, 0));
+type Site = (u8, i32, bool, u16);
+const FIRST_SITE: Site = (0, i32::MIN, false, 0);
 /// A thread, its count of messages, a site, and the count of readings there.
 type Key = (u64, u64, Site, u64);
 /// With the value, and how often it may be repeated.
@@ -286,7 +282,7 @@ impl Runtime {
         self.has_more_to_replay() || self.may_be_repeating() || self.unnumbered.has_later(key)
     }
 
-    pub fn read_clock_unnumbered(&mut self, clock: Clock, place: Place, live: impl FnOnce() -> Value) -> Value {
+    pub fn read_clock_unnumbered(&mut self, clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
         self.with_own_reader(|runtime, thread, messages, reader| {
             if reader.messages != messages {
                 runtime.leave_out(thread, messages, reader);
@@ -314,10 +310,9 @@ impl Runtime {
                 let restored_at = runtime.unnumbered.restored_at;
                 let since = |at| (now - if (restored_at..=now).contains(&at) { at } else { restored_at }).max(0.0);
                 let behind = clock.later.zip(latest).map(|(later, (value, at))| later(value, since(at)));
-                let of_other_callers = runtime.reading_of_other_callers(key, last);
                 runtime.read_afresh(key, run, || {
                     let value = i64::from_le_bytes(behind.unwrap_or_else(live)).min(ceiling.unwrap_or(i64::MAX));
-                    of_other_callers.unwrap_or(value).max(floor).to_le_bytes()
+                    value.max(floor).to_le_bytes()
                 });
                 if run.value != previous {
                     run.held = Held::new(now);
@@ -334,7 +329,7 @@ impl Runtime {
             if clock.is_shared {
                 runtime.unnumbered.note_given((thread, clock.kind, clock.number), value);
             }
-            let stream = thread ^ (u64::from(place.0) + 1) << 32;
+            let stream = thread ^ (u64::from(place) + 1) << 32;
             runtime.rerun.as_mut().map_or(value, |rerun| rerun.in_place_of(clock.kind, clock.number, stream, value))
         })
     }
@@ -350,9 +345,6 @@ impl Runtime {
                 self.append_reading(((thread, since, site, made), Value::default(), LEFT_OUT));
             }
             self.unnumbered.forget(key..(thread, since, site, u64::MAX));
-        }
-        if reader.sites.len() > SITES_MAX {
-            reader.sites.clear();
         }
     }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M79.
+# Bug M79. Expected to fail.
 """A time that Python prints must replay, also if a wait for another thread has read that clock more or less often."""
 import sys
 sys.dont_write_bytecode = True

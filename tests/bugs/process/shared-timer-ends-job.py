@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M79.
+# Bug M79. Expected to fail.
 """A time that is sent must replay, also if it comes from a function that a wait for another thread has called more often."""
 import sys
 sys.dont_write_bytecode = True

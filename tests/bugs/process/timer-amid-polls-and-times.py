@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M79.
+# Bug M79. Expected to fail.
 """As timer-amid-polls.py, but a time from another place is read between the two calls, and printed too."""
 import sys
 sys.dont_write_bytecode = True

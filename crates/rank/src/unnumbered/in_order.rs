@@ -2,7 +2,7 @@
 
 use rustix::time::ClockId;
 
-use super::{Clock, Key, Place, Value};
+use super::{Clock, Key, Value};
 use crate::link::seconds;
 use crate::runtime::{Runtime, visit};
 use crate::turns;
@@ -18,14 +18,14 @@ const PATIENCE_FOR_A_SLEEPER: f64 = 120.0;
 const LOOK_MAX: f64 = 0.2;
 
 /// Within an outermost [`turns::Call`], or where threads take no turns. A replay's threads may wait here for each other.
-pub(crate) fn read_in_order(clock: Clock, place: Place, live: impl FnOnce() -> Value) -> Value {
+pub(crate) fn read_in_order(clock: Clock, place: u16, live: impl FnOnce() -> Value) -> Value {
     let (mut awaited, mut waited) = (None, 0.0);
     loop {
         let Some((floor, (earlier, key))) = visit().earlier_reading(clock, place) else { break };
         if awaited.replace(key) != Some(key) {
             waited = 0.0;
         }
-        let is_first = key.3 == 0 && usize::from(key.2.3.0) < crate::PAGE;
+        let is_first = key.3 == 0 && usize::from(key.2.3) < crate::PAGE;
         let overdue = waited - if is_first { PATIENCE_FOR_A_FIRST } else { PATIENCE };
         let is_late = overdue > 0.0 && (floor == i64::MIN || clock.after(floor, overdue / 2.0) > earlier);
         let previous = visit().unnumbered.given.get(&(key.0, clock.kind, clock.number)).copied();
@@ -50,7 +50,7 @@ pub(crate) fn read_in_order(clock: Clock, place: Place, live: impl FnOnce() -> V
 
 impl Runtime {
     /// The clock's last value, and a reading that another thread has yet to be given and that came before the caller's next.
-    fn earlier_reading(&mut self, clock: Clock, place: Place) -> Option<(i64, (i64, Key))> {
+    fn earlier_reading(&mut self, clock: Clock, place: u16) -> Option<(i64, (i64, Key))> {
         self.with_own_reader(|runtime, thread, messages, reader| {
             let site = (clock.kind, clock.number, clock.is_shared, place);
             let run = reader.sites.get(&site).copied().filter(|run| run.messages == messages).unwrap_or_default();
