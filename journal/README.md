@@ -291,6 +291,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
 - [M560: a clock that was read in a coroutine crashed its rank](m560-clock-in-coroutine.md)
 - [M561: timed work did not replay if timing shared it out between two callers](m561-timed-work-split-between-callers.md)
+- [M562: a thread that was held up between two polls lost the rest of them](m562-stall-between-polls.md)
 - [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)
 - [M82: a thread that printed the time every few seconds stopped a replay](m82-sleeping-threads-clock.md)
 - [M100: `MPI_Wtime` was not recorded after another thread's call](m100-timer-after-helper.md)

@@ -15,3 +15,5 @@ what the replay has taken, and not if another thread has readings on record, sin
 **What remains** cannot be fixed without a record of every race. If a race makes only the replay wait for the clock to pass a time that was sent later, it must hang, let the clock go back, or send another time
 (`added-wait-for-clock.py`, expected to fail). A thread that takes more iterations of a dynamic loop than at first, each of which spins for a millisecond, is such a case.
 With the time around that loop reduced at each step, it stopped the job in three of four runs.
+
+**Attacked** by reading, and with timers around OpenMP loops and tasks, timed waits for futures and wall-time limits, with three kills in each job. Nothing was found.

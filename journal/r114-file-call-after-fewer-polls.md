@@ -9,16 +9,15 @@
 If those polls had taken messages, the replay ends once these have arrived, though the program takes them later. Another thread's call passes over the polls once the polling thread has been blocked for two seconds,
 with no time limit, while none computed. Any sooner it might merely be ahead, in a program whose results depend on how often it has polled.
 
-A thread that waits by sleeping or spinning looks like one that is between two polls. So a pause of over half a second before a poll is recorded, and a thread has also left its loop once it has stayed away for two seconds
-and twice that pause while none computed (`rank/src/poll_pauses.rs`). Time in which it alone runs counts for a fifteenth.
+**Tests.** `file-after-fewer-polls.py` and `file-after-polls-hangs.py` in `tests/bugs/process`.
 
-**Tests.** `file-after-fewer-polls.py`, `file-after-polls-hangs.py` and `file-while-poller-sleeps.py` in `tests/bugs/process`. By hand: a thread that spins, whose replay went on after 31 s;
-and one that sleeps for 3 s between two polls and prints their number, which replayed while a helper waited with its file call.
+**Cost.** Those two seconds.
 
-**Cost.** Those seconds. In a program with threads each poll reads the coarse clock, and each such pause is a record, of a new kind.
-
-**What remains.** A third thread that spins looks like one whose work the next poll awaits, and the replay still hangs (`file-while-another-spins.py`, expected to fail).
+**What remains.** A thread that waits for the other by spinning or sleeping looks like one that is between two polls, and the replay still hangs (`file-while-poller-sleeps.py`, expected to fail).
 By the code, so it does if the polls had taken more from one sender than flow control lets arrive unread.
+
+**Tried and undone.** Long pauses between polls were recorded, and a thread had also left its loop once it stayed away for two seconds and twice that pause. The script passed, but a replay that was merely
+held up there stopped the job ([M562](m562-stall-between-polls.md)).
 
 **Attacked** with five kills in each job, one straight after another, with and without checkpoints: a thread that polls until a helper has computed or written, and a write before or after the last wait.
 All held, with each line once in the file. The hangs showed only with a kill that was aimed at the loop.

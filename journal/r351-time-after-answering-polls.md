@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/time-after-answering-polls.py`. By hand: `MPI_Testall` of four such messages until a helper is done, at each of 500 steps, at two thread levels and with five kills.
 
 **Cost.** One more byte for each run of polls.
+
+**Attacked** only by reading, which found nothing.

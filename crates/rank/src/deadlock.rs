@@ -119,12 +119,8 @@ pub(crate) fn all_others_wait(turns: &[&AtomicU32]) -> bool {
     other_threads(turns).iter().all(|state| *state == State::Blocked)
 }
 
-pub(crate) fn runnable_others() -> usize {
-    other_threads(&[]).iter().filter(|state| **state == State::Runnable).count()
-}
-
-pub(crate) fn is_runnable(thread: Pid) -> bool {
-    state(&thread.as_raw_nonzero().to_string(), &[]) == Some(State::Runnable)
+pub(crate) fn all_others_are_idle() -> bool {
+    !other_threads(&[]).contains(&State::Runnable)
 }
 
 /// Whether `thread` waits on some futex with no time limit.

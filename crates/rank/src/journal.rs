@@ -14,7 +14,6 @@ use crate::installed::INSTALLED;
 use crate::keyed::KEYED;
 use crate::link::seconds;
 use crate::lock_order::LOCKED;
-use crate::poll_pauses::PAUSE;
 use crate::runtime::Runtime;
 use crate::sole_thread::ELAPSED;
 use crate::takeovers::{self, TAKEOVER};
@@ -96,7 +95,7 @@ impl Runtime {
         loop {
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER | LOCKED | ELAPSED | PAUSE)
+            if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER | LOCKED | ELAPSED)
                 || header.index > self.journal.index
             {
                 return Some(header);
@@ -118,10 +117,6 @@ impl Runtime {
             let mut record = [0; 4];
             self.take_record(&mut record);
             self.replay_elapsed(record);
-        } else if header.kind == PAUSE {
-            let mut record = [0; 8];
-            self.take_record(&mut record);
-            self.poll_runs.pauses.set_aside(header.index, record);
         } else if header.kind == KEYED {
             let mut record = vec![0; header.length as usize];
             self.take_record(&mut record);

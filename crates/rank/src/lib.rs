@@ -17,7 +17,6 @@ mod link;
 mod lock_order;
 mod lull;
 mod marks;
-mod poll_pauses;
 mod poll_runs;
 mod polling;
 mod readings;

@@ -13,10 +13,9 @@ use rustix::time::ClockId;
 
 use crate::journal::{CHOICE, Past};
 use crate::link::seconds;
-use crate::poll_pauses::Pauses;
 use crate::runtime::Runtime;
 use crate::sole_thread::SECOND_THREAD;
-use crate::turns;
+use crate::{deadlock, turns};
 
 /// The kinds of those records. The first has the count of messages sent, since a send takes no index.
 /// The second says whether an answer has ended the run, which the poll that takes a synchronous send makes.
@@ -26,6 +25,9 @@ const END: u8 = 247;
 const PATIENCE: f64 = 600.0;
 /// No pause between two counts for longer, since the whole process may have stood still.
 const PAUSE_MAX: f64 = 1.0;
+/// A thread has left its loop if it has stopped at so many looks, so many seconds apart.
+const LOOKS: u32 = 20;
+const LOOK_EVERY: f64 = 0.1;
 
 #[derive(Default)]
 pub(crate) struct PollRuns {
@@ -40,7 +42,8 @@ pub(crate) struct PollRuns {
     pub is_counted: bool,
     /// The index at which polls were last added: for how long, and when.
     added: (u64, f64, f64),
-    pub pauses: Pauses,
+    /// The index at which that thread was last found to have stopped: how often in a row, and when.
+    stopped: (u64, u32, f64),
 }
 
 impl PollRuns {
@@ -56,7 +59,6 @@ impl Runtime {
         if !holdfast_image::has_started_threads() || turns::is_recorded().is_some() && !self.has_sole_thread() {
             return true;
         }
-        self.note_poll();
         let is_admitted = match self.next_record() {
             next if self.poll_runs.is_open => {
                 next.is_none_or(|next| next.index != self.journal.index || !matches!(next.kind, END | SECOND_THREAD))
@@ -121,6 +123,19 @@ impl Runtime {
         if !self.poll_runs.owed.is_empty() && !self.has_more_to_replay() && self.has_owed_messages() {
             self.link.berth().is_replaying.store(false, SeqCst);
         }
+    }
+
+    /// Whether the thread that polls has long been waiting for another, with no time limit, while none computes.
+    pub fn has_stopped_polling(&mut self) -> bool {
+        let ((index, looks, at), now) = (self.poll_runs.stopped, seconds(ClockId::Monotonic));
+        if (at..at + LOOK_EVERY).contains(&now) {
+            return false;
+        }
+        let thread = self.poll_runs.thread.unwrap_or_else(rustix::process::getpid);
+        let is_blocked = index == self.journal.index && deadlock::is_blocked(thread);
+        let looks = if is_blocked { looks + u32::from(deadlock::all_others_are_idle()) } else { 0 };
+        self.poll_runs.stopped = (self.journal.index, looks, now);
+        looks >= LOOKS
     }
 
     /// How many messages the first run took in the polls of this run that the replay has yet to make. An answer counts as

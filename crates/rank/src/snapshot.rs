@@ -152,7 +152,6 @@ impl Runtime {
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
         self.journal.early = 0;
         self.poll_runs.thread = Some(rustix::thread::gettid());
-        self.poll_runs.pauses.after_restore();
         self.read_takeovers();
         self.read_lock_order();
         self.resume_readings();

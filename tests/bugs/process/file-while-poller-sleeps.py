@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug R114.
+# Bug R114. Expected to fail.
 """As file-after-polls-hangs.py, but the thread that has polled sleeps in a loop until the helper has made its file call."""
 import sys
 sys.dont_write_bytecode = True
@@ -15,7 +15,7 @@ def test(folder):
     job.until("it stands still", lambda: ") T " in Path(f"/proc/{pid}/stat").read_text())
     hold.unlink()
     job.kill_rank(1)
-    return job.wait(30) == 0 and (job.cwd / "second").exists(), f"the exit code is {job.wait(0)}"
+    return job.wait(6) == 0 and (job.cwd / "second").exists(), f"the exit code is {job.wait(0)}"
 
 
 main(test)

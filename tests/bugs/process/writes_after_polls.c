@@ -1,6 +1,6 @@
 /* Rank 1 polls until `hold` is gone, which it learns in a way that does not replay, and then writes a file.
  * With the argument "message" its polls take one meanwhile, and with "helper" another thread writes the file.
- * With "sleeper" the first thread waits for that by sleeping. With a second argument a third thread spins. */
+ * With "sleeper" the first thread waits for that by sleeping. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <mpi.h>
@@ -10,7 +10,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-static void *beat(void *spins) { for (;;) if (!spins) usleep(20000); }
+static void *beat(void *unused) { for (;;) usleep(20000); }
 static void *save(void *name) { return close(creat(name, 0644)), NULL; }
 
 static int is_held(void) {
@@ -30,7 +30,7 @@ int main(int argc, char **argv) {
         MPI_Send(NULL, 0, MPI_INT, 1, 0, MPI_COMM_WORLD);
     }
     if (rank == 1) {
-        pthread_create(&thread, NULL, beat, argc > 2 ? argv[2] : NULL);
+        pthread_create(&thread, NULL, beat, NULL);
         pthread_create(&thread, NULL, save, "first"), pthread_join(thread, NULL);
         for (int polls = 0; polls < 10 || is_held(); polls++, usleep(1000)) {
             MPI_Iprobe(0, 0, MPI_COMM_WORLD, &arrived, MPI_STATUS_IGNORE);
