@@ -11,3 +11,6 @@ Symbolic links are followed, and a child also seeks its rank in the group of its
 **Test.** `tests/bugs/process/own-early-file-stops-replay.py`.
 
 **Cost.** Such a file is copied and compared, up to 256 MiB. What `timeout` runs is now refused a second append, like any other child.
+
+**Attacked** with counters that are updated through links, under `timeout`, or then removed, replaced or moved with their folder. Those stop the job, but for a hard link.
+A flag that is read and then set in place stopped it before, and now gives a wrong answer ([M411](m411-replay-reads-own-early-write.md)).

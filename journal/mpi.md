@@ -159,7 +159,7 @@ Milliseconds for `MPI_File_write_at_all` of 4 bytes on 4 ranks, on an idle host,
 | dafdccf | 13.0 | 15.6 |
 
 Reading takes as long now. By the code, one machine pays too because of [R14](r14-silent-launcher.md): a file request takes the count of the rank's waits along, which must be durable first.
-Both fixes stay, at this cost. Two ways out were considered, and neither was built:
+Both fixes stay, at this cost ([M410](m410-collective-access-waits.md)). Two ways out were considered, and neither was built:
 
 - Ordering only accesses that overlap would let an independent access overtake another rank's last collective write, which is M10 again.
 - Letting output wait for `Streams::depends` instead of `Streams::exposed` changes output commit, and R14's count would still have to be durable.
