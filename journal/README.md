@@ -160,6 +160,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L430: a power cut just after a job's end brought its records back](l430-records-return-after-cut.md)
 - [L431: a job that was stopped amid a replay waited 10 s for nothing](l431-abort-amid-replay-waits.md)
 - [L400: `restart` stopped on a set that was taken amid a child that only reads](l400-set-amid-reading-child.md)
+- [L510: a restarted job on a local pool was not cancelled by Ctrl-C or SIGTERM](l510-local-restart-ignores-signals.md)
 - [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
 - [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
 - [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)
@@ -227,6 +228,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X221: the start of a long packet could take the next packet for its end](x221-cut-transfer-of-a-packet.md)
 - [X310: in the home folder, a child that outlived its agent could write no file](x310-child-outlives-agent.md)
 - [X311: in the home folder, a signal made a restored rank's `open` fail](x311-open-interrupted-in-home.md)
+- [X511: a job could pose as a command's supervisor to the next launcher](x511-stranger-poses-as-supervisor.md)
 
 **Legal programs went wrong**
 

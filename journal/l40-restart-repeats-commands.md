@@ -30,6 +30,12 @@ A long command that has changed a file holds up all sets, with a warning. A comm
 **Open.** Two programs' appends to one file ([L85](l85-restart-cuts-others-appends.md); `restart-cuts-appends-amid-command.py` is expected to fail). A file does not tell who wrote which bytes,
 and a seccomp filter cannot pick writes by their file, so every `write` of every command would have to wait for the launcher. On ARM the calls of 32-bit programs are not seen either.
 
+Nor do the kernel's notifications tell. In an experiment, `inotify` gave the same three events for a command's two writes as for one of its own and one through another program's open descriptor.
+Without privileges, `fanotify` named neither process. Neither sees another computer's writes.
+
+**Attacked** with 37 jobs of 210 short commands each, whose launchers were killed, ended, replaced or cancelled up to five times, on both kinds of pool. None that ended with 0 had a wrong file.
+That found [L510](l510-local-restart-ignores-signals.md), and reading found [X511](x511-stranger-poses-as-supervisor.md). Copies in `.removed-*` came only after `SIGKILL` of the launcher, of a file that a command had open: nobody has seen who wrote it last.
+
 **Tried before.** Searching a command's text and scripts for `>>` missed most writers, and caused L85. Comparing files around a command cannot tell its changes from those of other programs.
 
 **Attacked** with 150 random series of `mv`, `ln`, `rm` and others, 25 at a time, with `make -j`, without root, and with links that lead out of the sandbox or are swapped in before the restart. Nothing outside was changed.

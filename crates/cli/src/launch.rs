@@ -303,7 +303,7 @@ fn signals_to_heed(owns_pool: bool) -> Vec<i32> {
 fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'static [i32] {
     match task {
         // No other launcher could take such a job over.
-        Task::Submit(spec) if owns_pool || spec.protect == Protect::None => &[SIGINT, SIGTERM],
+        Task::Submit(spec) | Task::Restart(spec, _) if owns_pool || spec.protect == Protect::None => &[SIGINT, SIGTERM],
         Task::Submit(_) if !is_detached => &[SIGINT],
         _ => &[],
     }

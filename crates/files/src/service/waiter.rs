@@ -21,7 +21,6 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, FlockOperation, flock};
 use rustix::io::{Errno, retry_on_intr};
-use rustix::net::sockopt::socket_peercred;
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
 
@@ -37,6 +36,8 @@ const NEW: u8 = b'n';
 const WITHDRAWN: u8 = b'w';
 const BEGUN: u8 = b'b';
 const ENDED: u8 = b'e';
+/// The process id of the last launcher whose connection the supervisor has accepted.
+const ACCEPTED_AT: u64 = 52;
 /// The process id of the latest launcher to wait for the command, unless that is the first.
 const HEIR_AT: u64 = 56;
 /// This byte is set if such a launcher does not follow the command's calls.
@@ -127,9 +128,13 @@ impl Record {
     /// Has the command's supervisor ask this launcher from now on, and `follow`s it until that hangs up.
     pub fn adopt(&self, follow: impl FnOnce(OwnedFd)) -> io::Result<()> {
         let (file, socket) = (self.open()?, socket(SocketFlags::empty())?);
-        file.write_all_at(&std::process::id().to_ne_bytes(), HEIR_AT)?;
+        let (id, mut accepted) = (std::process::id().to_ne_bytes(), [0; 4]);
+        file.write_all_at(&accepted, ACCEPTED_AT).and_then(|()| file.write_all_at(&id, HEIR_AT))?;
         net::connect(&socket, &self.address()?)?;
-        if socket_peercred(&socket)?.uid == process::geteuid() {
+        // Once the supervisor has ended, the job can take its name, and have us read any process's memory. It cannot write the record.
+        retry_on_intr(|| net::recv(&socket, &mut [0], RecvFlags::PEEK))?;
+        file.read_exact_at(&mut accepted, ACCEPTED_AT)?;
+        if accepted == id {
             follow(socket);
         }
         Ok(())
@@ -177,7 +182,8 @@ pub(super) fn accept_heir(socket: &OwnedFd, record: &File) -> Option<OwnedFd> {
     let (place, mut size) = ((&raw mut peer).cast(), size_of::<libc::ucred>() as u32);
     // SAFETY: the kernel writes at most `size` bytes. The id is 0 for a process of another namespace, which `Pid` cannot be.
     unsafe { libc::getsockopt(heir.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, place, &raw mut size) };
-    (peer.pid != 0 && peer.pid == i32::from_ne_bytes(id)).then_some(heir)
+    (peer.pid != 0 && peer.pid == i32::from_ne_bytes(id) && record.write_all_at(&id, ACCEPTED_AT).is_ok())
+        .then_some(heir)
 }
 
 pub(super) fn note_unserved(record: &File) {
@@ -354,5 +360,25 @@ fn take_default_signals() {
             libc::sigdelset(blocked.as_mut_ptr(), signal);
         }
         libc::sigprocmask(libc::SIG_SETMASK, blocked.as_ptr(), std::ptr::null_mut());
+    }
+}
+
+#[test]
+fn a_later_launcher_follows_the_supervisor_and_no_stranger_that_has_its_name() {
+    let records = tempfile::tempdir().unwrap();
+    let Ok(id) = Record::create(records.path()) else { return };
+    let record = Record::at(records.path(), id);
+    let (door, file) = (record.listen().unwrap(), record.open().unwrap());
+    for is_supervisor in [true, false] {
+        let mut call = [0; 4];
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                retry_on_intr(|| poll(&mut [PollFd::new(&door, PollFlags::IN)], None)).unwrap();
+                let heir = if is_supervisor { accept_heir(&door, &file) } else { net::accept(&door).ok() };
+                net::send(heir.unwrap(), b"call", SendFlags::NOSIGNAL).unwrap();
+            });
+            record.adopt(|socket| _ = rustix::io::read(socket, &mut call)).unwrap();
+        });
+        assert_eq!(&call == b"call", is_supervisor);
     }
 }
