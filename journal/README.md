@@ -322,6 +322,11 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M472: links to devices, `sendfile` and other rare ways with files differed from Linux's](m472-links-and-copies.md)
 - [M473: a rank's working directory does not follow another's rename](m473-working-directory-renamed.md)
 - [M530: `zip` stopped the job if its stdout was the rank's file](m530-childs-probe-stops-job.md)
+- [M473: a rank's working directory did not follow another's rename](m473-working-directory-renamed.md)
+- [M540: `munmap` and `truncate` released record locks, and closing a duplicate did not](m540-record-locks-end-wrongly.md)
+- [M541: `fstat` gave the time from before the rank's own write](m541-stale-time.md)
+- [M542: a `umask` did not hold for `O_TMPFILE`, nor if it was set before joining](m542-lost-masks.md)
+- [M543: another thread's processor clock began again at a restore](m543-other-threads-clock.md)
 
 **Hangs and needless halts**
 

@@ -19,6 +19,8 @@ The tests are `mapping-misses-unannounced-writer.py` and `mapping-misses-writes-
 **Read-only files** were not followed, so that a job had a way to avoid the cost above. Now they are, and so are mappings beyond the first 16, up to 80 in all. They are looked at only once messages are marked, which opening one for writing brings about.
 A child does not, if all mapped files are read-only: the launcher has `inotify` watch them instead. The test is `mapping-of-read-only-file-misses-writes.sh`. Each takes two descriptors, and in a job whose messages are marked, a wait for each message and file call.
 
+**A file that had lost its name** before it was mapped was not watched. Now the launcher opens it again by the rank's handle. The test is `mapping-of-removed-file.py`.
+
 **Open.** A thread that only watches the memory, and a writer outside the job of which the rank hears only by a message; for a read-only file or beyond 16 mappings, any such writer, and for the former a child on another computer that changes its mode.
 Only writers that have the file open already are followed beyond 80 mappings (`mapping-beyond-limit-misses-writes.sh`), and for a thread without MPI, whose scheduling would decide the requests.
 The launcher cannot tell the rank instead: that might be computing, and the writer's next message would overtake the news. With 80 followed, that script takes 5 s instead of 1 s, and without a limit thousands of inputs would use up the launcher's descriptors.

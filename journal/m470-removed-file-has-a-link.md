@@ -10,3 +10,5 @@ On a named pool they came to 15 for 30, with code 0 and no fault. Random file ca
 **Test.** `tests/bugs/process/removed-lock-file-has-a-link.py`.
 
 **Cost.** With `--archive`, each read looks up the file's name, and each `stat` or read of a file that has several links, or has lost its name, lists the undo logs.
+
+**Attacked** by reading, for a removal or renaming that fails, hard links, and cached counts after a lock. Nothing was found.

@@ -6,8 +6,10 @@ could not be read, or began again at zero. The code was 0, or the replay was sto
 **Cause.** A rank keeps its first process id, which only some calls translated. Those clocks' ids hold the kernel's id of the process or thread.
 
 **Fix.** These calls translate it too (`intercept/src/identity.rs`). The process's clock is `CLOCK_PROCESS_CPUTIME_ID`, and a thread's own is read as `CLOCK_THREAD_CPUTIME_ID` (`clocks.rs`).
-Another thread's clock still begins again at a restore, and its id must be asked for again.
+For another thread's clock see [M543](m543-other-threads-clock.md).
 
 **Test.** `tests/bugs/process/own-ids-fail-after-restore.py`.
 
 **Cost.** None.
+
+**Attacked** with another thread's clock, which showed M543. By reading, only the rank's own id is translated, and only to its own process, so no call reaches another that could not before.

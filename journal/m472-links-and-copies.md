@@ -15,5 +15,6 @@
 
 **Cost.** A shared mapping may wait once more for the launcher. A new field in a script's setting.
 
-**Also seen, and left.** A mapping of a file that has been removed may miss others' writes ([M40](m40-mapping-misses-writes.md)). `fstat` just after a rank's own write may give the time of modification from before it:
-asking would make each `fseek` to the end wait. A record lock was refused where Linux gave it, by reading because closing a duplicate descriptor releases none.
+**Also seen,** and fixed since: a mapping of a removed file missed writes ([M40](m40-mapping-misses-writes.md)), `fstat` gave an old time ([M541](m541-stale-time.md)), and a record lock was refused ([M540](m540-record-locks-end-wrongly.md)).
+
+**Attacked** with links into `/proc` and `/dev/fd`, directly and through folders: none gave the launcher's descriptors or memory. Masks for `O_TMPFILE` and from before joining showed [M542](m542-lost-masks.md).

@@ -1,11 +1,13 @@
-# M473: a rank's working directory does not follow another's rename
+# M473: a rank's working directory did not follow another's rename
 
-**How it shows.** Rank 1 had entered `current`. Rank 0 renamed that and made a new one. Rank 1's next file was made in the new folder, with code 0.
-Without a new folder of that name its calls fail with `ENOENT`. It is the same if a command renames it.
+**How it showed.** Rank 1 had entered `current`. Rank 0 renamed that and made a new one. Rank 1's next file was made in the new folder, with code 0.
+Without a new folder of that name its calls failed with `ENOENT`. It was the same if a command renamed it.
 
-**Cause.** The working directory is a path, which follows only its own rank's renames ([M41](m41-rare-file-calls.md)).
+**Cause.** The working directory was a path, which followed only its own rank's renames ([M41](m41-rare-file-calls.md)).
 
-**No fix has been tried.** The rank could hold its directory open and check it as it does a folder's descriptor. But then every relative name after a message, and `getcwd`, would wait for the launcher,
-which would need a descriptor for each rank. The kernel's working directory cannot serve, since the machine may lack the folder, and a replay would find it renamed too early.
+**Fix.** A rank keeps it open at the launcher, and asks for its path before each relative name, `getcwd` and command (`intercept/src/files/renaming.rs`). In a removed one, only `..` is found.
+The job's own directory, which no rank may rename, is spared that. `attach` and `restart` open it again by its last known name, and go on if it is gone. The kernel's working directory could not serve: the machine may lack the folder, and a replay would find it renamed too early.
 
-**Test.** `tests/bugs/process/working-directory-renamed-by-another.py`, which is expected to fail.
+**Tests.** `working-directory-renamed-by-another.py` and `working-directory-renamed-by-command.py` in `tests/bugs/process`.
+
+**Cost.** For a rank in another of the job's folders: a descriptor at the launcher, and one more wait for each `chdir` and each of those calls.

@@ -37,6 +37,7 @@ pub use crate::error::Error;
 use crate::error::{Context, Failure};
 use crate::scratch::Scratch;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
+pub use crate::threads::{NAME_CLOCK, revived_clock};
 use crate::threads::{Standstill, Woke};
 
 /// What belongs to the runtime and not to the process: neither saved nor complained about.

@@ -1,5 +1,7 @@
 //! Clocks: recorded on the thread that uses MPI, and on every thread continuous across a change of machine.
 
+pub(crate) mod threads;
+
 use holdfast_rank::{Clock, clock_reading, entry_point, outcome};
 use libc::{c_int, clock_t, clockid_t, rusage, time_t, timespec, timeval};
 use rustix::io::{Errno, Result};
@@ -131,12 +133,14 @@ pub(crate) fn before_snapshot() {
     for source in SOURCES {
         source.with_steady(|steady| steady.now(|| source.real()));
     }
+    threads::before_snapshot();
     SNAPSHOT_PHASE.fetch_add(1, SeqCst);
 }
 
 pub(crate) fn after_snapshot(restored: bool) {
     if restored {
         SOURCES.into_iter().for_each(|source| source.resume(0));
+        threads::after_restore();
     }
     SNAPSHOT_PHASE.fetch_add(1, SeqCst);
 }
@@ -163,6 +167,7 @@ pub(crate) fn unrecorded(clock: clockid_t) -> Result<i64> {
     let source = Source::Clock(clock);
     match clock {
         libc::CLOCK_REALTIME => real_time(clock).map(|now| LATEST_TIME_OF_DAY.load(SeqCst).max(now)),
+        _ if let Some((named, _)) = threads::find(clock) => named.now(),
         _ => source.with_steady(|steady| steady.now(|| source.real())).map_or_else(|| real_time(clock), Ok),
     }
 }
@@ -172,12 +177,14 @@ pub(crate) fn advance_to(clock: clockid_t, reading: i64) {
     Source::Clock(clock).with_steady(|steady| steady.latest.fetch_max(reading, SeqCst));
 }
 
-/// The id from `pthread_getcpuclockid` holds a thread id, which a restore changes. The calling thread's gets its fixed name.
+/// The calling thread's own clock gets its fixed name.
 fn by_fixed_name(clock: clockid_t) -> clockid_t {
     /// The kernel's mark for the processor time of one thread.
     const OF_THREAD: clockid_t = 6;
+    // It may have asked for the id before the process joined.
     thread_local!(static FIRST: Cell<Option<clockid_t>> = const { Cell::new(None) });
-    if clock < 0 && (FIRST.get() == Some(clock) || clock == !rustix::thread::gettid().as_raw_pid() << 3 | OF_THREAD) {
+    let id = threads::find(clock).map_or(clock, |(named, _)| named.id());
+    if clock < 0 && (FIRST.get() == Some(clock) || id == !rustix::thread::gettid().as_raw_pid() << 3 | OF_THREAD) {
         FIRST.set(FIRST.get().or(Some(clock)));
         return libc::CLOCK_THREAD_CPUTIME_ID;
     }
@@ -191,7 +198,8 @@ pub(crate) fn read(clock: clockid_t) -> Result<i64> {
     let is_own = clock == libc::CLOCK_THREAD_CPUTIME_ID;
     let is_shared = clock == libc::CLOCK_REALTIME || !is_own && Source::Clock(clock).with_steady(|_| ()).is_some();
     let mut replayed = true;
-    let recorded = Clock { kind: Kind::Clock as u8, number: clock, is_shared, later };
+    let (named, number) = threads::find(clock).unzip();
+    let recorded = Clock { kind: Kind::Clock as u8, number: number.unwrap_or(clock), is_shared, later };
     let mut reading = i64::from_le_bytes(clock_reading(recorded, || {
         replayed = false;
         unrecorded(clock).unwrap_or_else(|error| -i64::from(error.raw_os_error())).to_le_bytes()
@@ -208,7 +216,7 @@ pub(crate) fn read(clock: clockid_t) -> Result<i64> {
     if clock == libc::CLOCK_REALTIME {
         LATEST_TIME_OF_DAY.fetch_max(reading, SeqCst);
     } else if replayed {
-        Source::Clock(clock).resume(reading);
+        named.map_or_else(|| Source::Clock(clock).resume(reading), |named| named.resume(reading));
     }
     Ok(reading)
 }

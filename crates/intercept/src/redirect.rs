@@ -204,7 +204,7 @@ pub(crate) fn install() -> Result<(), String> {
 
 /// Redirects those that a process needs before it joins.
 pub(crate) fn install_early() -> Result<(), String> {
-    redirect(&[on_names(), vec![(&[c"getdents64"], same!(SYS_getdents64))]].concat())
+    redirect(&[on_names(), vec![(&[c"getdents64"], same!(SYS_getdents64)), (&[c"umask"], same!(SYS_umask))]].concat())
 }
 
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.

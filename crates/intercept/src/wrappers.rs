@@ -101,6 +101,8 @@ fn hand_to_launcher() -> ! {
                 });
             }
             rustix::process::chdir(&setting.folder[..]).ok();
+            // For the files that the program makes before it joins.
+            setting.masks.map(|(mask, _)| rustix::process::umask(rustix::fs::Mode::from_bits_truncate(mask)));
             holdfast_rank::prepare_exec(frame(&setting));
             let (error, path) = (exec(&invocation), OsStr::from_bytes(&invocation.executable).display());
             let advice = "the program must be at the same path on every machine, or named by --stage-also";

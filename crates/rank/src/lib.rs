@@ -34,7 +34,9 @@ mod waiting;
 pub use exec::{Borrowed, luggage, prepare_exec, prepare_exec_again};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
-pub use holdfast_image::{entry_point, has_started_threads, open, parent_name, set_local_files, stack, thread_name};
+pub use holdfast_image::{
+    NAME_CLOCK, entry_point, has_started_threads, open, parent_name, revived_clock, set_local_files, stack, thread_name,
+};
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;

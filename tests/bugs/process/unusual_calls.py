@@ -12,9 +12,9 @@ def verdict(results, cases):
     return not wrong, "; ".join(wrong) or "all is as under MPICH"
 
 
-def undisturbed(folder, ranks, cases):
+def undisturbed(folder, ranks, cases, program=None):
     """`cases` has the result that each must give."""
-    program, results = compile_cases(folder), {}
+    program, results = program or compile_cases(folder), {}
     for case, result in cases.items():
         control = stock(fresh(folder, f"{case}-stock"), "-n", ranks, program, case)
         if control and control.stdout != f"result {result}\n":

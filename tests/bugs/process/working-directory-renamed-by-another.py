@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M473. Expected to fail.
+# Bug M473.
 """A rank's working directory must follow when another rank renames it. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

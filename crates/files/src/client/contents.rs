@@ -43,6 +43,10 @@ pub(super) struct Cached {
     changes: u64,
     ever_read: bool,
     ever_locked: bool,
+    /// The process may have some.
+    has_record_locks: bool,
+    /// The rank has changed it since its last view, so the times in `status` are old.
+    is_touched: bool,
     repeats: u32,
     last_read_at: Option<u64>,
     /// Where the last fetch ended, and how much it asked for.
@@ -82,6 +86,24 @@ impl<L: Link> Client<L> {
     /// `close`. It waits until the launcher has made the rank's changes, so the file is whole however the job ends.
     pub fn close(&mut self, handle: Handle) {
         self.flush_and_unlock(handle);
+        self.forget(handle);
+    }
+
+    /// Closes a handle of which the program knows nothing, and so leaves its record locks alone.
+    pub fn close_own(&mut self, handle: Handle) {
+        self.flush(handle);
+        self.forget(handle);
+    }
+
+    /// For a descriptor whose duplicate stays open. Closing it releases the record locks of the process, and no others.
+    pub fn close_duplicate(&mut self, handle: Handle) {
+        if std::mem::take(&mut self.cached(handle).has_record_locks) {
+            let lock = Lock { family: LockFamily::Process, mode: LockMode::Unlocked, start: 0, end: u64::MAX };
+            self.request(&Request::Lock { handle, lock, waits: false }).ok();
+        }
+    }
+
+    fn forget(&mut self, handle: Handle) {
         let id = self.handles.remove(&handle).expect("the handle is open").id;
         let cached = self.files.get_mut(&id).expect("an open file is cached");
         cached.handles -= 1;
@@ -93,10 +115,14 @@ impl<L: Link> Client<L> {
 
     /// What others notice of a [`Self::close`].
     pub fn flush_and_unlock(&mut self, handle: Handle) {
+        self.flush(handle);
+        self.unlock(handle);
+    }
+
+    fn flush(&mut self, handle: Handle) {
         if self.cached(handle).unsettled.is_some() || self.handles[&handle].writable && self.unanswered > 0 {
             self.refresh(handle).ok();
         }
-        self.unlock(handle);
     }
 
     /// Takes, changes or releases a lock, without waiting for another. The reply follows all that the rank has written.
@@ -111,6 +137,7 @@ impl<L: Link> Client<L> {
             return Err(Errno::BADF);
         }
         self.cached(handle).ever_locked = true;
+        self.cached(handle).has_record_locks |= lock.family == LockFamily::Process;
         self.request(&Request::Lock { handle, lock, waits }).map(drop)
     }
 
@@ -146,7 +173,15 @@ impl<L: Link> Client<L> {
         (self.cached(handle).changes, self.cached(handle).has_other_writer)
     }
 
-    /// `fstat`.
+    /// `fstat`. Only the launcher knows the time of a write.
+    pub fn status_with_times(&mut self, handle: Handle) -> Result<Status> {
+        if self.cached(handle).is_touched {
+            self.cached(handle).viewed_at = None;
+        }
+        self.status(handle)
+    }
+
+    /// Likewise, but the times may be from before the rank's own changes.
     pub fn status(&mut self, handle: Handle) -> Result<Status> {
         self.cached(handle).repeats += 1;
         if !self.is_fresh(handle) {
@@ -198,6 +233,7 @@ impl<L: Link> Client<L> {
             self.lookups.clear();
             let (cached, end) = (self.cached(handle), offset + bytes.len() as u64);
             cached.pages.clear();
+            cached.is_touched = true;
             // Other ranks' caches learn of it only from the end of the grant.
             (cached.status.size, cached.unsettled) = (cached.status.size.max(end), Some(handle));
             return Ok(end);
@@ -259,7 +295,7 @@ impl<L: Link> Client<L> {
         self.lookups.clear();
         self.exchange(request).ok();
         let cached = self.cached(handle);
-        (cached.unsettled, cached.repeats) = (cached.shared.then_some(handle), 0);
+        (cached.unsettled, cached.repeats, cached.is_touched) = (cached.shared.then_some(handle), 0, true);
         cached
     }
 
@@ -299,7 +335,7 @@ impl<L: Link> Client<L> {
         }
         let cached = self.cached(handle);
         cached.pages.fill(offset, &view.bytes);
-        cached.status = view.status;
+        (cached.status, cached.is_touched) = (view.status, false);
         (cached.shared, cached.has_other_writer) = (view.shared, view.has_other_writer);
         cached.viewed_at = Some(heard);
         cached.unsettled = None;

@@ -80,7 +80,10 @@ impl<L: Link> Client<L> {
 
     /// Makes a request that does not touch an open file's contents, and waits for its answer if it has one.
     pub fn request(&mut self, request: &Request) -> Result<Answer> {
-        if !matches!(request, Request::Access { .. } | Request::ReadLink { .. } | Request::List { .. }) {
+        if !matches!(
+            request,
+            Request::Access { .. } | Request::ReadLink { .. } | Request::List { .. } | Request::Path { .. }
+        ) {
             self.lookups.clear();
         }
         if !request.is_one_way() {

@@ -4,19 +4,19 @@
 
 use std::fs::File;
 use std::io;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use holdfast_sandbox::Access;
-use rustix::fs::{self, AtFlags, CWD, Mode};
+use rustix::fs::{self, AtFlags, CWD, Mode, OFlags};
 use rustix::io::{Errno, Result};
 
 use super::grants::end_grants;
 use super::open_files::{OpenFiles, Opened};
 use super::paths::{Place, Use, errno, is_the_launchers};
 use super::unsynced::sync_path;
-use crate::wire::{Answer, FileId, Handle, OPEN_FILES, Status};
+use crate::wire::{AS_ENTERED, Answer, FileId, Handle, OPEN_FILES, Status};
 
 const PREFIX: &str = "removed-";
 /// The search for a file's other name looks at no more names than this.
@@ -66,10 +66,37 @@ impl OpenFiles {
         Status { links: real.links.saturating_sub(own), ..status }
     }
 
+    fn opened_as(&self, rank: u32, path: &[u8]) -> Option<&Opened> {
+        let handle = String::from_utf8_lossy(path.strip_prefix(OPEN_FILES.as_bytes())?).parse().ok()?;
+        self.handles.get(&(rank, Handle(handle)))
+    }
+
+    /// The file, whether the job may change it, and its name. A mapped one may be named by a handle through which the rank reads it.
+    pub fn open_at(
+        &mut self,
+        rank: u32,
+        path: &[u8],
+        flags: OFlags,
+        mode: Mode,
+        is_mapped: bool,
+    ) -> Result<(OwnedFd, bool, String)> {
+        let Some(opened) = self.opened_as(rank, path).filter(|_| is_mapped) else {
+            let opened = self.paths.open(path, flags, mode);
+            // A rank may enter a folder that it may not read, such as one above the job's.
+            self.paths.refusal.take_if(|_| flags.contains(AS_ENTERED));
+            return opened.map(|(file, changeable)| (file, changeable, String::from_utf8_lossy(path).into()));
+        };
+        let is_read = !fs::fcntl_getfl(&opened.file)?.intersects(OFlags::WRONLY | OFlags::PATH);
+        (is_read && !flags.intersects(OFlags::WRONLY | OFlags::RDWR) && is_regular(&opened.file))
+            .then_some(())
+            .ok_or(Errno::ACCESS)?;
+        let link = format!("/proc/self/fd/{}", opened.file.as_raw_fd());
+        Ok((fs::open(link, OFlags::CLOEXEC, Mode::empty())?, opened.changeable, opened.name.clone()))
+    }
+
     /// Gives a name to an open file, such as one of `O_TMPFILE`.
     pub fn link_open(&mut self, rank: u32, from: &[u8], to: &[u8]) -> Result<Answer> {
-        let handle = String::from_utf8_lossy(&from[OPEN_FILES.len()..]).parse().or(Err(Errno::NOENT))?;
-        let opened = self.handles.get(&(rank, Handle(handle))).ok_or(Errno::NOENT)?;
+        let opened = self.opened_as(rank, from).ok_or(Errno::NOENT)?;
         // The new name would be writable.
         let file =
             opened.changeable.then(|| format!("/proc/self/fd/{}", opened.file.as_raw_fd())).ok_or(Errno::ACCESS)?;

@@ -370,11 +370,10 @@ impl OpenFiles {
     }
 
     fn open(&mut self, rank: u32, handle: Handle, path: &[u8], flags: OFlags, mode: u32) -> Result<()> {
-        let name = String::from_utf8_lossy(path).into_owned();
         let (is_mapped, flags) = (flags.bits() & MAPPED != 0, flags - OFlags::from_bits_retain(MAPPED));
         // Direct and synchronous I/O would hold up the launcher. The rank asks for a sync after each such write.
         let flags = flags.difference(OFlags::DIRECT | OFlags::SYNC | OFlags::APPEND) | OFlags::NONBLOCK;
-        let (file, changeable) = self.paths.open(path, flags, Mode::from_raw_mode(mode))?;
+        let (file, changeable, name) = self.open_at(rank, path, flags, Mode::from_raw_mode(mode), is_mapped)?;
         let real_id = disk::status(fs::fstat(&file)?).id;
         let id = self.aliases.id(real_id);
         let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);

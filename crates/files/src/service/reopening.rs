@@ -18,7 +18,7 @@ use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
 use super::paths::{Paths, Place};
 use super::undo;
-use crate::wire::FileId;
+use crate::wire::{AS_ENTERED, FileId};
 
 /// [`OpenFiles`] without the descriptors; or what has changed of that.
 #[derive(Default, Serialize, Deserialize)]
@@ -37,6 +37,13 @@ struct ClosedHandle {
     flags: u32,
     is_empty: bool,
     source: Source,
+}
+
+impl ClosedHandle {
+    /// A rank's working directory, without which the job can go on.
+    fn is_entered(&self) -> bool {
+        OFlags::from_bits_retain(self.flags).contains(AS_ENTERED)
+    }
 }
 
 /// What is expected at the path of a file that is opened again.
@@ -76,11 +83,13 @@ impl Closed {
 
     /// The files that must be there for [`OpenFiles::reopen`], which makes those that have never had a byte.
     pub fn needed_paths(&self) -> impl Iterator<Item = &Path> {
-        self.handles.values().flatten().filter(|handle| handle.source != Source::Kept).filter_map(|handle| {
-            let is_writable = OFlags::from_bits_retain(handle.flags).intersects(OFlags::WRONLY | OFlags::RDWR);
-            let is_new = is_writable && handle.is_empty && self.files.get(&handle.id)?.changes == 0;
-            if is_new { Path::new(&handle.path).parent() } else { Some(handle.path.as_ref()) }
-        })
+        self.handles.values().flatten().filter(|it| it.source != Source::Kept && !it.is_entered()).filter_map(
+            |handle| {
+                let is_writable = OFlags::from_bits_retain(handle.flags).intersects(OFlags::WRONLY | OFlags::RDWR);
+                let is_new = is_writable && handle.is_empty && self.files.get(&handle.id)?.changes == 0;
+                if is_new { Path::new(&handle.path).parent() } else { Some(handle.path.as_ref()) }
+            },
+        )
     }
 
     /// The copies beside an undo log of the files that had no name.
@@ -104,6 +113,7 @@ impl OpenFiles {
     pub fn reopen(&mut self, closed: Closed) -> Result<HashSet<String>, String> {
         let (mut unnamed, mut replaced) = (HashMap::new(), HashSet::new());
         for (key, handle) in closed.handles {
+            let is_entered = handle.as_ref().is_some_and(ClosedHandle::is_entered);
             let Some(ClosedHandle { id, path, flags, is_empty, source }) = handle else { continue };
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
             let flags = flags & (OFlags::ACCMODE | OFlags::PATH);
@@ -125,6 +135,13 @@ impl OpenFiles {
                 (_, Source::Unnamed) => open_copy(path.as_ref(), &self.paths, unnamed.entry(id).or_default())
                     .map(|it| (it, true))
                     .map_err(super::paths::errno),
+                _ if is_entered => {
+                    let found = self.paths.open(path.as_bytes(), AS_ENTERED, Mode::empty());
+                    self.paths.refusal = None;
+                    self.kept.extend(found.is_err().then_some(id));
+                    let removed = |_| fs::memfd_create("removed", MemfdFlags::CLOEXEC).map(|it| (it, false));
+                    found.or_else(removed).map(|it| (it.0.into(), it.1))
+                }
                 _ => {
                     // A scratch file has a name for a moment, perhaps on a disk that is lost.
                     let is_new = writable && is_empty && usage.changes == 0;
@@ -138,7 +155,10 @@ impl OpenFiles {
                     self.paths.refusal.take().map_or(format!("cannot open {name}: {error}"), |it| format!("it {it}"));
                 format!("rank {} has a file open, but {why}; put that right and try again", key.0)
             })?;
-            if matches!(source, Source::Same(inode) if inode != real_id.inode) && !self.kept.contains(&id) && !is_empty
+            if matches!(source, Source::Same(inode) if inode != real_id.inode)
+                && !self.kept.contains(&id)
+                && !is_empty
+                && !is_entered
             {
                 replaced.insert(name.clone());
             }

@@ -16,8 +16,11 @@ pub const OPEN_FILES: &str = "/proc/self/fd/";
 /// Where a link among the job's files leads to one of these, the rank opens its own.
 pub const DEVICES: [&str; 6] = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/dev/zero", "/dev/random", "/dev/urandom"];
 
-/// Among the flags of [`Request::Open`]: the rank has the file mapped. Linux has no flag there.
+/// Among the flags of [`Request::Open`]: the rank has the file mapped. Linux has no flag there. The path may then be
+/// [`OPEN_FILES`] and the number of a handle.
 pub const MAPPED: u32 = 1 << 30;
+/// The flags with which a rank keeps its working directory open.
+pub const AS_ENTERED: rustix::fs::OFlags = rustix::fs::OFlags::PATH.union(rustix::fs::OFlags::DIRECTORY);
 
 /// A file's identity at the launcher, whatever its names.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ mod pending;
 mod tids;
 
 pub(crate) use tids::rename_robust_mutexes;
+pub use tids::{NAME_CLOCK, revived_clock};
 
 use std::ffi::c_void;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};

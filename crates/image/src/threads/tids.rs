@@ -6,6 +6,7 @@
 //! that hand it to the kernel are interposed here.
 
 use std::ffi::{CStr, c_int, c_void};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicI32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 
 use holdfast_image_format::syscall;
@@ -75,6 +76,20 @@ unsafe fn real_tid(thread: pthread_t) -> Option<i32> {
     // A later thread may have been given the same memory, and a forked child has its own id cached.
     // SAFETY: the caller's promise.
     (unsafe { cache(thread) }.load(SeqCst) == entry.cached.load(SeqCst)).then(|| entry.real.load(SeqCst))
+}
+
+/// What `pthread_getcpuclockid` gives in place of the kernel's id for a thread's clock.
+pub static NAME_CLOCK: OnceLock<fn(pthread_t, libc::clockid_t) -> libc::clockid_t> = OnceLock::new();
+
+fn clock_of(tid: i32) -> libc::clockid_t {
+    /// The kernel's mark for the processor time of one thread.
+    const OF_THREAD: c_int = 6;
+    !tid << 3 | OF_THREAD
+}
+
+/// The kernel's id for the clock of a thread, if the last restore has revived that.
+pub fn revived_clock(thread: pthread_t) -> Option<libc::clockid_t> {
+    renamed().iter().find(|entry| entry.thread.load(SeqCst) == thread).map(|entry| clock_of(entry.real.load(SeqCst)))
 }
 
 /// For a thread that is ending. The kernel frees its robust mutexes only if they have its real id.
@@ -184,13 +199,17 @@ unsafe fn pthread_cancel(thread: pthread_t) -> c_int {
 /// # Safety
 /// As for libc's.
 unsafe fn pthread_getcpuclockid(thread: pthread_t, clock: *mut libc::clockid_t) -> c_int {
-    /// The kernel's mark for the processor time of one thread.
-    const OF_THREAD: c_int = 6;
     type Function = extern "C" fn(pthread_t, *mut libc::clockid_t) -> c_int;
     // SAFETY: the caller keeps to the C function's contract.
     unsafe {
-        let Some(tid) = real_tid(thread) else { return next!(c"pthread_getcpuclockid" as Function)(thread, clock) };
-        clock.write(!tid << 3 | OF_THREAD);
+        match real_tid(thread) {
+            Some(tid) => clock.write(clock_of(tid)),
+            None => match next!(c"pthread_getcpuclockid" as Function)(thread, clock) {
+                0 => {}
+                error => return error,
+            },
+        }
+        NAME_CLOCK.get().inspect(|name| clock.write(name(thread, clock.read())));
         0
     }
 }

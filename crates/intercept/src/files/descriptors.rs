@@ -201,7 +201,12 @@ impl Files {
                 self.keep_for_children(&description);
             }
             let handle = description.borrow().handle();
-            handle.inspect(|handle| self.close_if_unused(*handle));
+            if let Some(handle) = handle {
+                if self.descriptors.values().any(|other| other.borrow().handle() == Some(handle)) {
+                    self.client.close_duplicate(handle);
+                }
+                self.close_if_unused(handle);
+            }
         }
     }
 
@@ -345,7 +350,7 @@ impl Files {
     fn operate_on_job_file(&mut self, handle: Handle, path: &[u8], operation: Operation) -> Result<usize> {
         let target = Target::Open(handle);
         let request = match operation {
-            Operation::Status(into) => return Ok(into.put(self.client.status(handle)?)),
+            Operation::Status(into) => return Ok(into.put(self.client.status_with_times(handle)?)),
             Operation::Space(into) => return self.at_launcher(path, NameOperation::Space(into)),
             Operation::Enter => return self.at_launcher(path, NameOperation::Enter),
             Operation::Resize { size, grow_only } => {

@@ -159,6 +159,9 @@ pub(crate) fn is_on() -> bool {
 }
 
 pub(super) fn serve(call: Call) -> Result<Verdict> {
+    if let Call::Mask(mask) = call {
+        return Ok(Verdict::Done(super::masks::set_early(mask)));
+    }
     let checked =
         if let Call::OnName(name, operation) = &call { Use::of(operation).map(|it| (*name, it)) } else { None };
     match (serve_thread(call), checked) {

@@ -103,6 +103,7 @@ pub(crate) unsafe fn again(mut arguments: Arguments) {
     closed.into_iter().for_each(|descriptor| _ = files.operate(descriptor, Operation::Close));
     kept.iter().flat_map(|(.., numbers)| numbers).for_each(|&number| files.forget(number as u32..=number as u32));
     files.stop_following();
+    files.leave_working_folder();
     files.client.request(&Request::Settle).ok();
     let Environment(first) = &files.environment;
     holdfast_rank::prepare_exec_again([TAG, &frame(&(first, files.masks, kept))].concat());

@@ -65,7 +65,7 @@ impl Files {
             let mut bytes = vec![0; status.size as usize];
             self.client.read(handle, 0, &mut bytes).map(|_| bytes)
         });
-        self.client.close(handle);
+        self.client.close_own(handle);
         bytes
     }
 

@@ -4,7 +4,7 @@
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
-use holdfast_files::wire::{FileId, Handle, MAPPED};
+use holdfast_files::wire::{FileId, Handle, MAPPED, OPEN_FILES};
 use libc::c_int;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
@@ -105,7 +105,14 @@ impl Files {
         let path = (has_writer || expects_writers).then(|| self.launchers_name(path));
         let mut watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32 | MAPPED, 0).ok());
         // The name may be another file's by now.
-        watched.take_if(|it| self.client.id_of(*it) != id).into_iter().for_each(|other| self.client.close(other));
+        watched.take_if(|it| self.client.id_of(*it) != id).into_iter().for_each(|other| self.client.close_own(other));
+        // A file that has no name at all gets no new writer.
+        if watched.is_none()
+            && (has_writer || expects_writers && self.client.status(handle).is_ok_and(|it| it.links > 0))
+        {
+            let path = format!("{OPEN_FILES}{}", handle.0);
+            watched = self.client.open(path.as_bytes(), libc::O_RDONLY as u32 | MAPPED, 0).ok();
+        }
         watched.inspect(|_| holdfast_rank::arm_after_receive());
         let is_due = !expects_writers || self.client.others_at(handle) != (changes, false);
         let watched = watched.map(|handle| (handle, changes));
@@ -137,12 +144,12 @@ impl Files {
         let live = || self.mappings.iter().map(|it| is_gone(it).into()).collect();
         let mut gone = holdfast_rank::outcome_bytes(Kind::Unmapped as u8, live).into_iter();
         for (handle, _) in self.mappings.extract_if(.., |_| gone.next() == Some(1)).filter_map(|it| it.watched) {
-            self.client.close(handle);
+            self.client.close_own(handle);
         }
     }
 
     pub(super) fn stop_following(&mut self) {
-        self.mappings.drain(..).filter_map(|it| it.watched).for_each(|(handle, _)| self.client.close(handle));
+        self.mappings.drain(..).filter_map(|it| it.watched).for_each(|(handle, _)| self.client.close_own(handle));
     }
 
     /// For this rank's own write. Without an offset, the file's size has changed.
@@ -205,7 +212,7 @@ impl Files {
             }
             *is_due = has_writer;
             *watched = (has_writer || *expects_writers).then_some((handle, changes));
-            if watched.is_some() { holdfast_rank::arm_after_receive() } else { self.client.close(handle) }
+            if watched.is_some() { holdfast_rank::arm_after_receive() } else { self.client.close_own(handle) }
         }
     }
 }

@@ -32,7 +32,7 @@ mod walks;
 
 use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::script::Setting;
-use holdfast_files::wire::{Answer, Creation, Grant, Request};
+use holdfast_files::wire::{Answer, Creation, Grant, Handle, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
@@ -107,6 +107,8 @@ pub(crate) struct Files {
     places: Places,
     /// The program's working directory, which need not exist on this machine.
     folder: Vec<u8>,
+    /// By this it follows a renaming.
+    entered: Option<Handle>,
     /// The program's path when it joined.
     program: Vec<u8>,
     reported: BTreeSet<String>,
@@ -225,6 +227,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::L
         closed: Vec::new(),
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: if at_start { launched_in } else { places.respell(here) },
+        entered: None,
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
@@ -244,7 +247,9 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::L
     files.note_stray(strays::look(), true);
     let updates_machine_file = files.review_inherited(rank == 0);
     files.open_again(kept);
+    files.adopt_early_mask();
     setting.into_iter().for_each(|setting| files.take_on(setting));
+    files.set_working_folder(files.folder.clone());
     *lock().expect("nothing has used files yet").files = Some(files);
     updates_machine_file
 }
@@ -281,7 +286,10 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         Some((Call::OnDescriptor(descriptor, operation), mut files)) => return files.operate(descriptor, operation),
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::Lock(descriptor, call), files)) => return locks::carry_out(files, descriptor, call),
-        Some((Call::WorkingFolder(into), files)) => return structures::put_path(&files.folder, into),
+        Some((Call::WorkingFolder(into), mut files)) => {
+            files.follow_working_folder();
+            return structures::put_path(&files.folder, into);
+        }
         Some((Call::Replacing(descriptors), mut files)) => {
             // SAFETY: the caller says so.
             return unsafe { kernel::call(number, arguments) }.inspect(|_| files.forget(descriptors));
@@ -404,7 +412,8 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
 
 fn enter_for_command(command: &[u8]) -> Option<Entered> {
     children::before_process();
-    let files = enter()?;
+    let mut files = enter()?;
+    files.follow_working_folder();
     if let Some(problem) = files.scratch_in_command(command) {
         drop(files);
         holdfast_rank::abort(1, &problem);

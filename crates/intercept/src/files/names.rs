@@ -129,7 +129,7 @@ impl Files {
             }
             (_, NameOperation::Enter) => {
                 rustix::process::chdir(&path[..])?;
-                self.folder = self.places.respell(rustix::process::getcwd([])?.into_bytes());
+                self.set_working_folder(self.places.respell(rustix::process::getcwd([])?.into_bytes()));
                 return Ok(Verdict::Done(0));
             }
             _ => {}
@@ -206,7 +206,7 @@ impl Files {
 
     pub(super) fn enter_local_folder(&mut self, descriptor: c_int) -> Result<usize> {
         rustix::process::fchdir(borrowed(descriptor)?)?;
-        self.folder = self.places.respell(rustix::process::getcwd([])?.into_bytes());
+        self.set_working_folder(self.places.respell(rustix::process::getcwd([])?.into_bytes()));
         Ok(0)
     }
 
@@ -272,7 +272,8 @@ impl Files {
             }
             ReadLink(into) => return Ok(put_link(&self.request_bytes(&Request::ReadLink { path })?, into)),
             Enter => {
-                self.folder = self.request_bytes(&Request::ResolveFolder { path })?;
+                let folder = self.request_bytes(&Request::ResolveFolder { path })?;
+                self.set_working_folder(folder);
                 // Libraries are loaded, and children started, from the kernel's working directory.
                 rustix::process::chdir(&self.folder[..]).ok();
                 return Ok(0);
@@ -281,7 +282,7 @@ impl Files {
                 let size = u64::try_from(size).or(Err(Errno::INVAL))?;
                 let handle = self.client.open(path, libc::O_WRONLY as u32, 0)?;
                 let resized = self.client.resize(handle, size, false);
-                self.client.close(handle);
+                self.client.close_own(handle);
                 return resized.map(|()| 0);
             }
             MakeFolder(mode) => Request::MakeFolder { path, mode },

@@ -6,6 +6,7 @@ use std::mem::discriminant;
 
 use super::decode::Call;
 use super::descriptors::Operation;
+use super::names::NameOperation;
 use super::{Entered, Files, is_other_thread, lock};
 use crate::from_program;
 
@@ -67,10 +68,12 @@ fn hash(value: impl Hash) -> u64 {
 impl Files {
     fn must_order(&self, call: &Call) -> bool {
         match call {
+            Call::OnName(_, NameOperation::Enter) if self.entered.is_some() => true,
             Call::OnName(name, _) => self.leads_to_launcher(*name),
             Call::OnDescriptor(descriptor, _) => !is_other_thread() || self.is_at_launcher(*descriptor),
-            Call::Lock(..) | Call::Replacing(_) | Call::Mask(_) | Call::Sync => true,
-            Call::WorkingFolder(_) | Call::LocalFolder(_) | Call::LocalListing(..) | Call::Fails(_) => false,
+            Call::LocalFolder(_) | Call::Lock(..) | Call::Replacing(_) | Call::Mask(_) | Call::Sync => true,
+            Call::WorkingFolder(_) => self.entered.is_some(),
+            Call::LocalListing(..) | Call::Fails(_) => false,
         }
     }
 

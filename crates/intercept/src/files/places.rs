@@ -99,6 +99,11 @@ impl Places {
         })
     }
 
+    /// Whether the path is the job's directory itself.
+    pub fn is_directory(&self, path: &[u8]) -> bool {
+        tidy(path) == self.launched_in
+    }
+
     /// Whether the path is a job's file in the job's directory.
     pub fn is_in_directory(&self, path: &[u8]) -> bool {
         !self.launched_in.is_empty() && is_within(&tidy(path), &self.launched_in) && self.of(path) == Place::Job

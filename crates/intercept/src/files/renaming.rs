@@ -1,12 +1,12 @@
 //! Requests name files by their paths. So a descriptor that stands for a path must follow its file when that is renamed.
 
-use holdfast_files::wire::Request;
+use holdfast_files::wire::{AS_ENTERED, Request};
 use libc::c_int;
 use rustix::io::{Errno, Result};
 
 use super::Files;
 use super::names::{Name, NameOperation};
-use super::places::{is_within, tidy};
+use super::places::{Place, is_within, tidy};
 
 impl Files {
     /// For the open folders that a call's names are relative to. Nothing is in one that has been removed, whatever has its name now.
@@ -18,9 +18,38 @@ impl Files {
         for relative in source.iter().chain([&name]).filter(|it| !it.text.starts_with(b"/")) {
             if self.handle_of(relative.folder).is_some() {
                 self.follow_renaming(relative.folder).ok_or(Errno::NOENT)?;
+            } else if relative.folder == libc::AT_FDCWD && self.leads_to_launcher(name) && !self.follow_working_folder()
+            {
+                // A removed folder still has its parent.
+                let (first, rest) = relative.text.split_at_checked(2).ok_or(Errno::NOENT)?;
+                (first == b".." && matches!(rest, [] | [b'/', ..])).then_some(()).ok_or(Errno::NOENT)?;
             }
         }
         Ok(())
+    }
+
+    /// Makes `folder` the working directory. One of the job's is kept open, unless it is the job's own, which nobody may rename.
+    pub(super) fn set_working_folder(&mut self, folder: Vec<u8>) {
+        self.leave_working_folder();
+        if self.places.of(&folder) == Place::Job && !self.places.is_directory(&folder) {
+            self.entered = self.client.open(&folder, AS_ENTERED.bits(), 0).ok();
+        }
+        self.folder = folder;
+    }
+
+    pub(super) fn leave_working_folder(&mut self) {
+        self.entered.take().into_iter().for_each(|handle| self.client.close_own(handle));
+    }
+
+    /// False if it has been removed.
+    pub(super) fn follow_working_folder(&mut self) -> bool {
+        let Some(handle) = self.entered else { return true };
+        let Ok(path) = self.request_bytes(&Request::Path { handle }) else { return false };
+        if path != self.folder {
+            rustix::process::chdir(&path[..]).ok();
+            self.folder = path;
+        }
+        true
     }
 
     /// Gives the path that leads to an open file of the job's now, if one does.

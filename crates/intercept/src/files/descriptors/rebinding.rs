@@ -85,7 +85,7 @@ impl Files {
             if self.client.status(other).map(|it| it.id) != self.client.status(*handle).map(|it| it.id) {
                 std::mem::swap(handle, &mut other);
             }
-            self.client.close(other);
+            self.client.close_own(other);
         }
     }
 }
