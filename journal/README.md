@@ -327,6 +327,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M541: `fstat` gave the time from before the rank's own write](m541-stale-time.md)
 - [M542: a `umask` did not hold for `O_TMPFILE`, nor if it was set before joining](m542-lost-masks.md)
 - [M543: another thread's processor clock began again at a restore](m543-other-threads-clock.md)
+- [M544: in the home folder, a command could make no name after its first change](m544-home-command-makes-one-name.md)
 
 **Hangs and needless halts**
 

@@ -137,8 +137,14 @@ impl Commands {
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
         let making = self.policy.writable_homes().next().map(|_| self.policy.clone());
+        // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
+        let answer = |event| {
+            if let Event::Changes(_, logged) = event {
+                logged.send(()).ok();
+            }
+        };
         let unlogged =
-            || Some(Terms { report: Arc::new(drop), mark: (unnamed_file().ok()?, Vec::new()), record: None });
+            || Some(Terms { report: Arc::new(answer), mark: (unnamed_file().ok()?, Vec::new()), record: None });
         let terms = terms.or_else(|| making.as_ref().and_then(|_| unlogged()));
         let record = || {
             orders.and_then(|it| {
