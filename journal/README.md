@@ -121,6 +121,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S11: a short cut fenced the only state of a rank](s11-last-checkpoint.md)
 - [S12: a machine that once failed to start a rank was passed over for good](s12-passed-over-for-good.md)
 - [S13: disks that proved to be old ended the job and deleted its checkpoints](s13-old-disks.md)
+- [S520: a healthy replay with a slow thread was halted](s520-slow-thread-halts-replay.md)
 - [S14: a last checkpoint lost a job that a returning holder would have saved](s14-unused-last-checkpoint.md)
 - [S15: output came to rely on a log that one disk had](s15-log-on-one-disk.md)
 - [S16: a paused job's rank that had lost both holders was never saved again](s16-paused-rank-without-holders.md)

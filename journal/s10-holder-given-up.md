@@ -52,3 +52,6 @@ The two rules for jobs that sync were read against the way batches are acknowled
 
 The rule of one more batch was read against every use of `Gate::has_passed`, and attacked with 800 seeds in which the machine is cut off from its new holders just as they answer, and is then destroyed.
 None broke a promise, and 5 halted. With the inquest's rule and without `Gate::missed`, 40 replays differed; `to_a_machine_for_good_that_reaches_survivors_…` now guards that.
+
+The rules for the last halts were attacked with 5,500 drawn seeds and 768 aimed ones, on 3 to 7 machines with and without zones, each with and without them. No job halted, went back or failed only with them.
+One, seed 3896, took over 20 s longer.

@@ -42,7 +42,7 @@ With a crash, a drain, a loss or a power cut added, 2,500 of 2,500 completed. On
 
 One that took another turn, and then waited for a message which nobody sends, differed in no byte. The job said `running` for good.
 
-**Fix.** An unverified job halts when, for 20 s, a replay is not over, every rank waits, no byte is written or delivered, the launcher is heard, and no other cause has been reported (`standstill.rs`).
+**Fix.** An unverified job halts when, for 20 s, a replay has messages to repeat, every rank waits, no byte is written or delivered, the launcher is heard, and no other cause has been reported (`standstill.rs`).
 A sound replay cannot do that. What it waits for is in a log or is about to be written again, and polls and turns that are replayed count as computing.
 
 **Test.** `recovery/short-log-leaves-replay-waiting.py`, whose program looks for a file without libc in place of the lost determinant. By hand, a rank that replays 14 s of polls, and one that sleeps as long while
@@ -51,3 +51,6 @@ another thread is in `MPI_Recv`, did not halt even with a limit of 8 s.
 **Cost.** No new frame or entry. While ranks go on exchanging messages, or one computes, the job is not halted; it is when they come to wait too.
 
 **Attacked** by reading the rules of the protocol, and by the simulated seeds of [S10](s10-holder-given-up.md) and [S11](s11-last-checkpoint.md), which aim elsewhere. Nothing more was found.
+
+The halt was attacked with healthy replays of 27 s that receive, poll or read files, with waits for stdin and a command, a stopped launcher and a stopped pool.
+Only a slow thread that then prints was halted needlessly ([S520](s520-slow-thread-halts-replay.md)).

@@ -297,6 +297,8 @@ pub struct Tally {
     pub replaying: bool,
     /// A rank has yet to write all that its receivers have, or to come to the end of its journal; or its replay has failed.
     pub unreplayed: bool,
+    /// Among that are messages. Mere output may come from another thread or a child while the rank waits.
+    pub owes_messages: bool,
     /// A rank is being restored, is starting or is moving.
     pub unsettled: bool,
     /// A rank lacks a holder.
@@ -337,6 +339,7 @@ impl Tally {
         self.outcomes_below = self.outcomes_below.max(other.outcomes_below);
         self.replaying |= other.replaying;
         self.unreplayed |= other.unreplayed;
+        self.owes_messages |= other.owes_messages;
         self.unsettled |= other.unsettled;
         self.insecure |= other.insecure;
         self.unreplicated |= other.unreplicated;

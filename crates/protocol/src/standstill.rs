@@ -24,7 +24,7 @@ impl Standstill {
     pub fn note_round(&mut self, context: &mut Context, tally: &Tally) {
         let job = context.job;
         let is_still = job.is_unverified()
-            && tally.unreplayed
+            && tally.owes_messages
             && !tally.computing
             && !tally.unsettled
             && job.launcher_state == LauncherState::Heard

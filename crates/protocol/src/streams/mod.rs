@@ -417,6 +417,12 @@ impl Streams {
         self.short_stream(tapes, rank).or_else(|| self.unchecked.range(sent_by(rank)).next().copied())
     }
 
+    /// Whether some other rank has more than `rank` has written.
+    pub fn owes_messages(&self, tapes: &mut dyn Tapes, rank: Rank) -> bool {
+        let mut sent = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.to != Rank::LAUNCHER);
+        sent.any(|(stream, out)| out.flow.as_ref().is_some_and(|flow| self.written(tapes, *stream) < flow.reach()))
+    }
+
     fn short_stream(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
         let mut checked = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.lane != Lane::Stderr);
         let mut end = |stream: Stream, out: &Outbound| if out.open { tapes.log_end(stream) } else { 0 };

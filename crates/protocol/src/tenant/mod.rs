@@ -464,6 +464,7 @@ impl Tenant {
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
             unreplayed: self.keeps_to_turn
                 && (!around.host.has_replayed(self.rank) || around.streams.lagging(around.host, self.rank).is_some()),
+            owes_messages: self.keeps_to_turn && around.streams.owes_messages(around.host, self.rank),
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
             insecure: !post.is_secure() && !self.needs_generation(context, around),
             unpledged: pledge.is_none(),
