@@ -174,7 +174,7 @@ pub(super) fn expects_heir(record: &File) -> bool {
     !is_set(record, UNFOLLOWED_AT) && is_locked(record)
 }
 
-/// Anybody can connect, but only a launcher can write its id into the `record`.
+/// Anybody can connect, but only a launcher can write its id into the `record`. Another user may have that id by now.
 pub(super) fn accept_heir(socket: &OwnedFd, record: &File) -> Option<OwnedFd> {
     let (heir, mut id) = (net::accept(socket).ok()?, [0; 4]);
     record.read_exact_at(&mut id, HEIR_AT).ok()?;
@@ -182,8 +182,8 @@ pub(super) fn accept_heir(socket: &OwnedFd, record: &File) -> Option<OwnedFd> {
     let (place, mut size) = ((&raw mut peer).cast(), size_of::<libc::ucred>() as u32);
     // SAFETY: the kernel writes at most `size` bytes. The id is 0 for a process of another namespace, which `Pid` cannot be.
     unsafe { libc::getsockopt(heir.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, place, &raw mut size) };
-    (peer.pid != 0 && peer.pid == i32::from_ne_bytes(id) && record.write_all_at(&id, ACCEPTED_AT).is_ok())
-        .then_some(heir)
+    let is_named = peer.pid != 0 && peer.pid == i32::from_ne_bytes(id) && peer.uid == process::geteuid().as_raw();
+    (is_named && record.write_all_at(&id, ACCEPTED_AT).is_ok()).then_some(heir)
 }
 
 pub(super) fn note_unserved(record: &File) {
@@ -380,5 +380,23 @@ fn a_later_launcher_follows_the_supervisor_and_no_stranger_that_has_its_name() {
             record.adopt(|socket| _ = rustix::io::read(socket, &mut call)).unwrap();
         });
         assert_eq!(&call == b"call", is_supervisor);
+    }
+}
+
+#[test]
+fn another_user_who_has_got_a_launchers_process_id_is_no_heir() {
+    let records = tempfile::tempdir().unwrap();
+    let Ok(id) = Record::create(records.path()) else { return };
+    let record = Record::at(records.path(), id);
+    let (door, file, own) = (record.listen().unwrap(), record.open().unwrap(), process::geteuid());
+    for user in [own.as_raw()].into_iter().chain(own.is_root().then_some(65534)) {
+        let (mut command, address) = (Command::new("/bin/true"), record.address().unwrap());
+        // SAFETY: the closure only makes system calls.
+        unsafe { command.uid(user).pre_exec(move || Ok(net::connect(socket(SocketFlags::empty())?, &address)?)) };
+        // A container may have no other user.
+        let Ok(mut child) = command.spawn() else { continue };
+        file.write_all_at(&child.id().to_ne_bytes(), HEIR_AT).unwrap();
+        assert_eq!(accept_heir(&door, &file).is_some(), user == own.as_raw());
+        child.wait().unwrap();
     }
 }
