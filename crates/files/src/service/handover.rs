@@ -164,6 +164,7 @@ impl FileService {
             self.spent[0].drain(..).for_each(|record| record.remove());
             self.spent.swap(0, 1);
         }
+        self.input.observe();
         let snapshot = Snapshot {
             files: if whole { self.files.closed() } else { changes },
             unanswered: Vec::new(),

@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{self, FileType, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use serde::{Deserialize, Serialize};
 
 use super::nameless::is_regular;
@@ -19,6 +20,7 @@ use super::paths::Paths;
 use crate::wire::{Answer, Reply};
 
 const CHUNK: usize = 1 << 20;
+const PEEKED_MAX: usize = 1 << 12;
 /// What a read fails with if this launcher does not have the input.
 const LACKING: Errno = Errno::NOTRECOVERABLE;
 
@@ -40,12 +42,16 @@ pub(super) struct Position {
     start: u64,
     length: u64,
     checksum: u32,
+    /// While it has been given nothing, the count and checksum of the bytes that were seen to come first. Any input would do otherwise.
+    first: (u16, u32),
     /// There was no more.
     is_at_end: bool,
 }
 
 enum Source {
     Own,
+    /// Likewise, after these bytes of it.
+    Begun(Vec<u8>),
     File(File),
     Exhausted,
     Lacking,
@@ -75,6 +81,21 @@ fn poll_own() -> PollFlags {
     poll(&mut polled, Some(&Timespec::default())).map_or(PollFlags::empty(), |_| polled[0].revents())
 }
 
+/// The next bytes of this launcher's own input, if they can be had without taking them or waiting.
+fn peek_own() -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = vec![0; PEEKED_MAX];
+    let length = match fs::tell(io::stdin()) {
+        Ok(at) => rustix::io::pread(io::stdin(), &mut bytes, at)?,
+        Err(_) => {
+            let (reader, writer) = pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
+            pipe::tee(io::stdin(), &writer, PEEKED_MAX, SpliceFlags::NONBLOCK)?;
+            rustix::io::read(reader, &mut bytes)?
+        }
+    };
+    bytes.truncate(length);
+    Ok(bytes)
+}
+
 impl Input {
     pub fn new() -> Input {
         let position = Position { origin: own_origin(), ..Position::default() };
@@ -99,6 +120,10 @@ impl Input {
     /// Notes how far a script has read, and whether there is more.
     pub fn observe(&mut self) {
         let position = &mut self.position;
+        if self.can_observe && position.length == 0 && matches!(position.origin, Origin::File(_) | Origin::Pipe) {
+            let bytes = peek_own().unwrap_or_default();
+            position.first = (bytes.len() as u16, crc32fast::hash(&bytes));
+        }
         match position.origin {
             _ if !self.can_observe => {}
             Origin::File(_) => {
@@ -145,13 +170,14 @@ impl Input {
                 let mut hasher = crc32fast::Hasher::new_with_initial(position.checksum);
                 hasher.update(bytes);
                 (position.length, position.checksum) = (position.length + bytes.len() as u64, hasher.finalize());
-                position.is_at_end = bytes.is_empty();
+                (position.first, position.is_at_end) = ((0, 0), bytes.is_empty());
             }
             Err(error) if *error == LACKING.raw_os_error() => {
                 let what = match &position.origin {
                     Origin::Terminal => "a terminal, and this launcher has none; give it the rest".into(),
                     Origin::File(path) => format!("{}; give this launcher that input, from its start", path.display()),
-                    _ => "a pipe; give this launcher the same input, from its start".into(),
+                    _ => "a pipe; give this launcher the same input, from its start but for what a script has read"
+                        .into(),
                 };
                 return Err(format!(
                     "rank 0 reads on after {} bytes of its standard input, which was {what}",
@@ -173,7 +199,7 @@ impl Source {
             *self = match file.take().filter(|file| position.skip(file)) {
                 Some(file) => Source::File(file),
                 None if position.is_at_end => Source::Exhausted,
-                None if can_repeat() => Source::Own,
+                None if can_repeat() => position.check_first(),
                 None => Source::Lacking,
             };
         }
@@ -184,6 +210,11 @@ impl Source {
         let mut bytes = vec![0; CHUNK];
         let length = match self {
             Source::Own => Own.read(&mut bytes)?,
+            Source::Begun(first) => {
+                bytes = std::mem::take(first);
+                *self = Source::Own;
+                bytes.len()
+            }
             Source::File(file) => file.read(&mut bytes)?,
             Source::Lacking => return Err(LACKING.into()),
             _ => 0,
@@ -207,6 +238,16 @@ impl Read for Own {
 }
 
 impl Position {
+    /// For when this launcher's own input has been read up to here.
+    fn check_first(&self) -> Source {
+        let mut bytes = vec![0; self.first.0.into()];
+        match Own.read_exact(&mut bytes) {
+            _ if bytes.is_empty() => Source::Own,
+            Ok(()) if crc32fast::hash(&bytes) == self.first.1 => Source::Begun(bytes),
+            _ => Source::Lacking,
+        }
+    }
+
     /// Reads `input` up to here. False unless it has the bytes that the rank has been given.
     fn skip(&self, mut input: impl Read) -> bool {
         let (mut hasher, mut bytes) = (crc32fast::Hasher::new(), vec![0; CHUNK]);
