@@ -157,7 +157,6 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L321: a command that began as its launcher was killed could change no file](l321-supervisor-without-listener.md)
 - [L370: `restart` went on beside a command of the old job](l370-restart-beside-old-command.md)
 - [L371: a launcher that left its job killed what commands had left in the background](l371-background-killed-with-launcher.md)
-- [L400: `restart` stops on a set that was taken amid a child that only reads](l400-set-amid-reading-child.md)
 - [L430: a power cut just after a job's end brought its records back](l430-records-return-after-cut.md)
 - [L431: a job that was stopped amid a replay waited 10 s for nothing](l431-abort-amid-replay-waits.md)
 - [L400: `restart` stopped on a set that was taken amid a child that only reads](l400-set-amid-reading-child.md)
@@ -170,6 +169,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L23: a scratch file that still had its name made `attach` impossible](l23-new-scratch-file-blocks-attach.md)
 - [L24: a launcher that stood still in a sync said that the pool had no majority](l24-slow-sync-blames-the-pool.md)
 - [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
+- [L550: `attach` took any input for a standard input that was still unread](l550-unread-stdin.md)
 - [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)
 - [L55: no set was archived while an open file had lost its name and had another](l55-lost-name-stops-archive.md)
@@ -230,6 +230,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X310: in the home folder, a child that outlived its agent could write no file](x310-child-outlives-agent.md)
 - [X311: in the home folder, a signal made a restored rank's `open` fail](x311-open-interrupted-in-home.md)
 - [X511: a job could pose as a command's supervisor to the next launcher](x511-stranger-poses-as-supervisor.md)
+- [X551: another user could pass for a command's next launcher](x551-stranger-as-heir.md)
 
 **Legal programs went wrong**
 

@@ -9,13 +9,19 @@ the first start (`intercept/src/files/children/guard.rs`). The restart has just 
 **Fix.** The undo log has each file's `ctime` from before its first change. A restart notes for each file that it has put back the inode and new `ctime`, the old `ctime`, and the moment of the set
 (`undo/put_back.rs`). The guard lets a child read such a file if its first start lies between those two times, since the file then has the contents that the first run saw. Any later change voids the note.
 Ranks read the notes in `.holdfast.times-*` in the job's directory, since `.holdfast-*` is hidden from them. A file without a note counts as changed, and writes are judged as before.
+But a child may open a file for update, as Fortran does by default, if all of it has come back from a copy, since whatever its first run wrote there is gone then.
 
 **Rejected.** To judge by the `mtime`, which a restart puts back, or by the time of the restart: another rank may have renamed an older file over the one that the child had read, before the set.
 To let sets wait for children: the launcher does not hear of their ends, and ranks may run them without a pause.
 
-**Cost.** Three kinds of undo record and the launcher's checkpoint have a new field. A restart reads the logs once more, and writes that file, which goes with the undo folder.
+**Cost.** Five kinds of undo record and the launcher's checkpoint have a new field. A restart reads the logs once more, and writes that file, which goes with the undo folder.
 
-**Limits.** These still end in the guard's stop, as after the loss of a rank ([M12](m12-children.md)): a child that opens such a file for update, as Fortran does by default; a file whose first change after the set
-was to its mode or links; a restart that is interrupted before its note; and ranks from which the note is hidden, as in a job that is launched in the home folder itself.
+**Open.** These still end in the guard's stop, as after the loss of a rank ([M12](m12-children.md)). A child opens a file for update that has only been cut back, or put back in part: its first run may have
+written to the rest, which nothing shows (`restart-amid-updating-child.py`). The file's first change after the set was a new hard link. A restart is interrupted before its note. The note is hidden from the ranks,
+as in a job that is launched in the home folder itself.
 
-**Tests.** `restart-amid-reading-child.py` and `restart-amid-child-puts-back.py` in `tests/bugs/process`. The second holds the set until the child has read, changes the file in five ways, and has the case that must stop.
+**Tests.** `restart-amid-reading-child.py` and `restart-amid-child-puts-back.py` in `tests/bugs/process`. The second holds the set until the child has read, changes the file in seven ways, and has the case that must stop.
+Each case counts only if the restart was from that set.
+
+**Attacked** by reading for wrong answers and for abuse of the note. It has inode numbers and times but no names, is put in place by a rename, and misleads only jobs that could be given false files anyway.
+A change of mode, and an update of a file that had been rewritten, still stopped the job, and no longer do.

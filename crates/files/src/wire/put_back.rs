@@ -17,4 +17,6 @@ pub struct PutBack {
     pub from: Timestamp,
     /// The moment of the set.
     pub until: Timestamp,
+    /// All of it comes from a copy, so that what children have written to it since is undone too.
+    pub is_whole: bool,
 }

@@ -339,7 +339,7 @@ impl UndoLog {
         let Some(status) = status(path) else { return Ok(()) };
         let is_logged = self.changed.contains_key(&status.id) && !self.unwritten.contains_key(&status.id);
         if !is_logged && !self.modes.contains(&status.id) {
-            self.append(Record::Mode(path.into(), status.mode))?;
+            self.append(Record::Mode(path.into(), status))?;
             self.modes.insert(status.id);
         }
         Ok(())
@@ -366,7 +366,7 @@ impl UndoLog {
             data.sync_data()?;
             let Digest(_, checksum) = parity::protect(&self.folder, data, *at..*at + length)?;
             let at = std::mem::replace(at, *at + length);
-            self.append(Record::Contents { path: path.into(), offset, length, at, checksum })?;
+            self.append(Record::Contents { path: path.into(), offset, length, at, checksum, old: status })?;
             self.changed.entry(status.id).or_default().saved_blocks.extend(run);
         }
         Ok(())

@@ -39,7 +39,7 @@ pub(super) enum Record {
     /// A size, mode and times.
     Attributes(OsString, Status),
     /// The file had at `offset` what [`DATA`] has at `at`.
-    Contents { path: OsString, offset: u64, length: u64, at: u64, checksum: u32 },
+    Contents { path: OsString, offset: u64, length: u64, at: u64, checksum: u32, old: Status },
     /// A command began.
     Command(String),
     /// A file system was mounted here, in which later records change something.
@@ -49,7 +49,7 @@ pub(super) enum Record {
     /// A command has changed files in ways that the log lacks.
     Unseen(String),
     /// A kind and mode. A change to that alone says nothing of the contents, which others may change.
-    Mode(OsString, u32),
+    Mode(OsString, Status),
     /// A rank was about to start a child.
     Child(crate::wire::Timestamp),
 }

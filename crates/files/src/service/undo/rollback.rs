@@ -94,7 +94,7 @@ fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) 
             open_to_restore(place)?.set_permissions(Permissions::from_mode(*mode))
         }
         Record::Moved { .. } if found.is_none() && kind(&places[1])?.is_some() => Ok(rename(&places[1], place)?),
-        Record::Mode(_, mode) if found == Some(FileType::from_raw_mode(*mode)) => restore_mode(place, *mode),
+        Record::Mode(_, old) if found == Some(FileType::from_raw_mode(old.mode)) => restore_mode(place, old.mode),
         Record::Attributes(_, old) if let Some(Note::Touched { modified, .. }) = note => {
             if place.stat().is_ok_and(|now| disk::status(now).modified == *modified) {
                 let times = disk::timestamps(old.accessed, old.modified);

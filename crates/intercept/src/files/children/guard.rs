@@ -236,8 +236,12 @@ impl Guard {
 
     /// Likewise, unless a restart has undone all those changes. That is enough only for reading: the child's own are not undone.
     pub fn finds_other_contents(&self, status: &Stat) -> bool {
-        let all = || self.put_back.get_or_init(|| put_back::read(&self.places.launched_in));
-        self.finds_changed(status) && !put_back::is_as_at(all(), status, self.first_start)
+        self.finds_changed(status) && self.finds_put_back(status).is_none()
+    }
+
+    fn finds_put_back(&self, status: &Stat) -> Option<PutBack> {
+        let all = self.put_back.get_or_init(|| put_back::read(&self.places.launched_in));
+        put_back::find(all, status, self.first_start)
     }
 
     /// The listener that the child sends, or -1 if there is no child.
@@ -337,6 +341,7 @@ impl Guard {
         let is_alone = self.standing == Standing::Alone && self.is_in_group(process);
         let is_last_act = self.standing >= Standing::LastAct;
         let is_untouched = status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) && !is_changed;
+        let may_update = || !is_changed || status.and_then(|it| self.finds_put_back(&it)).is_some_and(|it| it.is_whole);
         let makes = match how {
             Use::Read => {
                 self.read.extend(exists.then(|| path.to_vec()));
@@ -351,8 +356,8 @@ impl Guard {
             Use::Change => false,
             _ if !exists => is_last_act || self.places.is_temporary(path),
             // Fortran opens its inputs so. If the first run has left the file alone, so does this one.
-            Use::Update if !is_last_act => return !is_changed,
-            Use::Update => !is_changed,
+            Use::Update if !is_last_act => return may_update(),
+            Use::Update => may_update(),
             _ => is_last_act && !self.read.contains(path),
         };
         self.made.extend(makes.then(|| path.to_vec()));

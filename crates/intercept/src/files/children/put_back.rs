@@ -38,9 +38,9 @@ pub(super) fn read(directory: &[u8]) -> Vec<PutBack> {
     all
 }
 
-/// Whether the file is among `all`, with the contents that it had at `time`, in nanoseconds of the Unix epoch.
-pub(super) fn is_as_at(all: &[PutBack], status: &Stat, time: u64) -> bool {
+/// The file among `all`, if it has the contents that it had at `time`, in nanoseconds of the Unix epoch.
+pub(super) fn find(all: &[PutBack], status: &Stat, time: u64) -> Option<PutBack> {
     let time = ((time / 1_000_000_000) as i64, (time % 1_000_000_000) as i64);
     let now = (status.st_ino, (status.st_ctime, status.st_ctime_nsec as i64));
-    all.iter().any(|it| it.now == now && (it.from..=it.until).contains(&time))
+    all.iter().copied().find(|it| it.now == now && (it.from..=it.until).contains(&time))
 }

@@ -1,0 +1,103 @@
+"""For the scripts of L400: a job whose set is taken while a child runs that has read a file, which is changed afterwards."""
+from concurrent.futures import ThreadPoolExecutor
+from harness import *
+
+SOURCE = r"""#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+static void await(const char *name) {
+    while (access(name, F_OK)) usleep(10000);
+}
+static void put(const char *name, const char *mode) {
+    FILE *file = fopen(name, mode);
+    fputs("3\n", file), fclose(file);
+}
+int main(int argc, char **argv) {
+    int rank, value;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    // A set waits for a filter, so it is taken only once the child has read the file.
+    FILE *stream = rank == 1 ? popen("cat", "w") : NULL;
+    for (int waits = 1; waits; usleep(10000)) {
+        if (rank == 0) waits = access("../start", F_OK);
+        MPI_Bcast(&waits, 1, MPI_INT, 0, MPI_COMM_WORLD);
+    }
+    if (rank == 0) stream = popen(argv[2], "r");
+    if (rank == 0 && (fscanf(stream, "%d", &value) != 1 || value != 1)) MPI_Abort(MPI_COMM_WORLD, 9);
+    MPI_Barrier(MPI_COMM_WORLD);
+    if (rank == 1) {
+        if (!strcmp(argv[1], "swap")) rename("older", "data");
+        put("read", "w"), pclose(stream), await("../change");
+        if (!strcmp(argv[1], "remove")) fopen("data", "r+"), unlink("data");
+        else if (!strcmp(argv[1], "replace")) put("new", "w"), rename("new", "data");
+        else if (!strcmp(argv[1], "move")) rename("data", "moved");
+        else if (!strcmp(argv[1], "command")) system("echo 3 >> data");
+        else if (!strcmp(argv[1], "mode")) chmod("data", 0700), put("data", "a");
+        else put("data", strcmp(argv[1], "rewrite") ? "a" : "w");
+        put("changed", "w"), await("../end");
+    } else {
+        pclose(stream);
+    }
+    return MPI_Finalize();
+}
+"""
+READS, UPDATES = "tail -n 1 data", "tail -n 1 <> data"
+ATTEMPTS = 5
+
+
+def restarted(top, program, way, reading, patience):
+    """How the last `restart` ended. None if it was not from a set that was taken between the read and the change."""
+    cwd, archive = fresh(top, "job"), top / "archive"
+    (cwd / "data").write_text("1\n"), (cwd / "older").write_text("2\n")
+    options = "--checkpoint-every", "1s", "--archive", archive, "--archive-every", "600s"
+    job = Job(cwd, "-n", 2, "--machines", 3, *options, program, way, f"{reading}; until [ -e ../end ]; do sleep 0.05; done")
+    job.until("the set is overdue", lambda: len(job.events("saved", rank=1)) > 1)
+    (top / "start").touch()
+    job.until("the child has read", (cwd / "read").exists)
+    deadline = time.monotonic() + patience
+    job.until("a set", lambda: job.events("archived") or time.monotonic() > deadline, 2 * patience)
+    if not job.events("archived"):
+        # A set is given up if it meets a rank's next checkpoint, and the child bars another.
+        return stop(job.process)
+    generation = job.events("archived")[-1]["generation"]
+    (top / "change").touch()
+    job.until("the file has changed", (cwd / "changed").exists)
+    stop(job.process)
+    read_at = (cwd / "read").stat().st_mtime_ns
+    command, place = [HOLDFAST, "restart", archive], dict(cwd=cwd, stdin=subprocess.DEVNULL, text=True)
+    if way == "twice":
+        (cwd / "changed").unlink()
+        with open(top / "first", "w") as stderr:
+            first = subprocess.Popen(command, **place, stderr=stderr, start_new_session=True)
+        cleanups.append(lambda: stop(first))
+        wait_for("the file has changed again", lambda: (cwd / "changed").exists() or first.poll() is not None)
+        stop(first)
+    (top / "end").touch()
+    again = subprocess.run(command, **place, capture_output=True, timeout=60)
+    # The first of two restarts may have taken a set after its own change. A restart from an earlier set makes `read` anew.
+    is_later = way == "twice" and "from generation " in again.stderr and f"from generation {generation} " not in again.stderr
+    is_earlier = not (cwd / "read").exists() or (cwd / "read").stat().st_mtime_ns != read_at
+    return None if is_later or is_earlier else again
+
+
+def fault(folder, program, way, reading, stops_with):
+    """A child that reads other contents makes the code 9."""
+    for attempt in range(ATTEMPTS):
+        if again := restarted(fresh(folder, f"{way}-{reading == READS}-{attempt}"), program, way, reading, 8 << attempt):
+            if again.returncode == (1 if stops_with else 0) and stops_with in again.stderr:
+                return None
+            return f"{way}, `{reading}`: `restart` exited with {again.returncode}: {again.stderr[-300:]}"
+        print(f"{way}: the set missed its moment")
+    raise CannotRun(f"{way}: no set was taken amid the child")
+
+
+def check(folder, cases):
+    """Each case has the way of the change, the child's command, and the words with which the job must stop, if any."""
+    (source := folder / "child.c").write_text(SOURCE)
+    program = build(folder, source)
+    with ThreadPoolExecutor(len(cases)) as threads:
+        faults = list(filter(None, threads.map(lambda case: fault(folder, program, *case), cases)))
+    return not faults, "; ".join(faults) or "each restart went on, unless it had to stop"
