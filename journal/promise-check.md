@@ -236,6 +236,28 @@ These are all the runs that were made, up to seven at a time on four saturated c
 **747321.** The relay runs until it finds the file `stop`, and the check takes it to have no outcomes. The second job printed a line in round 400. The third, from an earlier set, found `stop` in round 399,
 and the launcher disowned just that line, as [archive.md](../docs/archive.md) says. The line is that of a longer undisturbed run, and without it the records hold. The check was left as it is, so this can recur.
 
+## ed93e31, e10282d and 834b21a
+
+These are all the runs that were made, up to thirteen at a time on eight saturated cores. Every seed was fresh. `make promise-check` ran in four parts. **None showed a broken promise.**
+
+| Commit | Run | Verdict |
+| --- | --- | --- |
+| ed93e31 | `make promise-check`: 174499, 494486, 743985; and `wild` with `outside`, 208819 | Held, but **208819 failed by the check's fault;** see below |
+| ed93e31 | Archives 745797, without outcomes 635012, disks with a site's etcd 76255, ledgers 529315 and 971973, feigned loans 176435 | Held. 7 of 8 loans came. |
+| ed93e31 | Random 656204, aimed 847692, zones 114928, halts 684313, consented 978433, disks 13416 | **Failed, for want of cores;** see below |
+| ed93e31 | The seven programs, against stock MPICH: 381885 and 305626 (82 kills of ranks and machines, 26 pauses, 33 drains, 27 kills of the launcher before `attach`, 73 restarts) | All 35 jobs had the same bytes. |
+| e10282d | Random 355372, aimed 565205, archives 315086, zones 777807, halts 887700, consented 315504, disks 437945 | Held |
+| 834b21a | `make promise-check`, whole: 185593, 136343, 878880, 577043 (86 faults, 264 restores) | Held. 51 of 51 forgeries were noticed. |
+| 834b21a | Random 251113, aimed 563170, archives 897288, without outcomes 412476, halts 52915, consented 304079, disks 652735 and 552339, ledgers 358171 and 222553 | Held |
+| 834b21a | The seven programs: 311736 and 656661 (47, 13, 11, 13 and 28 such faults) | All 16 jobs had the same bytes. |
+
+**The six.** The reference runs of stock MPICH were started on the same cores. Each of its spinning ranks has a session, and Linux shares cores out by session, so all the pools together got the share of one rank.
+In the same 94 s every one of the six stalled, and the checks wait for 90. By their logs the agents waited for a core for over half of that time. The jobs paused and said that they had no majority. Four were seen to go on
+when MPICH ended. The pools of 684313 and 978433 were taken down just then, so their return was not seen. The records of the six were not checked.
+
+**208819.** In `drain_everything` two ranks were ended by SIGTERM just before their machine's drain. They were `moved` with pid 0, as [events.md](../docs/events.md) allows, and then `restored`.
+The checker knows killed ranks by the pid in their last event, so it took them for survivors (P4). It made no other complaint. The check was left as it is, so this can recur.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
