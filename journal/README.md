@@ -322,7 +322,6 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M470: a removed lock file still had a link](m470-removed-file-has-a-link.md)
 - [M471: a restored rank could not name itself by its process id or its clocks' ids](m471-own-ids-after-restore.md)
 - [M472: links to devices, `sendfile` and other rare ways with files differed from Linux's](m472-links-and-copies.md)
-- [M473: a rank's working directory does not follow another's rename](m473-working-directory-renamed.md)
 - [M530: `zip` stopped the job if its stdout was the rank's file](m530-childs-probe-stops-job.md)
 - [M473: a rank's working directory did not follow another's rename](m473-working-directory-renamed.md)
 - [M540: `munmap` and `truncate` released record locks, and closing a duplicate did not](m540-record-locks-end-wrongly.md)
@@ -330,6 +329,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M542: a `umask` did not hold for `O_TMPFILE`, nor if it was set before joining](m542-lost-masks.md)
 - [M543: another thread's processor clock began again at a restore](m543-other-threads-clock.md)
 - [M544: in the home folder, a command could make no name after its first change](m544-home-command-makes-one-name.md)
+- [M580: another thread's `getcwd` stopped a replay](m580-threads-getcwd.md)
+- [M581: `..` did not lead out of a removed working directory](m581-removed-working-directory.md)
 
 **Hangs and needless halts**
 

@@ -10,3 +10,5 @@ A batch job that meets its time limit a second time gets just that.
 **Test.** `tests/bugs/process/local-restart-ignores-sigterm.py`.
 
 **Cost.** None.
+
+**Attacked** by reading. Nothing was found.

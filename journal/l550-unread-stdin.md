@@ -15,3 +15,5 @@ must begin with them, or it leaves with 75. Its advice now says to leave out wha
 **The limit.** Of a socket, or of a pipe that was still empty at the last commit, nothing is known, so a later launcher takes the input that it is given.
 
 **Found** by reading 4.8 MB from a file and from a pipe, in C, Fortran and Python, early and late, and behind scripts, through kills, drains, `attach` and `restart`. Those runs gave no wrong answer.
+
+**Attacked** with 12 series of launchers, killed or ended, whose inputs were files, pipes, slow pipes, terminals and `/dev/null`, also with a wrong one in between. Each `attach` with the right input finished the job rightly.

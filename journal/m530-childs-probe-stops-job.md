@@ -10,3 +10,5 @@ A child that asks, writes, and then seeks back to mend its header still stops th
 **Test.** `tests/bugs/process/childs-probe-stops-job.py`.
 
 **Limits.** A child that asks again between its write and the seek back, and looks at no result, goes unnoticed. The archive is in `zip`'s format for pipes, so its bytes differ from those under MPICH.
+
+**Attacked** by reading. Nothing was found.

@@ -10,3 +10,5 @@ The code was 0, and there was no fault.
 **Test.** `tests/bugs/process/record-lock-ends-wrongly.py`.
 
 **Cost.** Closing a duplicate waits for the launcher, if the rank has taken a record lock on the file since.
+
+**Attacked** with two ranks that write to one SQLite file, through kills, `attach` and `restart`. The table was that of MPICH.

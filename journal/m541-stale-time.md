@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/fstat-misses-own-write.py`.
 
 **Cost.** That wait, which `fseek` to the end may have too. It ends a leave to write directly. `lseek` does not wait.
+
+**Attacked** with loops of small and large writes. Only one that seeks to the end before each `fwrite` was much slower: 5,000 rounds took 2 s instead of 0.02 s on a pool on loopback.

@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/security/home-job-makes-login-file.py`.
 
 **Cost.** None.
+
+**Attacked** with scripts and commands that make, move and copy files and folders, also in the background. All were made, and `.bashrc` and `.profile` were still refused.

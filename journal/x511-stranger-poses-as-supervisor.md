@@ -10,3 +10,5 @@ The launcher would read their paths from the memory of any process of the user's
 **Test.** `a_later_launcher_follows_the_supervisor_…` in that file.
 
 **Cost.** Two small writes for each command that outlives a launcher. The record's format changed.
+
+**Attacked** by reading. Nothing was found.

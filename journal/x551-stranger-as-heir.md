@@ -6,3 +6,5 @@ Once that launcher has gone, another user can get its id. That user could then l
 **Fix.** The peer must also be the same user (`accept_heir` in `files/src/service/waiter.rs`). It costs nothing.
 
 **Test.** `another_user_who_has_got_a_launchers_process_id_is_no_heir`, in that file. The other user's part needs root.
+
+**Attacked** by reading. Nothing was found.

@@ -80,6 +80,42 @@ static long entered_removed(void) {
     return 10 * kept + (!chdir("..") && !access("a/result", F_OK));
 }
 
+static long left_removed(void) {
+    close(make("input")), mkdir("a", 0777), mkdir("a/in", 0777), chdir("a/in"), rmdir("../in");
+    int found = !rmdir("../../a") && !access("../../input", F_OK);
+    return 10 * found + (!chdir("../..") && !access("input", F_OK));
+}
+
+static _Atomic int has_met;
+
+static void *ask_for_folder(void *unused) {
+    for (char here[4096]; !has_met; usleep(1000)) getcwd(here, sizeof here);
+    return NULL;
+}
+
+/* A replay does not wait for rank 1, so the thread asks less often. */
+static long thread_asks(void) {
+    pthread_t thread;
+    if (rank) return usleep(500000), meet(), hold(), 0;
+    mkdir("a", 0777), chdir("a"), symlink("../hold", "hold"), pthread_create(&thread, NULL, ask_for_folder, NULL);
+    meet(), has_met = 1, pthread_join(thread, NULL);
+    return hold(), !close(make("file"));
+}
+
+/* Whether rank 0's file goes to its folder, which is renamed from outside. With `is_seen` the rank has used that since. */
+static long entered_elsewhere(int is_seen) {
+    char top[4096], go[4200];
+    getcwd(top, sizeof top), snprintf(go, sizeof go, "%s/go", top);
+    mkdir("a", 0777), chdir("a"), puts("entered"), fflush(stdout);
+    while (access(go, F_OK)) usleep(10000), meet();
+    if (is_seen) close(make("seen"));
+    puts("waiting"), fflush(stdout);
+    while (!access(go, F_OK)) usleep(10000), meet();
+    return close(make("file")), chdir(top), !access("b/file", F_OK);
+}
+static long renaming_seen(void) { return entered_elsewhere(1); }
+static long renaming_unseen(void) { return entered_elsewhere(0); }
+
 static double seconds(clockid_t clock) {
     struct timespec now;
     return clock_gettime(clock, &now) ? -1 : now.tv_sec + now.tv_nsec / 1e9;
@@ -106,7 +142,8 @@ static const struct {
 } CASES[] = {
     {"duplicate", duplicate}, {"truncated", truncated}, {"unmapped", unmapped}, {"own-time", own_time},
     {"removed-mapping", removed_mapping}, {"masked-nameless", masked_nameless}, {"entered", entered},
-    {"entered-removed", entered_removed}, {"others-clock", others_clock},
+    {"entered-removed", entered_removed}, {"others-clock", others_clock}, {"left-removed", left_removed},
+    {"thread-asks", thread_asks}, {"renaming-seen", renaming_seen}, {"renaming-unseen", renaming_unseen},
 };
 
 int main(int argc, char **argv) {

@@ -251,7 +251,8 @@ impl OpenFiles {
         }
         self.unrecorded.files.extend(self.opened_by(rank, request).map(|opened| opened.id));
         match *request {
-            Request::Open { handle, .. } | Request::Close { handle } => {
+            // A program outside the job may have renamed what a rank asks the path of.
+            Request::Open { handle, .. } | Request::Close { handle } | Request::Path { handle } => {
                 self.unrecorded.handles.insert((rank, handle));
             }
             Request::Claim { name, .. } | Request::Unclaim { name } | Request::Locate { name, creation: Some(_) } => {

@@ -155,10 +155,7 @@ impl OpenFiles {
                     self.paths.refusal.take().map_or(format!("cannot open {name}: {error}"), |it| format!("it {it}"));
                 format!("rank {} has a file open, but {why}; put that right and try again", key.0)
             })?;
-            if matches!(source, Source::Same(inode) if inode != real_id.inode)
-                && !self.kept.contains(&id)
-                && !is_empty
-                && !is_entered
+            if matches!(source, Source::Same(inode) if inode != real_id.inode) && !self.kept.contains(&id) && !is_empty
             {
                 replaced.insert(name.clone());
             }

@@ -109,6 +109,7 @@ pub(crate) struct Files {
     folder: Vec<u8>,
     /// By this it follows a renaming.
     entered: Option<Handle>,
+    is_folder_removed: bool,
     /// The program's path when it joined.
     program: Vec<u8>,
     reported: BTreeSet<String>,
@@ -228,6 +229,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::L
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: if at_start { launched_in } else { places.respell(here) },
         entered: None,
+        is_folder_removed: false,
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
@@ -287,7 +289,10 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::Lock(descriptor, call), files)) => return locks::carry_out(files, descriptor, call),
         Some((Call::WorkingFolder(into), mut files)) => {
-            files.follow_working_folder();
+            // Other threads ask as often as timing has it, which a replay could not repeat.
+            if !is_other_thread() {
+                files.follow_working_folder();
+            }
             return structures::put_path(&files.folder, into);
         }
         Some((Call::Replacing(descriptors), mut files)) => {

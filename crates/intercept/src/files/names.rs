@@ -239,6 +239,7 @@ impl Files {
                     .and_then(|(folder, rest)| Some([&self.path_of(folder)?, rest].concat()))
                     .unwrap_or(path));
             }
+            libc::AT_FDCWD if self.is_folder_removed => return Ok(self.above_removed_folder(name.text)),
             libc::AT_FDCWD => self.folder.clone(),
             folder if is_ours(folder) => self.path_of(folder).ok_or(Errno::NOTDIR)?,
             folder => rustix::fs::readlink(format!("/proc/self/fd/{folder}"), []).or(Err(Errno::BADF))?.into_bytes(),

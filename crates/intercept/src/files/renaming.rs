@@ -34,7 +34,7 @@ impl Files {
         if self.places.of(&folder) == Place::Job && !self.places.is_directory(&folder) {
             self.entered = self.client.open(&folder, AS_ENTERED.bits(), 0).ok();
         }
-        self.folder = folder;
+        (self.folder, self.is_folder_removed) = (folder, false);
     }
 
     pub(super) fn leave_working_folder(&mut self) {
@@ -44,12 +44,21 @@ impl Files {
     /// False if it has been removed.
     pub(super) fn follow_working_folder(&mut self) -> bool {
         let Some(handle) = self.entered else { return true };
-        let Ok(path) = self.request_bytes(&Request::Path { handle }) else { return false };
+        let path = self.request_bytes(&Request::Path { handle });
+        self.is_folder_removed = path.is_err();
+        let Ok(path) = path else { return false };
         if path != self.folder {
             rustix::process::chdir(&path[..]).ok();
             self.folder = path;
         }
         true
+    }
+
+    /// The path for a name that leads up from a removed working directory, through which no path leads any more.
+    pub(super) fn above_removed_folder(&self, text: &[u8]) -> Vec<u8> {
+        let steps = text.split_inclusive(|&byte| byte == b'/').take_while(|it| matches!(*it, b".." | b"../"));
+        let (up, rest) = text.split_at(steps.map(<[u8]>::len).sum());
+        [&tidy(&[&self.folder, &b"/"[..], up].concat()), &b"/"[..], rest].concat()
     }
 
     /// Gives the path that leads to an open file of the job's now, if one does.

@@ -1,0 +1,11 @@
+# M580: another thread's `getcwd` stopped a replay
+
+**How it showed.** A rank had entered a folder, and a thread without MPI called `getcwd` in a loop, as Python's `os.path.abspath` does. The job took over three times as long, and after a kill it was stopped as not deterministic, or the rank crashed.
+
+**Cause.** The fix of [M473](m473-working-directory-renamed.md) made each `getcwd` a request, and a replay must repeat all requests. Such a thread asks as often as timing has it.
+
+**Fix.** It is given the last known path, as it was before (`intercept/src/files/mod.rs`).
+
+**Test.** `tests/bugs/process/threads-getcwd-stops-replay.py`.
+
+**Cost.** After another's rename that path is the old one, until any thread uses a relative name or one with MPI asks.
