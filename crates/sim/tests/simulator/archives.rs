@@ -106,3 +106,23 @@ fn a_job_that_syncs_loses_a_copyset_while_a_rank_is_still_being_read_from_the_ar
     assert!(campaign.marks.contains_key("ranks are rescued from disks"));
     assert_completes(campaign);
 }
+
+/// One holder misses roll calls and the other is destroyed, so only the log on the rank's own machine is current.
+/// Some other timings lose the job even so (journal/syncing.md).
+#[test]
+fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that_its_machine_has_synced() {
+    let restarted = |delay| When::After { mark: RESTARTED, count: 1, delay };
+    let burst = vec![Restart(HostOf(3), DiskFate::Same, 2_000), Destroy(HolderOf(3, 0))];
+    let mut scenario = Scenario { limits_wait: false, calm_at: 30_000, ..Scenario::plain(4, 6, 6) }
+        .with(When::After { mark: "a generation is archived", count: 1, delay: 20 }, Cancel(0))
+        .with(restarted(1_489), Restart(HolderOf(3, 0), DiskFate::Same, 3_504))
+        .with(restarted(3_993), Burst(burst));
+    (scenario.archived, scenario.sync_determinants) = (true, true);
+    (scenario.delays.transfer, scenario.jobs[0].program.rounds) = (8_000, 150);
+
+    let outcome = holdfast_sim::run(&scenario, false);
+    assert_eq!(outcome.violation, None);
+    for mark in ["ranks are rescued from disks", COMPLETES] {
+        assert!(outcome.marks.contains_key(mark), "it did not come to: {mark}");
+    }
+}
