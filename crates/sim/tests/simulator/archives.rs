@@ -126,3 +126,19 @@ fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that
         assert!(outcome.marks.contains_key(mark), "it did not come to: {mark}");
     }
 }
+
+/// Bug S590. Expected to fail. The same faults at another time (journal/s590-job-lost-amid-a-slow-restart.md).
+#[test]
+#[should_panic(expected = "the user has given up waiting for copies")]
+fn a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart() {
+    let restarted = |delay| When::After { mark: RESTARTED, count: 1, delay };
+    let burst = vec![Restart(HostOf(3), DiskFate::Same, 2_000), Destroy(HolderOf(3, 0))];
+    let mut scenario = Scenario { limits_wait: false, calm_at: 30_000, ..Scenario::plain(0, 6, 6) }
+        .with(When::After { mark: "a generation is archived", count: 1, delay: 20 }, Cancel(0))
+        .with(restarted(429), Restart(HolderOf(3, 0), DiskFate::Same, 2_731))
+        .with(restarted(2_160), Burst(burst));
+    (scenario.archived, scenario.sync_determinants) = (true, true);
+    (scenario.delays.transfer, scenario.jobs[0].program.rounds) = (8_000, 150);
+
+    assert_eq!(holdfast_sim::run(&scenario, false).violation, None);
+}
