@@ -31,3 +31,8 @@ at 108%, to any machine with time to spare, and takes them back below 90%.
   log now migrates only just after a commit.
 - *The replay's speed is a constant.* The interval between checkpoints now comes from the speed that this job's replays have shown, and
   from its busiest rank: in `particles` one rank's replay took over 40 s where the mean suggested a few.
+
+## A test that needs idle cores
+
+`a_slow_machine_lends_ranks_to_a_spare_…` fails if other work, even at the lowest priority, keeps the spares' cores busy. Slack is the cores' idle time, so no spare has any, and it is right that no rank is lent.
+Side by side at 834b21a it passed on four idle cores, and failed on four that each had a loop at `nice 19`. The tests keep off each other's cores, so only work from outside `make test` does that.

@@ -25,3 +25,13 @@ The same commands, in three alternating runs on a quiet computer of 32 cores. Bo
 | `main` on four machines | 42.39 s (40.52 to 42.91) | 42.36 s (39.93 to 43.47) | 1.00 |
 
 The fastest run of `main` at ca2202e saved one checkpoint of each rank, and the other five runs two.
+
+## At 7a2bc21
+
+The same commands, in three alternating runs without a warm-up, on 32 cores. The host disturbed the first pair of `fine`; in the other two, 7a2bc21 was slower by 1.4% and 4.2%.
+The pairs of `main` have the ratios 0.94, 1.02 and 1.17, so they neither show nor exclude a cost of some percent.
+
+| Profile | dcc7773, median (range) | 7a2bc21 | Ratio |
+| --- | --- | --- | --- |
+| `fine` | 35.11 s (34.25 to 61.50) | 35.68 s (35.60 to 38.98) | 1.02 |
+| `main` on four machines | 41.04 s (40.64 to 46.74) | 44.00 s (42.00 to 47.75) | 1.07 |

@@ -424,3 +424,5 @@ At 93699db, 100,000 seeds of `--blackout` pass, and six of seeds 0 to 999,999 fa
 None had lost a job or published a wrong byte. Both bugs are fixed.
 
 At 0e2e1c3, 100,000 seeds of `--blackout` pass, and two of seeds 0 to 999,999 lose their job: 384903 and 600455. [Both causes](s380-waiting-rank-with-one-replica.md) are fixed in b761165, at which the whole million pass.
+
+With the fixes of S10, S13 and S520, at 1e97f4a, the million pass again. They do not reach S590, which an aimed scenario found.
