@@ -258,6 +258,18 @@ when MPICH ended. The pools of 684313 and 978433 were taken down just then, so t
 **208819.** In `drain_everything` two ranks were ended by SIGTERM just before their machine's drain. They were `moved` with pid 0, as [events.md](../docs/events.md) allows, and then `restored`.
 The checker knows killed ranks by the pid in their last event, so it took them for survivors (P4). It made no other complaint. The check was left as it is, so this can recur.
 
+## d3f177a
+
+These are all the runs that were made, eighteen at a time on twenty saturated cores. Every seed was fresh. `make promise-check` ran in four parts. **None failed.**
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole: 682466, 919207, 631765, 360406 (122 faults, 381 restores) | Held. 51 of 51 forgeries were noticed. |
+| Random 575875, aimed 445318, archives 123629, zones 359625, without outcomes 225736, halts 549885, consented 34836, disks 746043 and 233813, ledgers 537425 and 423204, feigned loans 680764 | Held. All 8 loans came. |
+| The seven programs, against stock MPICH: 156614 and 522791 (60 kills of ranks and machines, 17 pauses, 21 drains, 18 kills of the launcher before `attach`, 55 restarts) | All 25 jobs had the same bytes. |
+
+No real power cuts were made at this commit.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
