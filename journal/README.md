@@ -133,7 +133,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S110: a stale hint passed for a copy](s110-stale-hints.md)
 - [S111: a spare took too few hints](s111-spare-takes-too-few.md)
 - [S380, S381: a paused job came to rely on a log that one disk had](s380-waiting-rank-with-one-replica.md)
-- [S590: a job that syncs is lost to faults amid a slow restart](s590-job-lost-amid-a-slow-restart.md)
+- [S590: a job that syncs was lost to faults amid a slow restart](s590-job-lost-amid-a-slow-restart.md)
 
 **The launcher and the archive lost output**
 

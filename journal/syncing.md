@@ -65,6 +65,4 @@ without both rules: since [H2](h2-stable-starts.md), a holder's current disk cou
 The empty log is still needed when one holder has missed roll calls and the other is destroyed, and `…_is_rescued_with_the_log_that_its_machine_has_synced` in `archives.rs`
 loses its job without it. No test is known that needs the wait before the answer.
 
-**Open.** That test is one timing. With seeds 0 to 11, one timing loses the job with both rules in place, and five without; with other ranks and delays it is 13 and 45 of 80.
-The job ends with code 1 when its user gives up waiting for copies, though the checker finds that copies remain. In the one trace that I read, the rescue fell short, and the global
-rollback then waited for a rank whose remaining holder was behind. The likely cause is that only a rescue lends a synced log (`lend_journals`). That is [S590](s590-job-lost-amid-a-slow-restart.md).
+That test is one timing. With other ranks and delays, 45 of 80 lost the job without both rules, and 13 with them, until [S590](s590-job-lost-amid-a-slow-restart.md) was fixed.

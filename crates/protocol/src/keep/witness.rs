@@ -150,6 +150,10 @@ impl Keep {
             let synced = self.own_logs.get(&rank).filter(|_| in_rescue && context.job.trusts_log(context.me, rank));
             let own = own.or(synced.map(|log| (&log.journal, whole(revival))));
             let held = self.estates.get(&rank).map(|estate| (&estate.journal, estate.settled));
+            // If the rescue has fallen short for another rank, such a log may still be the last that a rollback can use.
+            let synced = self.own_logs.get(&rank).filter(|_| context.job.rollback_needs_log(context.me, rank));
+            let synced = synced.filter(|log| held.is_none_or(|(_, settled)| settled < log.settled));
+            let own = own.or(synced.map(|log| (&log.journal, log.settled)));
             let Some((journal, settled)) = own.or(held) else { continue };
             for other in context.post(rank).heirs(context.members) {
                 let claims = context.job.inventory_of(other).and_then(|(_, claims)| claims).unwrap_or_default();

@@ -32,7 +32,7 @@ pub(super) struct Rescue {
     accounts: BTreeMap<MachineId, Account>,
     pub recollection: Recollection,
     /// The synced logs that lack nothing, by machine and rank, with where they start.
-    whole_logs: BTreeMap<(MachineId, Rank), Offset>,
+    pub whole_logs: BTreeMap<(MachineId, Rank), Offset>,
     /// Everybody has been heard, and some outcome may be missing.
     falls_short: bool,
     /// Of some rank there is then not even a copy that a global rollback could use.

@@ -19,6 +19,8 @@ pub(super) struct Revival {
     cause: Vec<Rank>,
     /// The ranks whose holders are to borrow journals.
     pub borrowing: Vec<Rank>,
+    /// The synced logs that the rescue before it found to lack nothing, by machine and rank.
+    whole_logs: Vec<(MachineId, Rank)>,
 }
 
 /// What each holder claims to have of each rank.
@@ -30,7 +32,7 @@ pub(super) fn relied_on(offers: &Offers) -> Stamp {
 
 impl Revival {
     pub fn new(began: View, cause: Vec<Rank>) -> Revival {
-        Revival { began, heard: BTreeMap::new(), cause, borrowing: Vec::new() }
+        Revival { began, heard: BTreeMap::new(), cause, borrowing: Vec::new(), whole_logs: Vec::new() }
     }
 
     /// The most that any disk knows to have been relied on.
@@ -99,12 +101,20 @@ fn safe_cut(post: &Post, claims: &[(MachineId, Claim)], members: &Members) -> Op
 impl Job {
     pub(super) fn begin_revival(&mut self, view: View) {
         let is_news = self.has_survivors() && self.spec.protect == Protect::Log;
+        let whole_logs = self.rescue.iter().flat_map(|rescue| rescue.whole_logs.keys()).copied().collect();
         (self.inquests, self.rescue, self.halt, self.failure) = Default::default();
         for post in self.posts.iter_mut() {
             // No piggyback completes a log any more, since it may depend on what a survivor now takes back.
             (post.unstarted, post.unstable, post.place) = (post.is_idle(), None, Place::Stranded);
         }
-        self.revival = Some(Revival::new(view, if is_news { self.stranded.clone() } else { Vec::new() }));
+        let cause = if is_news { self.stranded.clone() } else { Vec::new() };
+        self.revival = Some(Revival { whole_logs, ..Revival::new(view, cause) });
+    }
+
+    /// Whether a revival lacks a rank's log, and can trust the one that this machine has synced.
+    pub(crate) fn rollback_needs_log(&self, machine: MachineId, rank: Rank) -> bool {
+        self.stranded.contains(&rank)
+            && self.revival.as_ref().is_some_and(|it| it.whole_logs.contains(&(machine, rank)))
     }
 
     /// Whether a revival has not begun, and would find a disk for every stranded rank.

@@ -108,7 +108,6 @@ fn a_job_that_syncs_loses_a_copyset_while_a_rank_is_still_being_read_from_the_ar
 }
 
 /// One holder misses roll calls and the other is destroyed, so only the log on the rank's own machine is current.
-/// Some other timings lose the job even so (journal/syncing.md).
 #[test]
 fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that_its_machine_has_synced() {
     let restarted = |delay| When::After { mark: RESTARTED, count: 1, delay };
@@ -127,9 +126,8 @@ fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that
     }
 }
 
-/// Bug S590. Expected to fail. The same faults at another time (journal/s590-job-lost-amid-a-slow-restart.md).
+/// Bug S590. At this time the rescue falls short for another rank, so it is the global rollback that needs that log.
 #[test]
-#[should_panic(expected = "the user has given up waiting for copies")]
 fn a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart() {
     let restarted = |delay| When::After { mark: RESTARTED, count: 1, delay };
     let burst = vec![Restart(HostOf(3), DiskFate::Same, 2_000), Destroy(HolderOf(3, 0))];
