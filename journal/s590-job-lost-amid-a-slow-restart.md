@@ -14,6 +14,11 @@ The log that its own machine had synced was current, but only a rescue lent such
 **What is left.** A rollback that no rescue has judged the logs for, as when no rank survives, still uses only holders' logs and own copies. So does one during which the machine restarts again.
 No test is known that loses a job so.
 
+**Attacked** with about 2,500 scenarios that add reboots, cuts, pauses and old disks, each with and without the loan. None gave a wrong answer, and none was lost only with it.
+
+**Open.** If the rank's own machine comes back with an old disk, the job still waits for good, though the checker finds that copies remain: 58 of 462 such scenarios. It is right not to lend that log.
+Whether the other copies would do has not been established, and no fix has been tried. `a_job_that_syncs_outlives_an_old_disk_and_a_destroyed_holder_amid_a_slow_restart` is expected to fail.
+
 **Test.** `a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart` in the simulator's `archives`.
 
 **Cost.** One more list in the ledger's state of a rollback, which changes the format of a snapshot that is taken during one.

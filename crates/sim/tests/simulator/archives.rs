@@ -129,8 +129,19 @@ fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that
 /// Bug S590. At this time the rescue falls short for another rank, so it is the global rollback that needs that log.
 #[test]
 fn a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart() {
+    assert_outlives_faults_amid_a_slow_restart(DiskFate::Same);
+}
+
+/// Bug S590. Expected to fail.
+#[test]
+#[should_panic(expected = "the user has given up waiting for copies")]
+fn a_job_that_syncs_outlives_an_old_disk_and_a_destroyed_holder_amid_a_slow_restart() {
+    assert_outlives_faults_amid_a_slow_restart(DiskFate::Old);
+}
+
+fn assert_outlives_faults_amid_a_slow_restart(hosts_disk: DiskFate) {
     let restarted = |delay| When::After { mark: RESTARTED, count: 1, delay };
-    let burst = vec![Restart(HostOf(3), DiskFate::Same, 2_000), Destroy(HolderOf(3, 0))];
+    let burst = vec![Restart(HostOf(3), hosts_disk, 2_000), Destroy(HolderOf(3, 0))];
     let mut scenario = Scenario { limits_wait: false, calm_at: 30_000, ..Scenario::plain(0, 6, 6) }
         .with(When::After { mark: "a generation is archived", count: 1, delay: 20 }, Cancel(0))
         .with(restarted(429), Restart(HolderOf(3, 0), DiskFate::Same, 2_731))
