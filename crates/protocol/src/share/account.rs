@@ -7,7 +7,7 @@ use crate::frame::Tally;
 use crate::hearsay::Rumour;
 use crate::host::JobHost;
 use crate::ids::*;
-use crate::pool::{Account, JobDecree, Origin, Protect};
+use crate::pool::{Account, JobDecree, Protect};
 use crate::schedule;
 use crate::tenant::Tenant;
 
@@ -55,9 +55,7 @@ impl Share {
     fn has_unreplicated(&self, context: &Context) -> bool {
         let mut posts = self.restores.keys().map(|rank| context.post(*rank));
         posts.any(|post| {
-            post.origin != Origin::Launch
-                && post.sources(context.members).count() == 1
-                && post.live_holders(context.members).any(|holder| !holder.ready)
+            post.sources(context.members).count() == 1 && post.live_holders(context.members).any(|holder| !holder.ready)
         })
     }
 

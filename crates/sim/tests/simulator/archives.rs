@@ -132,9 +132,8 @@ fn a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_rest
     assert_outlives_faults_amid_a_slow_restart(DiskFate::Same);
 }
 
-/// Bug S590. Expected to fail.
+/// Bug S590. The holder that reboots is all that is left, so nothing may have been relied on since.
 #[test]
-#[should_panic(expected = "the user has given up waiting for copies")]
 fn a_job_that_syncs_outlives_an_old_disk_and_a_destroyed_holder_amid_a_slow_restart() {
     assert_outlives_faults_amid_a_slow_restart(DiskFate::Old);
 }
