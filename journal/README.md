@@ -232,6 +232,9 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X311: in the home folder, a signal made a restored rank's `open` fail](x311-open-interrupted-in-home.md)
 - [X511: a job could pose as a command's supervisor to the next launcher](x511-stranger-poses-as-supervisor.md)
 - [X551: another user could pass for a command's next launcher](x551-stranger-as-heir.md)
+- [X641: a job could read and plant keys in its user's keyrings](x641-keyrings.md)
+- [X642: a job's library ran outside the sandbox, in programs that the launcher starts](x642-planted-library.md)
+- [X643: a job reaches the System V shared memory of its user's other programs](x643-system-v-memory.md)
 
 **Legal programs went wrong**
 
@@ -332,6 +335,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M544: in the home folder, a command could make no name after its first change](m544-home-command-makes-one-name.md)
 - [M580: another thread's `getcwd` stopped a replay](m580-threads-getcwd.md)
 - [M581: `..` did not lead out of a removed working directory](m581-removed-working-directory.md)
+- [M640: a rank's child died if it was linked against MPI](m640-child-linked-to-mpi.md)
 
 **Hangs and needless halts**
 

@@ -25,3 +25,5 @@ Each case counts only if the restart was from that set.
 
 **Attacked** by reading for wrong answers and for abuse of the note. It has inode numbers and times but no names, is put in place by a rename, and misleads only jobs that could be given false files anyway.
 A change of mode, and an update of a file that had been rewritten, still stopped the job, and no longer do.
+
+**Attacked again** with two ranks that append to tables and spend most of their time in children that read those, through six `restart`s after signals. The results were MPICH's.

@@ -11,4 +11,4 @@ A batch job that meets its time limit a second time gets just that.
 
 **Cost.** None.
 
-**Attacked** by reading. Nothing was found.
+**Attacked** by sending SIGINT to a job and SIGTERM to its restart, five times with four programs. Each launcher ended within 0.2 s, with 130 or 143, and the next restart was right. So it was after a SIGHUP.

@@ -17,3 +17,5 @@ must begin with them, or it leaves with 75. Its advice now says to leave out wha
 **Found** by reading 4.8 MB from a file and from a pipe, in C, Fortran and Python, early and late, and behind scripts, through kills, drains, `attach` and `restart`. Those runs gave no wrong answer.
 
 **Attacked** with 12 series of launchers, killed or ended, whose inputs were files, pipes, slow pipes, terminals and `/dev/null`, also with a wrong one in between. Each `attach` with the right input finished the job rightly.
+
+**Attacked again** after the last change, with short and long pipes, with and without a script that takes a line. An empty, a closed and a wrong input each got code 75, and the right one then finished the job.

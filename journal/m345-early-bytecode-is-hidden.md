@@ -17,3 +17,5 @@ That takes the interpreter's lock for a moment. The test is `bytecode-read-like-
 and a replay stopped. `replay-discards-results.py` showed it. Now only the look at a source is forgotten.
 
 **Attacked** with `reload`, `runpy`, `inspect` and a module that is loaded by its file's name, beside a busy thread. With the source edited and one or two kills, each replay ran the old module.
+
+**Attacked again** with `py_compile`, `marshal` and `get_code` before joining, through kills before and after checkpoints and in the replay, a drain, a lost machine, three `attach`es and three `restart`s. All was as under MPICH.

@@ -30,3 +30,5 @@ Nor can the code be made 1: a later write is harmless if the file has been unmap
 
 Order by files was attacked with two ranks that take turns to write a file that both have mapped, beside threads that write and map, with kills before and after checkpoints, during the replay, and `attach`.
 No byte was stale. Locks on a mapped file showed [M301](m301-lock-copies-mapping-again.md).
+
+**Attacked again** with a mapping of a removed file that two ranks write in turn, through the faults of [M470](m470-removed-file-has-a-link.md). No byte was stale.

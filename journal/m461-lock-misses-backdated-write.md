@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/lock-misses-backdated-write.py`.
 
 **Cost.** One more copy after a `chmod` or a new link.
+
+**Attacked** with two ranks that count in a mapped file under its lock, and set its time back after each write, through the faults of [M470](m470-removed-file-has-a-link.md). No count was lost. The writers were ranks, not another program.

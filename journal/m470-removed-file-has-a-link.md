@@ -12,3 +12,5 @@ On a named pool they came to 15 for 30, with code 0 and no fault. Random file ca
 **Cost.** With `--archive`, each read looks up the file's name, and each `stat` or read of a file that has several links, or has lost its name, lists the undo logs.
 
 **Attacked** by reading, for a removal or renaming that fails, hard links, and cached counts after a lock. Nothing was found.
+
+**Attacked again** with a counter under a lock file that its holder removes, and link counts after `link`, `unlink` and a `rename` over the file, through kills before and after checkpoints and in the replay, a drain, a lost machine, three `attach`es and three `restart`s. All was as under MPICH.

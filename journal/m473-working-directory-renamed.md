@@ -18,3 +18,5 @@ And `attach` forgot a renaming from outside the job that the rank had already fo
 **Open.** If the launcher is lost before the rank has asked, `attach` takes any new folder at the old path, with the notice that a replaced file gets (`attach-misses-renamed-folder.py`, expected to fail).
 No record can have a name that was given after the launcher's death. A search by inode number could find a stranger that has been given that number since, and to refuse would lose each job whose directory has been copied to another computer.
 The other rest is the cost of M580.
+
+**Attacked again** after those changes, by the runs of [M580](m580-threads-getcwd.md), where another rank renames the working directory's parent. All was as under MPICH.

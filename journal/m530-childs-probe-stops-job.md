@@ -11,4 +11,4 @@ A child that asks, writes, and then seeks back to mend its header still stops th
 
 **Limits.** A child that asks again between its write and the seek back, and looks at no result, goes unnoticed. The archive is in `zip`'s format for pipes, so its bytes differ from those under MPICH.
 
-**Attacked** by reading. Nothing was found.
+**Attacked** with `zip`, `tar z` and `sort`, each with a rank's file for its stdout, through kills, `attach` and `restart`. Each archive was valid and complete.

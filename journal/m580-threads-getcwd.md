@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/threads-getcwd-stops-replay.py`.
 
 **Cost.** After another's rename that path is the old one, until any thread uses a relative name or one with MPI asks.
+
+**Attacked** with a thread that calls `abspath` all along while two ranks enter, rename and remove folders, through kills before and after checkpoints and in the replay, a drain, a lost machine, three `attach`es and three `restart`s. All was as under MPICH.

@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/no-way-up-from-removed-folder.py`.
 
 **Cost.** None. A removed folder itself still cannot be entered or listed.
+
+**Attacked** by the same runs as [M580](m580-threads-getcwd.md): `stat`, listing and `rename` by way of `..`, also once another folder has the removed one's name. All was as under MPICH, and no private file can be reached that way.

@@ -10,4 +10,4 @@
 
 **Cost.** One more byte for each run of polls.
 
-**Attacked** only by reading, which found nothing.
+**Attacked** with two ranks that poll three `MPI_Issend`s each way until a helper is done, and then send a time, by `MPI_Testall`, `MPI_Testsome` and `MPI_Testany`. With kills before and after checkpoints and in the replay, each run was right.

@@ -27,3 +27,5 @@ Refusing the snapshot would leave such jobs without checkpoints also where all m
 So do new HDF5, zip and temporary files that are open across a restore. A later mapping did not: see [M131](m131-early-file-cannot-be-mapped.md).
 
 **Attacked again** with a temporary file of 400 kB, and one that is renamed after joining, each with a kill. Both work, on machines that share the launcher's files.
+
+**Attacked again** with a `TemporaryFile` and a `NamedTemporaryFile` from before joining that grow at each step, through the faults of [M345](m345-early-bytecode-is-hidden.md). They were right; the machines shared the launcher's files.

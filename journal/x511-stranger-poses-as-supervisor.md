@@ -11,4 +11,4 @@ The launcher would read their paths from the memory of any process of the user's
 
 **Cost.** Two small writes for each command that outlives a launcher. The record's format changed.
 
-**Attacked** by reading. Nothing was found.
+**Attacked** by taking the ended supervisor's name and sending the next launcher a made-up call. It hung up without an answer, and the job ended rightly.

@@ -7,4 +7,4 @@ Once that launcher has gone, another user can get its id. That user could then l
 
 **Test.** `another_user_who_has_got_a_launchers_process_id_is_no_heir`, in that file. The other user's part needs root.
 
-**Attacked** by reading. Nothing was found.
+**Attacked** with another user who fills the socket's backlog, or connects without a pause, during `attach`. The command went on, and its lines were written once.

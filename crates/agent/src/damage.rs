@@ -43,7 +43,8 @@ impl Damage {
         while job.is_some() && Instant::now() < deadline && wait(WaitOptions::NOHANG).is_ok() {
             std::thread::sleep(Duration::from_millis(2));
         }
-        let (mut again, (sender, damaged)) = (Command::new(std::env::current_exe()?), channel::<JobId>());
+        let mut again = holdfast_sandbox::without_loader_settings(Command::new(std::env::current_exe()?));
+        let (sender, damaged) = channel::<JobId>();
         let mut arguments = std::env::args_os();
         again.arg0(arguments.next().unwrap_or_default()).args(arguments);
         // The new agent inherits this thread's priority and cores, which are those that the old one was given.

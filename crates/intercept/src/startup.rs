@@ -69,6 +69,8 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         }
         return;
     }
+    // A rank's child has no ticket. It may be a tool that is linked against MPI and never starts it.
+    let is_program = || is_program() && holdfast_rank::launched().is_some();
     let is_again = files::exec::luggage().is_some_and(|luggage| LUGGAGE.set(luggage).is_ok());
     if is_again || wrappers::setting().is_some_and(|setting| SETTING.set(setting).is_ok()) || is_program() {
         holdfast_rank::attach();

@@ -1,8 +1,11 @@
-//! A seccomp filter, for the one way of killing another process that Landlock does not count as a signal: lowering its limits.
+//! A seccomp filter, for what Landlock does not see: killing another process by lowering its limits, and the kernel's
+//! keyrings, in which Kerberos may keep the user's tickets.
 
 use std::io;
 
-use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, sock_filter, sock_fprog};
+use libc::{
+    BPF_ABS, BPF_ALU, BPF_AND, BPF_JEQ, BPF_JGE, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, sock_filter, sock_fprog,
+};
 
 /// Offsets in `struct seccomp_data`.
 const NUMBER: u32 = 0;
@@ -12,22 +15,30 @@ const NEW_LIMIT: u32 = 32;
 
 const I386: u32 = 0x4000_0003;
 const PRLIMIT_ON_I386: u32 = 340;
+/// `request_key` and `keyctl` have the next two numbers, on both architectures.
+const ADD_KEY_ON_I386: u32 = 286;
 const X32_BIT: u32 = 0x4000_0000;
 
-/// From now on `prlimit` sets the limits only of its caller and of this process. Only makes system calls.
+/// From now on `prlimit` sets the limits only of its caller and of this process, and no keyring can be used.
+/// Only makes system calls.
 pub(crate) fn enter() -> io::Result<()> {
     let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
     let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
     // Skips `then` or `otherwise` steps.
     let equals = |value, then, otherwise| step(BPF_JMP | BPF_JEQ | BPF_K, value, then, otherwise);
+    let at_least = |value, then, otherwise| step(BPF_JMP | BPF_JGE | BPF_K, value, then, otherwise);
     let mut steps = [
         load(ARCHITECTURE),
-        equals(I386, 0, 2),
+        equals(I386, 0, 4),
         load(NUMBER),
-        equals(PRLIMIT_ON_I386, 3, 11),
+        equals(PRLIMIT_ON_I386, 7, 0),
+        at_least(ADD_KEY_ON_I386, 0, 14),
+        at_least(ADD_KEY_ON_I386 + 3, 13, 12),
         load(NUMBER),
         step(BPF_ALU | BPF_AND | BPF_K, !X32_BIT, 0, 0),
-        equals(libc::SYS_prlimit64 as u32, 0, 8),
+        equals(libc::SYS_prlimit64 as u32, 2, 0),
+        at_least(libc::SYS_add_key as u32, 0, 9),
+        at_least(libc::SYS_add_key as u32 + 3, 8, 7),
         load(PROCESS),
         equals(0, 6, 0),
         equals(rustix::process::getpid().as_raw_pid() as u32, 5, 0),

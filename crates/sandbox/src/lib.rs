@@ -21,4 +21,4 @@ pub use groups::Groups;
 pub use name_locks::NameLocks;
 pub use policy::{Access, Grants, OWN_PREFIX, Policy, RECORD_LINKS, resolved};
 pub use private_files::{PrivatePaths, Searches};
-pub use process::{Sandbox, Support};
+pub use process::{Sandbox, Support, without_loader_settings};

@@ -125,6 +125,13 @@ fn leave_terminal() -> io::Result<()> {
     Ok(if has_left { setpgid(None, None) } else { setsid().map(drop) }?)
 }
 
+/// For a program that starts outside any sandbox once a job has run. The user's settings for the dynamic loader are meant
+/// for the job, and often name its directory, where it can put any library.
+pub fn without_loader_settings(mut command: Command) -> Command {
+    command.env_remove("LD_LIBRARY_PATH").env_remove("LD_PRELOAD").env_remove("LD_AUDIT");
+    command
+}
+
 /// A policy, made ready for one process.
 pub struct Sandbox {
     mounts: Option<Mounts>,

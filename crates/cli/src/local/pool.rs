@@ -67,6 +67,8 @@ pub struct LocalPool {
     /// A pool that has this runs etcd in place of the store, which no cut would reach.
     pub wiring: Option<Wiring>,
     started: usize,
+    /// Its first agents have been started, so a job may have run.
+    is_in_use: bool,
     /// The process groups that outlive the pool.
     spared: Vec<Pid>,
     /// Those of the children that this process had before, as from a script that has executed it.
@@ -85,7 +87,7 @@ impl LocalPool {
         let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
         let inherited = groups_with_own_children();
         let (end_of_life, lifeline) = pipe()?;
-        let mut janitor = Command::new("/bin/sh");
+        let mut janitor = holdfast_sandbox::without_loader_settings(Command::new("/bin/sh"));
         janitor.args(["-c", r#"read -r _; rm -rf -- "$0""#]).arg(folder.path()).env("PATH", "/usr/bin:/bin");
         let janitor =
             janitor.stdin(end_of_life).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0).spawn()?;
@@ -101,6 +103,7 @@ impl LocalPool {
             followed: None,
             wiring,
             started: 0,
+            is_in_use: false,
             spared: Vec::new(),
             inherited,
         };
@@ -115,6 +118,7 @@ impl LocalPool {
         let store = pool.wiring.is_none().then(|| EmbeddedStore::serve(pool.socket())).transpose();
         pool.store = store.context("cannot start the local pool's store; set TMPDIR to a short path")?;
         shapes.iter().try_for_each(|shape| pool.add(*shape).map(drop))?;
+        pool.is_in_use = true;
         Ok(pool)
     }
 
@@ -134,7 +138,8 @@ impl LocalPool {
     }
 
     fn boot(&mut self, name: &str, shape: Shape) -> Result<()> {
-        let mut agent = Command::new(std::env::current_exe()?);
+        let agent = Command::new(std::env::current_exe()?);
+        let mut agent = if self.is_in_use { holdfast_sandbox::without_loader_settings(agent) } else { agent };
         agent.args(["agent", "--name", name, "--plain-bulk", "--local"]);
         if let Some(wiring) = &mut self.wiring {
             wiring.plug_in(name).context("cannot listen on the loopback network; try again")?;
@@ -230,7 +235,7 @@ impl LocalPool {
     /// Copies a machine's disk. Files come and go meanwhile, as in any backup of a live machine.
     pub fn back_up(&self, name: &str) -> Result<()> {
         let disk = self.folder.join(name);
-        let mut copy = Command::new("cp");
+        let mut copy = holdfast_sandbox::without_loader_settings(Command::new("cp"));
         copy.args(["--archive", "--sparse=always"]).args([&disk, &disk.with_extension("old")]).stderr(Stdio::null());
         copy.status().map(drop).context("cannot run cp")
     }

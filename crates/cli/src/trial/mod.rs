@@ -321,7 +321,7 @@ fn verdict(
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
-    let mut copy = Command::new("cp");
+    let mut copy = holdfast_sandbox::without_loader_settings(Command::new("cp"));
     let copied = copy.args(["--archive", "--reflink=auto", "--no-target-directory"]).args([from, to]).output()?;
     let complaint = String::from_utf8_lossy(&copied.stderr);
     ensure!(copied.status.success(), "cannot copy the directory: {}", complaint.lines().next().unwrap_or_default());

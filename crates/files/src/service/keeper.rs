@@ -59,7 +59,7 @@ impl Keeper {
         limit_waits(&ours, PATIENCE)?;
         let greeting = (record, path.into_os_string(), terms);
         send(&ours, &postcard::to_allocvec(&greeting).expect("plain data"), Some(listener.as_fd()))?;
-        let mut command = Command::new("/proc/self/exe");
+        let mut command = holdfast_sandbox::without_loader_settings(Command::new("/proc/self/exe"));
         command.arg0("holdfast").arg(KEEPER_ARGUMENT).current_dir("/");
         let mut child = command.stdin(its).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
         std::thread::Builder::new().spawn(move || child.wait())?;

@@ -25,7 +25,7 @@ pub const RELAY_ARGUMENT: &str = "relay-calls";
 
 /// Starts one that expects a listener on `socket`. Returns its process group.
 pub(super) fn start(socket: OwnedFd) -> io::Result<Pid> {
-    let mut command = Command::new("/proc/self/exe");
+    let mut command = holdfast_sandbox::without_loader_settings(Command::new("/proc/self/exe"));
     command.arg0("holdfast").arg(RELAY_ARGUMENT).current_dir("/");
     let mut first = command.stdin(socket).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
     let has_started = first.wait()?.success();
