@@ -316,7 +316,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M372: a child's write through a mapping of a copy was lost unnoticed](m372-mapped-write-to-a-copy.md)
 - [M346: a harmless early change stops a replay from the start](m346-harmless-rewrite-stops-replay.md)
 - [M500: a replay from the start was refused files that its own commands had made](m500-own-early-file-stops-replay.md)
-- [M410: each collective file access waits for three roll calls](m410-collective-access-waits.md)
+- [M410: each collective file access waited out three pauses between roll calls](m410-collective-access-waits.md)
 - [M411: a replay from the start reads what its commands wrote the first time](m411-replay-reads-own-early-write.md)
 - [M120: a cancelled thread ended in `pthread_mutex_lock` at a snapshot](m120-lock-is-cancellation-point.md)
 - [M122: in unoptimised C++, a replay took every mutex for the one around MPI](m122-two-locks-at-one-place.md)

@@ -10,6 +10,6 @@ Every blocking or split collective access begins with a barrier.
 
 **Tests.** `atomic-wrong-file.py`, `atomic-stale-size.py` and `collective-overwrite.py` in `tests/bugs/mpi`.
 
-**Cost.** Each collective access has a barrier, after which it may wait some 12 ms for the launcher. A series of them paid that once.
-So MPICH's `writeall` tests [no longer fit their time limit](mpi.md#the-suites-at-afc5812).
+**Cost.** Each collective access has a barrier, after which it may wait a few milliseconds for the launcher. A series of them paid that once.
+MPICH's `writeall` tests did not fit their time limit until [M410](m410-collective-access-waits.md) was fixed.
 Non-blocking collectives may not wait for other ranks, and are ordered only as the standard says.

@@ -11,6 +11,6 @@ The journal then reaches as far as the output does, and it holds back the ranks 
 **Test.** `tests/bugs/replay/silent-launcher.py`, which failed without the fix.
 
 **Cost.** The output and file requests of a rank with direct connections wait for a roll call after any wait, as those of other ranks do.
-On one machine, a file request after a barrier [now takes 13 ms](mpi.md#the-suites-at-afc5812), where it took 0.5.
+On one machine, a file request after a barrier takes 2 ms, where it took 0.5; it took 13 until [M410](m410-collective-access-waits.md) was fixed.
 
 **Rejected.** Keeping ranks to their turn until the launcher has spoken. A job that needs no launcher would then stand still without one.

@@ -130,7 +130,7 @@ pub enum JobFrame {
     /// The answer.
     Sounded { rank: Rank, epoch: Epoch, serial: u64, end: Offset },
     /// Up the tree: somebody waits for roll calls.
-    Hurry,
+    Hurry(Urgency),
     /// To the launcher.
     Event(Event),
     /// To the launcher, again and again: this process has crashed for the last time, so fetch what ranks have written, and end the job.
@@ -317,8 +317,7 @@ pub struct Tally {
     pub computing: bool,
     /// A rank that computes has much to read, so full logs may be waiting for it.
     pub backlogged: bool,
-    /// Somebody waits for the next call.
-    pub hurry: bool,
+    pub urgency: Urgency,
     /// What the last checkpoint cost a core.
     pub cost: Millis,
     /// The size of a rank's image.
@@ -332,6 +331,16 @@ pub struct Tally {
     pub slacks: Slacks,
     /// What has been sent is summed.
     pub progress: Progress,
+}
+
+/// Who waits for the next roll call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    #[default]
+    Nobody,
+    Somebody,
+    /// A rank that is blocked in a file call until output is committed.
+    FileCall,
 }
 
 impl Tally {
@@ -349,7 +358,7 @@ impl Tally {
         self.wants_generation |= other.wants_generation;
         self.computing |= other.computing;
         self.backlogged |= other.backlogged;
-        self.hurry |= other.hurry;
+        self.urgency = self.urgency.max(other.urgency);
         self.cost = self.cost.max(other.cost);
         self.image_bytes = self.image_bytes.max(other.image_bytes);
         self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);

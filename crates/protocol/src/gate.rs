@@ -15,7 +15,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use crate::context::Context;
-use crate::frame::JobFrame;
+use crate::frame::{JobFrame, Urgency};
 use crate::hearsay::{Entry, Hearsay, Rumour};
 use crate::ids::*;
 use crate::journal::Piece;
@@ -391,9 +391,12 @@ impl Gate {
     }
 
     /// Whether a rank or the job's end may be waiting for roll calls.
-    pub fn is_awaited(&self) -> bool {
-        self.awaits_stability && !self.held.is_empty()
-            || !self.urgent.is_empty() && self.unpublished.iter().any(|(_, stream, _)| self.urgent.contains_key(stream))
+    pub fn urgency(&self) -> Urgency {
+        let unpublished = self.unpublished.iter().map(|(_, stream, _)| stream).take_while(|_| !self.urgent.is_empty());
+        let of_stream = |stream: &Stream| if stream.lane == Lane::Exit { Urgency::Somebody } else { Urgency::FileCall };
+        let of_messages =
+            if self.awaits_stability && !self.held.is_empty() { Urgency::Somebody } else { Urgency::Nobody };
+        unpublished.filter(|stream| self.urgent.contains_key(stream)).map(of_stream).fold(of_messages, Urgency::max)
     }
 
     pub fn drop_rank(&mut self, rank: Rank) {

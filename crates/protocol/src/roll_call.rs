@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use crate::context::Context;
 use crate::event::{Activity, Event, Progress};
-use crate::frame::{Call, JobFrame, Order, Tally};
+use crate::frame::{Call, JobFrame, Order, Tally, Urgency};
 use crate::ids::*;
 use crate::pool::{Job, JobDecree, Protect};
 use crate::schedule;
@@ -23,6 +23,10 @@ const FAN_OUT: usize = 8;
 const HURRIED: Millis = 4;
 const BUSY: Millis = 60;
 const IDLE: Millis = 300;
+/// No pause while a rank is blocked in a file call. That ends after three calls, and a program may make thousands in a row.
+const PROMPT: Millis = 0;
+/// Weeks of that could use up the numbers of a muster, so it ends after an eighth of them.
+const PROMPT_CALLS_MAX: Stamp = 1 << 29;
 /// A call costs every machine something, so in a larger job each pause is a millisecond longer for every 16 beyond this.
 const SMALL_JOB: usize = 256;
 
@@ -57,6 +61,13 @@ struct Chair {
 }
 
 impl Chair {
+    /// During a recovery a file call may wait for long, and more calls would only slow that down.
+    fn hurried_pause(&self, job: &Job, urgency: Urgency) -> Millis {
+        let is_recovering = !self.next.all_caught_up || self.next.durable == 0;
+        let has_numbers = self.next.number < first_stamp(job.muster) + PROMPT_CALLS_MAX;
+        if urgency == Urgency::FileCall && !is_recovering && has_numbers { PROMPT } else { HURRIED }
+    }
+
     /// A call that was made in this `layout` has not heard of ranks that run nowhere, or have moved meanwhile.
     fn allow_for_missed_ranks(&self, job: &Job, layout: View, tally: &mut Tally) {
         let homeless = job.posts.unplaced().next().is_some();
@@ -74,8 +85,8 @@ pub(crate) struct RollCall {
     pub parent: Option<MachineId>,
     pub children: Vec<MachineId>,
     chair: Option<Chair>,
-    /// The chair knows that somebody here is waiting.
-    hurried: bool,
+    /// What the chair knows of who is waiting here.
+    hurried: Urgency,
     began_at: Option<Millis>,
     /// When the last generation was ordered.
     ordered_at: Millis,
@@ -110,7 +121,7 @@ impl RollCall {
         self.children = children.copied().collect();
         let Call { interval, haste, .. } = self.call;
         self.call = Call { number: first_stamp(context.job.muster), interval, haste, ..Call::default() };
-        (self.open, self.hurried) = (None, false);
+        (self.open, self.hurried) = (None, Urgency::Nobody);
         let due = || (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
         let chair = || Chair {
             next: self.call,
@@ -182,13 +193,15 @@ impl RollCall {
     }
 
     /// Asks for the next call to come soon.
-    pub fn hurry(&mut self, context: &mut Context) {
-        if std::mem::replace(&mut self.hurried, true) {
+    pub fn hurry(&mut self, context: &mut Context, urgency: Urgency) {
+        if urgency <= self.hurried {
             return;
         }
-        self.parent.into_iter().for_each(|parent| context.send(parent, JobFrame::Hurry));
-        if let Some(due) = self.chair.as_mut().and_then(|chair| chair.due.as_mut()) {
-            *due = (*due).min(context.now + HURRIED + restraint(context));
+        self.hurried = urgency;
+        self.parent.into_iter().for_each(|parent| context.send(parent, JobFrame::Hurry(urgency)));
+        if let Some(chair) = &mut self.chair {
+            let soon = context.now + chair.hurried_pause(context.job, urgency) + restraint(context);
+            chair.due = chair.due.map(|due| due.min(soon));
         }
     }
 
@@ -204,8 +217,7 @@ impl RollCall {
     pub fn answer(&mut self, context: &mut Context, own: &Tally) {
         let mut tally = self.open.take().expect("a call is open").tally;
         tally.merge(own);
-        tally.hurry |= self.hurried;
-        self.hurried = false;
+        tally.urgency = tally.urgency.max(std::mem::take(&mut self.hurried));
         match self.parent {
             Some(parent) => context.send(parent, JobFrame::Answer { number: self.call.number, tally }),
             None => self.conclude(context, tally),
@@ -267,7 +279,7 @@ impl RollCall {
         let was_replicated = std::mem::replace(&mut chair.none_unreplicated, !tally.unreplicated);
         let is_stable = was_replicated && !tally.unreplicated && !job.is_unverified();
         let pause = match () {
-            _ if tally.hurry
+            _ if tally.urgency > Urgency::Nobody
                 || job.has_unstable() && chair.stable.is_none()
                 || all_caught_up != chair.next.all_caught_up
                 || all_caught_up == tally.replaying
@@ -297,6 +309,7 @@ impl RollCall {
             activity: tally.progress.activity,
             wants_slacks,
         };
+        let pause = if tally.urgency == Urgency::FileCall { chair.hurried_pause(job, tally.urgency) } else { pause };
         (chair.closed, chair.due) = (number, Some(context.now + pause + restraint(context)));
     }
 

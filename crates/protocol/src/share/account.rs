@@ -129,7 +129,7 @@ impl Share {
             unreplayed: self.streams.failure.is_some(),
             computing: self.note_carried(context, host) || self.quota.is_computing,
             backlogged: self.quota.is_backlogged,
-            hurry: self.gate.is_awaited(),
+            urgency: self.gate.urgency(),
             cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
             busiest_rank: self.slack.busiest_rank(),
             // The log grows by more than the images in a moment, and on fresh pages.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Share;
 use crate::context::Context;
+use crate::frame::Urgency;
 use crate::host::JobHost;
 use crate::ids::*;
 use crate::journal::Journal;
@@ -62,8 +63,9 @@ impl Share {
         if self.gate.take_overflow() {
             self.piggyback_cost.overflowed();
         }
-        if self.gate.is_awaited() || self.gate.is_filling() && context.job.spec.protect == Protect::Log {
-            self.roll_call.hurry(context);
+        self.roll_call.hurry(context, self.gate.urgency());
+        if self.gate.is_filling() && context.job.spec.protect == Protect::Log {
+            self.roll_call.hurry(context, Urgency::Somebody);
         }
         self.count_untold();
         self.piggyback_cost.sent(self.grapevine.escort(context));

@@ -66,7 +66,7 @@ impl Share {
             JobFrame::Hint(hint) => self.keep.handle_hint(context, host, from, *hint),
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),
             JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),
-            JobFrame::Hurry => self.roll_call.hurry(context),
+            JobFrame::Hurry(urgency) => self.roll_call.hurry(context, urgency),
             JobFrame::Sound { rank, epoch, serial } => {
                 let tenant = self.tenants.get(&rank).filter(|tenant| tenant.epoch == epoch);
                 if tenant.is_some_and(|tenant| tenant.is_abreast(&self.streams, host)) {

@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
 use crate::event::Activity;
+use crate::frame::Urgency;
 use crate::gate::Gate;
 use crate::grapevine::Grapevine;
 use crate::group_commit::GroupCommit;
@@ -177,7 +178,7 @@ impl Share {
         act(&mut self.tenants, context, &mut around);
         let Surroundings { hurry, saved, secured, .. } = around;
         if hurry {
-            self.roll_call.hurry(context);
+            self.roll_call.hurry(context, Urgency::Somebody);
         }
         if saved {
             self.at_save = self.gauges(host);
@@ -435,7 +436,7 @@ impl Share {
         if protected {
             // Such a log may grow by gigabytes between two calls at their usual pace.
             if self.roll_call.call.all_caught_up && self.is_outgrown(context, host) {
-                self.roll_call.hurry(context);
+                self.roll_call.hurry(context, Urgency::Somebody);
             }
             self.answer_call(context, host);
         }

@@ -1,6 +1,6 @@
 //! Jobs that once stood still for good, or did so without saying why.
 
-use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Target::*, When, When::At, run_seeds};
+use holdfast_sim::{Campaign, Delays, DiskFate, Fault, Fault::*, Scenario, Target::*, When, When::At, run_seeds};
 
 use crate::THREADS;
 
@@ -50,4 +50,21 @@ fn a_job_says_that_it_waits_for_the_stalled_disk_of_a_replica_that_has_rejoined(
             .with(At(4_000), StallDisk(HolderOf(0, 0), 50_000))
             .with(At(4_500), Burst(copyset.to_vec()))
     });
+}
+
+/// M410. MPICH's `writeall` tests make 24,000 collective accesses in 180 s, which leaves 7.5 ms for each.
+#[test]
+fn a_file_call_after_a_message_does_not_wait_out_the_pauses_between_roll_calls() {
+    let simulated = |rounds| {
+        let campaign = completes(|seed| {
+            let delays = Delays { link: 0, ledger: 1, disk: 0, transfer: 1 };
+            let mut scenario = Scenario { delays, calm_at: 0, ..Scenario::plain(seed, 3, 4) };
+            let program = &mut scenario.jobs[0].program;
+            (program.rounds, program.pace, program.file_rate) = (rounds, 0, 100);
+            scenario
+        });
+        campaign.simulated as f64 / TIMINGS as f64
+    };
+    let each = (simulated(600) - simulated(200)) / 400.0;
+    assert!(each < 7.5, "a call takes {each} ms");
 }
