@@ -35,14 +35,21 @@ pub(crate) unsafe fn fork_for(way: Way) -> Result<usize> {
     // SAFETY: that is the type of libc's function.
     let real =
         || usize::try_from(unsafe { hidden!("fork", unsafe extern "C" fn() -> pid_t)() }).map_err(|_| last_error());
-    children::start(way, || child_notice("by fork"), real)
+    // Around a plain fork Python holds locks under which none of its code may run.
+    let command = || if way == Way::Vfork { crate::python::command_being_started() } else { Vec::new() };
+    children::start(way, || child_notice("by fork"), command, real)
 }
 
 /// `spawn` is `posix_spawn`, given the place for the child's id.
 ///
 /// # Safety
-/// `name` must be a C string, and `pid` null or valid.
-unsafe fn spawning(name: *const c_char, pid: *mut pid_t, spawn: impl FnOnce(*mut pid_t) -> c_int) -> c_int {
+/// `name` must be a C string, `words` null or a list of those, and `pid` null or valid.
+unsafe fn spawning(
+    name: *const c_char,
+    words: Strings,
+    pid: *mut pid_t,
+    spawn: impl FnOnce(*mut pid_t) -> c_int,
+) -> c_int {
     let mut own = 0;
     let real = || match spawn(&raw mut own) {
         0 => Ok(own as usize),
@@ -50,7 +57,11 @@ unsafe fn spawning(name: *const c_char, pid: *mut pid_t, spawn: impl FnOnce(*mut
     };
     // SAFETY: the caller says so.
     unsafe {
-        let started = children::start(Way::Spawn, || child_notice(&CStr::from_ptr(name).to_string_lossy()), real);
+        let words =
+            (0..).take_while(|_| !words.is_null()).map(|index| *words.add(index)).take_while(|it| !it.is_null());
+        let command = || words.flat_map(|word| CStr::from_ptr(word).to_bytes_with_nul()).copied().collect();
+        let started =
+            children::start(Way::Spawn, || child_notice(&CStr::from_ptr(name).to_string_lossy()), command, real);
         pid.as_mut().zip(started.ok()).into_iter().for_each(|(pid, started)| *pid = started as pid_t);
         started.map_or_else(|error| error.raw_os_error(), |_| 0)
     }
@@ -94,7 +105,7 @@ interpose! {
         let filter = writes.then(|| files::filters::open(CStr::from_ptr(command).to_bytes())).flatten();
         filter.unwrap_or_else(|| {
             let (mut stream, notice) = (std::ptr::null_mut(), || child_notice(&CStr::from_ptr(command).to_string_lossy()));
-            let started = children::start(Way::Spawn, notice, || {
+            let started = children::start(Way::Spawn, notice, || CStr::from_ptr(command).to_bytes().to_vec(), || {
                 stream = real(command, mode);
                 if stream.is_null() { Err(last_error()) } else { Ok(children::spawned()) }
             });
@@ -112,12 +123,12 @@ interpose! {
     fn posix_spawn(
         pid: *mut pid_t, path: *const c_char, actions: *const Actions, attributes: *const Attributes,
         arguments: Strings, environment: Strings
-    ) -> c_int = |real| spawning(path, pid, |pid| real(pid, path, actions, attributes, arguments, environment));
+    ) -> c_int = |real| spawning(path, arguments, pid, |pid| real(pid, path, actions, attributes, arguments, environment));
 
     fn posix_spawnp(
         pid: *mut pid_t, name: *const c_char, actions: *const Actions, attributes: *const Attributes,
         arguments: Strings, environment: Strings
-    ) -> c_int = |real| spawning(name, pid, |pid| real(pid, name, actions, attributes, arguments, environment));
+    ) -> c_int = |real| spawning(name, arguments, pid, |pid| real(pid, name, actions, attributes, arguments, environment));
 
     // libc makes that system call itself.
     fn fexecve(program: c_int, arguments: Strings, environment: Strings) -> c_int = |real| {

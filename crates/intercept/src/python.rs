@@ -19,6 +19,12 @@ struct Interpreter {
     restore_lock: extern "C" fn(c_int),
     globals: extern "C" fn() -> usize,
     find_item: extern "C" fn(usize, *const c_char) -> usize,
+    own_state: extern "C" fn() -> usize,
+    locals: extern "C" fn() -> usize,
+    represent: extern "C" fn(usize) -> usize,
+    text: extern "C" fn(usize) -> *const c_char,
+    let_go: extern "C" fn(usize),
+    clear_error: extern "C" fn(),
 }
 
 static INTERPRETER: OnceLock<Interpreter> = OnceLock::new();
@@ -44,6 +50,12 @@ pub(crate) fn find() -> bool {
             restore_lock: transmute::<usize, extern "C" fn(c_int)>(find(c"PyGILState_Release")),
             globals: transmute::<usize, extern "C" fn() -> usize>(find(c"PyEval_GetGlobals")),
             find_item: transmute::<usize, extern "C" fn(usize, *const c_char) -> usize>(find(c"PyDict_GetItemString")),
+            own_state: transmute::<usize, extern "C" fn() -> usize>(find(c"PyGILState_GetThisThreadState")),
+            locals: transmute::<usize, extern "C" fn() -> usize>(find(c"PyEval_GetLocals")),
+            represent: transmute::<usize, extern "C" fn(usize) -> usize>(find(c"PyObject_Repr")),
+            text: transmute::<usize, extern "C" fn(usize) -> *const c_char>(find(c"PyUnicode_AsUTF8")),
+            let_go: transmute::<usize, extern "C" fn(usize)>(find(c"Py_DecRef")),
+            clear_error: transmute::<usize, extern "C" fn()>(find(c"PyErr_Clear")),
         }
     };
     // A build without the global lock, such as python3.13t, lays its objects out otherwise.
@@ -79,6 +91,37 @@ pub(crate) fn is_outside_import() -> bool {
         (python.restore_lock)(lock);
         is_outside
     })
+}
+
+/// The arguments and folder of the child that `subprocess` is starting in this thread, since a fork does not show them.
+pub(crate) fn command_being_started() -> Vec<u8> {
+    let mut command = Vec::new();
+    let Some(python) = INTERPRETER.get().filter(|python| (python.is_running)() != 0) else { return command };
+    // A thread of some library's must not wait for the global lock, which its caller may have.
+    if (python.own_state)() == 0 {
+        return command;
+    }
+    let lock = (python.ensure_lock)();
+    let globals = (python.globals)();
+    // Only that module defines this.
+    if globals != 0 && (python.find_item)(globals, c"_USE_POSIX_SPAWN".as_ptr()) != 0 {
+        let locals = (python.locals)();
+        let values =
+            [c"args", c"cwd"].into_iter().filter(|_| locals != 0).map(|it| (python.find_item)(locals, it.as_ptr()));
+        for shown in values.filter(|it| *it != 0).map(|it| (python.represent)(it)).take_while(|it| *it != 0) {
+            // SAFETY: the text is null, or a C string that lives as long as its object.
+            command.extend(
+                Some((python.text)(shown))
+                    .filter(|it| !it.is_null())
+                    .map_or(&[][..], |it| unsafe { CStr::from_ptr(it) }.to_bytes()),
+            );
+            (python.clear_error)();
+            (python.let_go)(shown);
+        }
+        (python.clear_error)();
+    }
+    (python.restore_lock)(lock);
+    command
 }
 
 pub(crate) fn is_found() -> bool {

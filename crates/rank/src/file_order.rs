@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use holdfast_shm::OutcomeHeader;
+use rustix::process::{WaitId, WaitIdOptions, waitid};
 use rustix::thread::futex;
 
 use crate::runtime::{Runtime, recording, visit};
@@ -24,6 +25,8 @@ const RECORDED_IN_A_ROW: u64 = 64;
 /// How often a thread that waits looks again, and after how many looks it asks whether the awaited call can still come.
 const PAUSE: futex::Timespec = futex::Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 const LOOKS: u32 = 2000;
+/// After so many, a start of a child doubts that another will come, though some thread is at work.
+const LOOKS_OF_A_START: u32 = 5 * LOOKS;
 
 /// Counts calls too. It is a futex, on which threads wait for their call's place.
 static CHANGES: AtomicU32 = AtomicU32::new(0);
@@ -38,6 +41,19 @@ pub struct FileCall {
     pub action: u64,
     /// Whether it is a write, which waits for no reply, so that its record costs little.
     pub is_write: bool,
+}
+
+impl FileCall {
+    /// The start of a child, which `task` tells from other threads' starts.
+    pub fn start(task: u32) -> FileCall {
+        let action = u64::from(task) << u32::BITS;
+        FileCall { file: action, action, is_write: false }
+    }
+}
+
+/// Whether it is that of a [`FileCall::start`], or 0, as for a start by a thread that uses MPI.
+fn may_be_start(action: u64) -> bool {
+    action as u32 == 0
 }
 
 /// Zero for the threads whose outcomes are recorded. For any other, the file that it uses.
@@ -55,6 +71,9 @@ pub(crate) struct FileOrder {
     /// The calls to come, by number, whose records the replay has passed; and those further on, once they have been sought.
     passed: BTreeMap<u64, (u64, Source)>,
     ahead: Option<BTreeMap<u64, (u64, Source)>>,
+    /// This replay has waited in vain, as when a command holds the time. So any start may take another's place, and
+    /// makes the same requests there.
+    are_starts_alike: bool,
 }
 
 fn decode(record: Record) -> (u64, (u64, Source)) {
@@ -68,7 +87,18 @@ impl FileOrder {
     }
 
     pub fn after_restore(&mut self) {
-        self.ahead = None;
+        (self.ahead, self.are_starts_alike) = (None, false);
+    }
+
+    fn is_same(&self, recorded: u64, call: FileCall) -> bool {
+        recorded == call.action || self.are_starts_alike && may_be_start(recorded) && may_be_start(call.action)
+    }
+
+    /// Whether this call has a place further on, and a child lives, after whose end a thread may make the next.
+    fn is_worth_waiting(&self, call: FileCall) -> bool {
+        let mut to_come = self.ahead.iter().chain([&self.passed]).flat_map(|calls| calls.range(self.made..));
+        to_come.any(|(_, (action, _))| *action == call.action)
+            && waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
     }
 
     fn note(&mut self, source: Source) {
@@ -110,7 +140,7 @@ impl Runtime {
         let (number, is_change) = (self.file_order.made, source != self.file_order.source);
         let needs_record = is_change || number < self.file_order.recorded_until || source != 0 && call.is_write;
         let is_early = is_replay || !self.file_order.passed.is_empty() || (is_change && self.may_be_repeating());
-        if !insist && known.map_or(needs_record && is_early, |(action, _)| action != call.action) {
+        if !insist && known.map_or(needs_record && is_early, |(action, _)| !self.file_order.is_same(action, call)) {
             // This call would have a record, had an earlier process made it.
             let (passed, ahead) = (&self.file_order.passed, self.file_order.ahead.iter());
             let is_last = ahead.chain([passed]).all(|calls| calls.range(number..).next().is_none());
@@ -145,14 +175,15 @@ pub fn in_file_order<T>(mut enter: impl FnMut() -> (T, FileCall)) -> (T, Option<
     if is_recorded && among_threads() {
         // Without the library's lock, which the thread that must go first may need on its way.
         until(|insist| {
-            let (_files, call) = enter();
-            (insist || visit().next_file_call().is_none_or(|(action, _)| action == call.action)).then_some(())
+            let ((_files, call), mut runtime) = (enter(), visit());
+            let is_next = runtime.next_file_call().is_none_or(|(action, _)| runtime.file_order.is_same(action, call));
+            (insist || is_next).then_some(()).ok_or(call)
         });
     }
     let turn = is_recorded.then(Call::ordered);
     let files = until(|insist| {
         let (files, call) = enter();
-        visit().admit(call, if is_recorded { 0 } else { call.file | 1 }, insist).then_some(files)
+        visit().admit(call, if is_recorded { 0 } else { call.file | 1 }, insist).then_some(files).ok_or(call)
     });
     CHANGES.fetch_add(1, SeqCst);
     if WAITING.load(SeqCst) > 0 {
@@ -162,20 +193,23 @@ pub fn in_file_order<T>(mut enter: impl FnMut() -> (T, FileCall)) -> (T, Option<
 }
 
 /// `attempt` is told to insist once the awaited call can no longer come. The replay check then says whether that matters.
-fn until<T>(mut attempt: impl FnMut(bool) -> Option<T>) -> T {
+fn until<T>(mut attempt: impl FnMut(bool) -> Result<T, FileCall>) -> T {
     let (mut looks, mut found_stuck) = (0, 0);
     loop {
         let (seen, mut released) = (CHANGES.load(SeqCst), 0);
-        if let Some(done) = attempt(found_stuck > 1) {
-            return done;
-        }
+        let call = match attempt(found_stuck > 1) {
+            Ok(done) => return done,
+            Err(call) => call,
+        };
         hooks::run(|hooks| released = (hooks.before_blocking)());
         WAITING.fetch_add(1, SeqCst);
         let _ = futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&PAUSE));
         WAITING.fetch_sub(1, SeqCst);
         (looks, found_stuck) = if CHANGES.load(SeqCst) == seen { (looks + 1, found_stuck) } else { (1, 0) };
-        if looks % LOOKS == 0 && deadlock::all_others_wait(&[&CHANGES]) {
-            found_stuck += 1;
+        if looks % LOOKS == 0 {
+            found_stuck += u32::from(deadlock::all_others_wait(&[&CHANGES]));
+            let (order, is_late) = (&mut visit().file_order, looks >= LOOKS_OF_A_START && may_be_start(call.action));
+            order.are_starts_alike |= found_stuck > 0 || is_late && !order.is_worth_waiting(call);
         }
         if released != 0 {
             hooks::run(|hooks| (hooks.after_blocking)(released));

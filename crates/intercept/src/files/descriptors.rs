@@ -15,11 +15,11 @@ use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use super::Files;
 use super::mapping::map_copy;
 use super::names::NameOperation;
 use super::outputs::Adopted;
 use super::structures::{self, StatusInto};
+use super::{Files, this_thread};
 use crate::{Kind, kernel, random};
 
 /// One bit a descriptor, so that a call on one of the kernel's takes no lock.
@@ -42,13 +42,15 @@ pub(super) struct Description {
     is_new: bool,
     /// It was opened on the machine, before the process joined.
     pub adopted: Option<Adopted>,
+    /// The thread that has opened it.
+    pub opener: usize,
 }
 
 impl Description {
     fn new(backing: Backing, flags: c_int) -> Rc<RefCell<Description>> {
         let is_new = flags & (libc::O_EXCL | libc::O_TRUNC) != 0;
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
-        Rc::new(Description { backing, flags, position: Some(0), is_new, adopted: None }.into())
+        Rc::new(Description { backing, flags, position: Some(0), is_new, adopted: None, opener: this_thread() }.into())
     }
 
     pub fn handle(&self) -> Option<Handle> {

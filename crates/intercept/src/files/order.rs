@@ -1,13 +1,14 @@
 //! Getting at the files, in an order that a replay repeats.
 
 use holdfast_rank::{FileCall, has_started_threads, in_file_order};
+use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
 
 use super::decode::Call;
 use super::descriptors::Operation;
 use super::names::NameOperation;
-use super::{Entered, Files, is_other_thread, lock};
+use super::{Entered, Files, is_entered, is_other_thread, lock, this_thread};
 use crate::from_program;
 
 /// So much of a write tells it from others.
@@ -26,6 +27,20 @@ pub(super) fn enter_for_input() -> Option<Entered> {
 /// To pass a child's output on to the file at `path`, or else to close that. Threads that each have a child differ by this.
 pub(super) fn enter_for_child(path: Option<&[u8]>, is_write: bool) -> Option<Entered> {
     enter_to(|_| FileCall { file: hash(path), action: hash((path, "child", is_write)), is_write })
+}
+
+/// To start a child. A thread without MPI is known by its `command`, as far as that is known, and by the files that it has opened.
+pub(super) fn enter_for_start(command: impl FnOnce() -> Vec<u8>) -> Option<Entered> {
+    if !(has_started_threads() && is_other_thread() && from_program()) || is_entered() {
+        return enter();
+    }
+    let command = command();
+    enter_to(|files| {
+        let own = files.descriptors.iter().filter(|(_, description)| description.borrow().opener == this_thread());
+        // Timing decides their numbers.
+        let paths = BTreeSet::from_iter(own.filter_map(|(number, _)| files.path_of(*number)));
+        FileCall::start(hash((&command, paths)) as u32)
+    })
 }
 
 fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {

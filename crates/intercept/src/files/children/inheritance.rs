@@ -99,7 +99,9 @@ pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> 
         let name = is_input.then(|| files.launchers_name(&path))?;
         Some((number, input_of(files, handle, name, if way == Way::Fork { FORKED_COPY_MAX } else { COPY_MAX })))
     };
-    let numbers = Vec::from_iter(files.descriptors.keys().copied());
+    let mut numbers = Vec::from_iter(files.descriptors.keys().copied());
+    // The requests must repeat, and where threads open pipes, timing decides the numbers.
+    numbers.sort_by_key(|number| files.handle_of(*number));
     numbers.into_iter().filter_map(|number| input(files, number)).collect()
 }
 

@@ -25,8 +25,8 @@ use std::mem::take;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::*};
 
-use super::order::enter_out_of_turn;
-use super::{enter, is_entered, this_thread};
+use super::order::{enter_for_start, enter_out_of_turn};
+use super::{is_entered, this_thread};
 use crate::interruptions::{action, mask};
 use crate::kernel::{self, Arguments};
 use decoy::Decoy;
@@ -146,10 +146,15 @@ pub(crate) enum Way {
 }
 
 /// Starts a child by `real`, which gives its id, or 0 in a child that returns.
-pub(crate) fn start(way: Way, notice: impl FnOnce() -> String, real: impl FnOnce() -> Result<usize>) -> Result<usize> {
+pub(crate) fn start(
+    way: Way,
+    notice: impl FnOnce() -> String,
+    command: impl FnOnce() -> Vec<u8>,
+    real: impl FnOnce() -> Result<usize>,
+) -> Result<usize> {
     before_process();
     // While the files are entered, a child that still shares this process's memory leaves its calls to the kernel.
-    let Some(mut files) = enter() else { return real() };
+    let Some(mut files) = enter_for_start(command) else { return real() };
     files.report(notice());
     files.client.settle_all();
     let with_input = inheritance::with_input(&mut files, way);
