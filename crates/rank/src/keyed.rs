@@ -77,3 +77,13 @@ pub fn earlier_record(key: u64) -> Option<Vec<u8>> {
     *asked_for = key;
     ahead.as_mut()?.remove(&key).or(passed.remove(&key))
 }
+
+/// What an earlier process of this rank has left under this key, which is above those of [`earlier_record`], or else what
+/// `live` gives. That is recorded even amid a replay, where the caller is then further than it was. Any thread may call this.
+pub fn keyed_outcome(key: u64, live: impl FnOnce() -> Option<Vec<u8>>) -> Option<Vec<u8>> {
+    let mut runtime = visit();
+    let Keyed { passed, ahead, .. } = runtime.seek_keyed();
+    let earlier = ahead.as_mut().and_then(|ahead| ahead.remove(&key)).or(passed.remove(&key));
+    drop(runtime);
+    earlier.or_else(|| live().inspect(|bytes| visit().append(KEYED, &[&key.to_le_bytes(), &bytes[..]].concat())))
+}

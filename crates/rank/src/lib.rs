@@ -46,7 +46,7 @@ pub use hooks::{
     set_hooks, told_alone,
 };
 pub use installed::{note_installed, note_opened};
-pub use keyed::{earlier_record, leave_record};
+pub use keyed::{earlier_record, keyed_outcome, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};

@@ -104,6 +104,8 @@ pub(crate) struct Files {
     client: Client<Launcher>,
     descriptors: Descriptors,
     closed: children::Closed,
+    /// Those on job files, since a child first had one to write.
+    numbered_calls: u64,
     places: Places,
     /// The program's working directory, which need not exist on this machine.
     folder: Vec<u8>,
@@ -226,6 +228,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::L
         client: Client::new(Launcher),
         descriptors: Descriptors::default(),
         closed: Vec::new(),
+        numbered_calls: 0,
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: if at_start { launched_in } else { places.respell(here) },
         entered: None,

@@ -71,7 +71,7 @@ pub(super) fn enter_for(call: &Call) -> Option<Entered> {
         enter()
     }?;
     entered.replies = Some(entered.client.replies());
-    Some(entered)
+    Some(super::children::catch_up(entered, call))
 }
 
 fn hash(value: impl Hash) -> u64 {

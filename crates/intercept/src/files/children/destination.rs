@@ -130,20 +130,21 @@ impl Destination {
                 borrowed(self.numbers[0]).map(|stream| _ = write_all(stream, bytes))
             }
             Target::Stream(..) => self.open_stream().map(|stream| _ = write_all(stream, bytes)),
-            Target::File(description, _) => {
-                self.enter(true).map_or(Ok(()), |mut files| self.write_file(&mut files, description, bytes))
-            }
+            Target::File(..) => self.enter(true).map_or(Ok(()), |mut files| self.write_file(&mut files, bytes)),
         };
-        if written.is_err() {
-            let (what, advice) = (self.shown(), "Close it only after waiting for the child");
-            holdfast_rank::abort(
-                1,
-                &format!("a child process's output to {what} is lost, since its rank has closed that. {advice}"),
-            );
-        }
+        written.unwrap_or_else(|_| self.give_up());
     }
 
-    fn write_file(&self, files: &mut Files, description: &Weak<RefCell<Description>>, bytes: &[u8]) -> Result<()> {
+    pub fn give_up(&self) -> ! {
+        let (what, advice) = (self.shown(), "Close it only after waiting for the child");
+        holdfast_rank::abort(
+            1,
+            &format!("a child process's output to {what} is lost, since its rank has closed that. {advice}"),
+        )
+    }
+
+    pub fn write_file(&self, files: &mut Files, bytes: &[u8]) -> Result<()> {
+        let Target::File(description, _) = &self.target else { return Err(Errno::BADF) };
         let write = Operation::Write { from: vec![bytes], at: None, flags: 0 };
         if let Some(description) = description.upgrade() {
             files.operate_on(&mut description.borrow_mut(), write).ok();

@@ -15,7 +15,7 @@ use std::time::Duration;
 use super::destination::Destination;
 use super::inheritance;
 use super::monitor::{Left, Monitor};
-use super::{Child, decoy, has_real_children, has_started, say, starts, unwatched, with_children};
+use super::{Child, backlog, decoy, has_real_children, has_started, say, starts, unwatched, with_children};
 use crate::files::descriptors::on_placeholder;
 use crate::files::order::enter_out_of_turn;
 use crate::files::{Files, enter, is_entered};
@@ -91,6 +91,7 @@ fn leave(end: End) -> bool {
     }
     all.iter_mut().for_each(Child::pass_on_output);
     all.iter().filter(|_| ends_well).for_each(Child::check_refusals);
+    ends_well.then(backlog::check_none_left);
     // The monitors may still be on their stacks.
     std::mem::forget(all);
     let is_whole = is_whole && (open.is_empty() || enter().is_some_and(|mut files| hand_over(&mut files, open)));

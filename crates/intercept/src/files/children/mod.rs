@@ -3,6 +3,8 @@
 //! All that the rank learns from its children, from the start of one until it has none left, is a [`Transcript`]. A replay that
 //! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`guard::Guard`].
 
+mod backlog;
+mod collection;
 mod decoy;
 mod destination;
 mod exit;
@@ -29,6 +31,7 @@ use super::order::{enter_for_start, enter_out_of_turn};
 use super::{is_entered, this_thread};
 use crate::interruptions::{action, mask};
 use crate::kernel::{self, Arguments};
+use collection::collect;
 use decoy::Decoy;
 use destination::Destination;
 use inheritance::{Inventory, Setup};
@@ -36,6 +39,7 @@ use monitor::Monitor;
 use starts::{ENDED, KEYS, TRANSCRIPT, announce};
 use transcript::{Observation, Transcript};
 
+pub(super) use backlog::catch_up;
 pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
 pub(crate) use inheritance::{prepare_if_child, spawned};
@@ -54,6 +58,7 @@ struct Children {
     has_handled_ends: bool,
     /// By rising key.
     all: Vec<Child>,
+    backlogs: backlog::Backlogs,
     decoys: Vec<Decoy>,
     unwatched: Vec<unwatched::Unwatched>,
     /// The reason to stop the job that one of those has left.
@@ -189,7 +194,8 @@ pub(crate) fn start(
     let started = observe(libc::SYS_fork, 0, || (started, Vec::new())).0;
     let pid = started.ok().filter(|_| on_end != libc::SIG_IGN).map(|pid| pid as pid_t);
     let is_file = |index: &usize| started.is_ok() && destinations[*index].file().is_some();
-    let unfinished = (0..destinations.len()).filter(is_file).collect();
+    let unfinished = Vec::from_iter((0..destinations.len()).filter(is_file));
+    backlog::IS_ON.fetch_or(!unfinished.is_empty(), Relaxed);
     destinations.iter_mut().filter(|_| started.is_err()).for_each(Destination::release_stream);
     with_children(|children| {
         if let (true, Ok(pid)) = (on_end != libc::SIG_DFL, started) {
@@ -359,67 +365,6 @@ pub(super) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Option<Re
 fn unobserved() -> Option<Result<usize>> {
     note_other_channel();
     None
-}
-
-/// Passes on what a child has written, now that the program has heard of its end.
-fn collect(pid: pid_t) {
-    decoy::check();
-    writes::before_collection(pid);
-    // The child keeps its place meanwhile, or timing would decide whether another thread finds it.
-    let found = with_children(|children| {
-        let child = children.all.iter_mut().find(|child| child.pid == Some(pid))?;
-        let (destinations, monitor) = (child.destinations.clone(), child.monitor.take());
-        child.pid = None;
-        Some(Child { destinations, unfinished: Vec::new(), monitor, updates: take(&mut child.updates), ..*child })
-    });
-    if let Some(mut child) = found {
-        child.updates.extend(with_children(|children| children.take_updates(pid)));
-        child.updates.drain(..).for_each(|update| update.finish(child.thread == this_thread()));
-        child.pass_on_output();
-        child.check_refusals();
-        // What it has left running may write more.
-        if child.monitor.as_ref().is_some_and(Monitor::may_have_more) {
-            note_other_channel();
-        } else {
-            child.destinations.iter_mut().for_each(Destination::release_stream);
-        }
-        with_children(|children| {
-            let key = child.key;
-            let unfinished = children.all.extract_if(.., |it| it.key == key).flat_map(|it| it.unfinished).collect();
-            let place = children.all.partition_point(|it| it.key < key);
-            children.all.insert(place, Child { unfinished, ..child });
-        });
-    }
-    close_ended();
-    decoy::check();
-    end_transcript_if_last();
-}
-
-impl Child {
-    /// Stops the job if it has taken one of its pipes for the file that the rank has.
-    fn check_refusals(&self) {
-        if let Some(index) = self.monitor.as_ref().and_then(Monitor::refusing_pipe) {
-            let problem = "by position, but has only a pipe in its place";
-            let advice = "The job is stopped, since its answer could be wrong; let the child open the file";
-            let file = self.destinations[index].shown();
-            holdfast_rank::abort(
-                1,
-                &format!("a child process has used its rank's open file {file} {problem}. {advice}"),
-            );
-        }
-    }
-
-    fn pass_on_output(&mut self) {
-        let mut gathered = self.monitor.as_mut().map(Monitor::take_output).unwrap_or_default().into_iter();
-        // Only a child that has run has a monitor, and that has passed stderr on already.
-        let has_run = self.monitor.is_some();
-        for destination in &self.destinations {
-            let (_, bytes) = observe(libc::SYS_tee, 0, || (Ok(0), gathered.next().unwrap_or_default()));
-            if !(bytes.is_empty() || has_run && destination.is_stderr()) {
-                destination.write(&bytes);
-            }
-        }
-    }
 }
 
 fn end_transcript_if_last() {

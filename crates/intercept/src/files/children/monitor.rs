@@ -189,8 +189,18 @@ impl Monitor {
         (gathered >= length || !is_open).then(|| self.shared.outputs[index].with_bytes(take))
     }
 
+    /// Those from this position on, which it keeps.
+    pub fn copy(&self, index: usize, from: usize) -> Vec<u8> {
+        self.shared.outputs[index].with_bytes(|bytes| bytes.get(from..).unwrap_or_default().to_vec())
+    }
+
+    pub fn may_have(&self, index: usize) -> bool {
+        let output = &self.shared.outputs[index];
+        output.is_open.load(SeqCst) || output.with_bytes(|bytes| !bytes.is_empty())
+    }
+
     pub fn may_have_more(&self) -> bool {
-        self.shared.outputs.iter().any(|it| it.is_open.load(SeqCst) || it.with_bytes(|bytes| !bytes.is_empty()))
+        (0..self.shared.outputs.len()).any(|index| self.may_have(index))
     }
 
     /// Whether some process still has its pipe for stdout or stderr.

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::destination::Destination;
 use super::monitor::{Monitor, pause};
-use super::{Child, Children, observe, with_children};
+use super::{Child, Children, backlog, observe, with_children};
 use crate::Kind;
 use crate::files::decode::Call;
 use crate::files::descriptors::Description;
@@ -71,13 +71,7 @@ fn may_be_due() -> bool {
 /// Passes on what children have written to the file that this call is about.
 #[inline]
 pub(in crate::files) fn before_call(call: &Call) {
-    let file = may_be_due().then(enter_out_of_turn).flatten().and_then(|files| match call {
-        Call::OnDescriptor(descriptor, _) | Call::Lock(descriptor, _) => {
-            Some((files.path_of(*descriptor)?, files.handle_of(*descriptor).map(|it| files.client.id_of(it))))
-        }
-        Call::OnName(name, _) => Some((files.job_path(*name).ok()?, None)),
-        _ => None,
-    });
+    let file = may_be_due().then(enter_out_of_turn).flatten().and_then(|files| files.file_of(call));
     if let Some((path, id)) = file.map(|(path, id)| (tidy(&path), id)) {
         let is_same = |(other, others_id): (&[u8], FileId)| id == Some(others_id) || tidy(other) == path;
         pass_on(with_children(|children| children.unfinished(|_, it| it.file().is_some_and(is_same))));
@@ -109,11 +103,11 @@ fn pass_on(outputs: Vec<Output>) {
         let destination = with_children(|children| {
             let child = children.with_key(key)?;
             child.unfinished.retain(|other| is_open || *other != index);
-            Some(child.destinations[index].clone())
+            Some((child.name_of(index), child.destinations[index].clone()))
         });
-        let Some(destination) = destination else { continue };
+        let Some((name, destination)) = destination else { continue };
         if !bytes.is_empty() {
-            destination.write(&bytes);
+            backlog::write(name, &destination, &bytes);
         }
         if !is_open && is_closed((key, index)) {
             destination.enter(false).iter_mut().for_each(|files| files.release((key, index)));
@@ -123,9 +117,12 @@ fn pass_on(outputs: Vec<Output>) {
 
 /// A child that runs again may have yet to write so much, and one that is skipped has left it in the transcript.
 fn take((key, index): Output, length: usize) -> Vec<u8> {
-    let attempt = |children: &mut Children| match children.with_key(key).and_then(|child| child.monitor.as_mut()) {
-        Some(monitor) => monitor.take_start(index, length),
-        None => Some(Vec::new()),
+    let attempt = |children: &mut Children| {
+        let Some(child) = children.with_key(key) else { return Some(Vec::new()) };
+        let name = child.name_of(index);
+        let bytes = child.monitor.as_mut().map_or(Some(Vec::new()), |it| it.take_start(index, length))?;
+        children.note_taken(name, &bytes);
+        Some(bytes)
     };
     loop {
         match with_children(attempt) {

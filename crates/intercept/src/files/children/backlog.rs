@@ -1,0 +1,160 @@
+//! A running child's writes, before the calls that [`super::writes`] leaves out: other threads', and those under another name.
+//!
+//! Such a call writes a copy of what has come so far, and records those bytes by its own number. So a replay waits for no
+//! child, and the child's own thread makes the same calls as ever. It only leaves out what has been written.
+
+use holdfast_files::wire::{FileId, frame, script};
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use super::destination::Destination;
+use super::monitor::Monitor;
+use super::{Child, Children, with_children};
+use crate::files::decode::Call;
+use crate::files::descriptors::Operation;
+use crate::files::places::tidy;
+use crate::files::{Entered, Files, this_thread};
+
+/// The keys of these records are above those of all starts.
+const FIRST_KEY: u64 = 1 << 62;
+
+/// Whether any child has had a job file to write. Calls are numbered from then on.
+pub(super) static IS_ON: AtomicBool = AtomicBool::new(false);
+
+/// A child's key, a file, and which of its outputs to that file is meant. Timing may decide their indices.
+pub(super) type Name = (u64, FileId, usize);
+pub(super) type Backlogs = BTreeMap<Name, Backlog>;
+
+/// Both begin where the child's own thread has left off.
+pub(super) struct Backlog {
+    destination: Destination,
+    /// What that thread has taken from the monitor, while it waits for the files.
+    taken: Vec<u8>,
+    /// What other calls have written already.
+    written: Vec<u8>,
+}
+
+impl Child {
+    /// None unless that destination is a job file.
+    pub(super) fn name_of(&self, index: usize) -> Option<Name> {
+        let id = |index: usize| self.destinations[index].file().map(|(_, id)| id);
+        Some((self.key, id(index)?, (0..index).filter(|other| id(*other) == id(index)).count()))
+    }
+}
+
+/// Writes what children have gathered for the file that this call is about.
+#[inline]
+pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
+    let file = (IS_ON.load(Relaxed) && files.is_in_order).then(|| files.file_of(call)).flatten();
+    let Some((path, id)) = file.filter(|_| !matches!(call, Call::OnDescriptor(_, Operation::Close))) else {
+        return files;
+    };
+    files.numbered_calls += 1;
+    let key = FIRST_KEY + files.numbered_calls;
+    let live = || with_children(|children| children.news(&path, id)).map(|news| frame(&news));
+    let Some(record) = holdfast_rank::keyed_outcome(key, live) else { return files };
+    let news: Vec<(Name, Vec<u8>)> = script::receive(&record[..]).expect("we made it");
+    for (name, bytes) in news.into_iter().filter(|(_, bytes)| !bytes.is_empty()) {
+        let destination = with_children(|children| {
+            let backlog = children.backlog(name)?;
+            backlog.written.extend(&bytes);
+            Some(backlog.destination.clone())
+        });
+        if destination.as_ref().is_none_or(|it| it.write_file(&mut files, &bytes).is_err()) {
+            drop(files);
+            destination.unwrap_or_else(|| diverged()).give_up();
+        }
+    }
+    files
+}
+
+/// For the child's own thread, with the next of its bytes.
+pub(super) fn write(name: Option<Name>, destination: &Destination, bytes: &[u8]) {
+    let Some(name) = name else { return destination.write(bytes) };
+    let Some(mut files) = destination.enter(true) else { return };
+    let skipped = with_children(|children| {
+        let Some(mut backlog) = children.backlogs.remove(&name) else { return Some(0) };
+        let length = backlog.written.len().min(bytes.len());
+        let is_same = backlog.written.drain(..length).as_slice() == &bytes[..length];
+        backlog.taken = Vec::new();
+        children.backlogs.extend((!backlog.written.is_empty()).then_some((name, backlog)));
+        is_same.then_some(length)
+    });
+    let write = |rest: &[u8]| if rest.is_empty() { Ok(()) } else { destination.write_file(&mut files, rest) };
+    let written = skipped.map(|length| &bytes[length..]).map(write);
+    drop(files);
+    written.unwrap_or_else(|| diverged()).unwrap_or_else(|_| destination.give_up());
+}
+
+/// For when all output has been passed on.
+pub(super) fn check_none_left() {
+    if with_children(|children| children.backlogs.values().any(|it| !it.written.is_empty())) {
+        diverged();
+    }
+}
+
+fn diverged() -> ! {
+    holdfast_rank::abort(1, "a rank is not deterministic: on replay, its child process writes other bytes to a file")
+}
+
+impl Files {
+    /// The job file that a call is about: its path, and its identity if it is open.
+    pub(super) fn file_of(&self, call: &Call) -> Option<(Vec<u8>, Option<FileId>)> {
+        match call {
+            Call::OnDescriptor(descriptor, _) | Call::Lock(descriptor, _) => {
+                Some((self.path_of(*descriptor)?, self.handle_of(*descriptor).map(|it| self.client.id_of(it))))
+            }
+            Call::OnName(name, _) => Some((self.job_path(*name).ok()?, None)),
+            _ => None,
+        }
+    }
+}
+
+impl Children {
+    fn backlog(&mut self, name: Name) -> Option<&mut Backlog> {
+        if !self.backlogs.contains_key(&name) {
+            let child = self.all.iter().find(|child| child.key == name.0)?;
+            let index = (0..child.destinations.len()).find(|index| child.name_of(*index) == Some(name))?;
+            let destination = child.destinations[index].clone();
+            self.backlogs.insert(name, Backlog { destination, taken: Vec::new(), written: Vec::new() });
+        }
+        self.backlogs.get_mut(&name)
+    }
+
+    /// Keeps bytes that are on their way to [`write`] within other threads' reach.
+    pub(super) fn note_taken(&mut self, name: Option<Name>, bytes: &[u8]) {
+        if let Some(name) = name.filter(|_| !bytes.is_empty() && holdfast_rank::has_started_threads()) {
+            self.backlog(name).into_iter().for_each(|it| it.taken = bytes.into());
+        }
+    }
+
+    /// What has come for this file, and is not yet written. None if nothing can have.
+    fn news(&mut self, path: &[u8], id: Option<FileId>) -> Option<Vec<(Name, Vec<u8>)>> {
+        let is_same =
+            |it: &Destination| it.file().is_some_and(|(own, own_id)| id == Some(own_id) || tidy(own) == tidy(path));
+        // Children need a shared file system, so this machine knows a file's other names.
+        let inode = |path: &[u8]| rustix::fs::stat(path).ok().map(|it| (it.st_dev, it.st_ino));
+        let named = std::cell::LazyCell::new(|| id.is_none().then(|| inode(path)).flatten());
+        let is_wanted =
+            |it: &Destination| is_same(it) || it.file().is_some_and(|(own, _)| named.is_some() && inode(own) == *named);
+        let waiting = self.backlogs.iter().filter(|(_, it)| is_wanted(&it.destination));
+        let rest = |it: &Backlog| it.taken.get(it.written.len()..).unwrap_or_default().to_vec();
+        let mut news = BTreeMap::from_iter(waiting.map(|(name, it)| (*name, rest(it))));
+        for child in &mut self.all {
+            let is_own = child.thread == this_thread() && holdfast_rank::recording();
+            for index in 0..child.destinations.len() {
+                let is_busy = child.monitor.as_ref().is_some_and(|it| it.may_have(index));
+                let destination = &child.destinations[index];
+                let is_due = is_busy && !(is_own && is_same(destination)) && is_wanted(destination);
+                if let Some((name, monitor)) =
+                    is_due.then(|| child.name_of(index)).flatten().zip(child.monitor.as_mut())
+                {
+                    Monitor::empty_pipes([&mut *monitor]);
+                    let from = self.backlogs.get(&name).map_or(0, |it| it.written.len().saturating_sub(it.taken.len()));
+                    news.entry(name).or_default().extend(monitor.copy(index, from));
+                }
+            }
+        }
+        (!news.is_empty()).then(|| news.into_iter().collect())
+    }
+}
