@@ -25,8 +25,8 @@ const RECORDED_IN_A_ROW: u64 = 64;
 /// How often a thread that waits looks again, and after how many looks it asks whether the awaited call can still come.
 const PAUSE: futex::Timespec = futex::Timespec { tv_sec: 0, tv_nsec: 1_000_000 };
 const LOOKS: u32 = 2000;
-/// After so many, a start of a child doubts that another will come, though some thread is at work.
-const LOOKS_OF_A_START: u32 = 5 * LOOKS;
+/// After so many it doubts that call's hint, though some thread is at work.
+const LOOKS_FOR_A_HINT: u32 = 5 * LOOKS;
 
 /// Counts calls too. It is a futex, on which threads wait for their call's place.
 static CHANGES: AtomicU32 = AtomicU32::new(0);
@@ -44,16 +44,15 @@ pub struct FileCall {
 }
 
 impl FileCall {
-    /// The start of a child, which `task` tells from other threads' starts.
-    pub fn start(task: u32) -> FileCall {
-        let action = u64::from(task) << u32::BITS;
-        FileCall { file: action, action, is_write: false }
+    /// Tells it from others of its kind by a hash of something that mostly repeats, such as a child's command.
+    pub fn with_hint(self, hint: u32) -> FileCall {
+        FileCall { action: u64::from(hint) << u32::BITS | u64::from(self.action as u32), ..self }
     }
-}
 
-/// Whether it is that of a [`FileCall::start`], or 0, as for a start by a thread that uses MPI.
-fn may_be_start(action: u64) -> bool {
-    action as u32 == 0
+    /// Whether the action is its own, but for any hint.
+    fn is_like(self, action: u64) -> bool {
+        action as u32 == self.action as u32
+    }
 }
 
 /// Zero for the threads whose outcomes are recorded. For any other, the file that it uses.
@@ -71,9 +70,8 @@ pub(crate) struct FileOrder {
     /// The calls to come, by number, whose records the replay has passed; and those further on, once they have been sought.
     passed: BTreeMap<u64, (u64, Source)>,
     ahead: Option<BTreeMap<u64, (u64, Source)>>,
-    /// This replay has waited in vain, as when a command holds the time. So any start may take another's place, and
-    /// makes the same requests there.
-    are_starts_alike: bool,
+    /// This replay has waited in vain, as when a command holds the time.
+    ignores_hints: bool,
 }
 
 fn decode(record: Record) -> (u64, (u64, Source)) {
@@ -87,11 +85,11 @@ impl FileOrder {
     }
 
     pub fn after_restore(&mut self) {
-        (self.ahead, self.are_starts_alike) = (None, false);
+        (self.ahead, self.ignores_hints) = (None, false);
     }
 
     fn is_same(&self, recorded: u64, call: FileCall) -> bool {
-        recorded == call.action || self.are_starts_alike && may_be_start(recorded) && may_be_start(call.action)
+        recorded == call.action || self.ignores_hints && call.is_like(recorded)
     }
 
     /// Whether this call has a place further on, and a child lives, after whose end a thread may make the next.
@@ -208,8 +206,10 @@ fn until<T>(mut attempt: impl FnMut(bool) -> Result<T, FileCall>) -> T {
         (looks, found_stuck) = if CHANGES.load(SeqCst) == seen { (looks + 1, found_stuck) } else { (1, 0) };
         if looks % LOOKS == 0 {
             found_stuck += u32::from(deadlock::all_others_wait(&[&CHANGES]));
-            let (order, is_late) = (&mut visit().file_order, looks >= LOOKS_OF_A_START && may_be_start(call.action));
-            order.are_starts_alike |= found_stuck > 0 || is_late && !order.is_worth_waiting(call);
+            let mut runtime = visit();
+            let is_like = runtime.next_file_call().is_some_and(|(action, _)| call.is_like(action));
+            let is_late = found_stuck > 0 || looks >= LOOKS_FOR_A_HINT && !runtime.file_order.is_worth_waiting(call);
+            runtime.file_order.ignores_hints |= is_like && is_late;
         }
         if released != 0 {
             hooks::run(|hooks| (hooks.after_blocking)(released));

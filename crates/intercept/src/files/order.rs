@@ -24,9 +24,12 @@ pub(super) fn enter_for_input() -> Option<Entered> {
     enter_to(|_| FileCall { file: hash("stdin"), action: hash("stdin"), is_write: false })
 }
 
-/// To pass a child's output on to the file at `path`, or else to close that. Threads that each have a child differ by this.
-pub(super) fn enter_for_child(path: Option<&[u8]>, is_write: bool) -> Option<Entered> {
-    enter_to(|_| FileCall { file: hash(path), action: hash((path, "child", is_write)), is_write })
+/// To pass a child's `bytes` on to the file at `path`, or else to close that. Threads that each have a child differ by these.
+pub(super) fn enter_for_child(path: Option<&[u8]>, bytes: Option<&[u8]>) -> Option<Entered> {
+    let is_write = bytes.is_some();
+    let call = FileCall { file: hash(path), action: hash((path, "child", is_write)), is_write };
+    let start = bytes.filter(|_| is_other_thread()).map(|bytes| (bytes.len(), &bytes[..bytes.len().min(HASHED_MAX)]));
+    enter_to(|_| call.with_hint(hash(start) as u32))
 }
 
 /// To start a child. A thread without MPI is known by its `command`, as far as that is known, and by the files that it has opened.
@@ -39,7 +42,8 @@ pub(super) fn enter_for_start(command: impl FnOnce() -> Vec<u8>) -> Option<Enter
         let own = files.descriptors.iter().filter(|(_, description)| description.borrow().opener == this_thread());
         // Timing decides their numbers.
         let paths = BTreeSet::from_iter(own.filter_map(|(number, _)| files.path_of(*number)));
-        FileCall::start(hash((&command, paths)) as u32)
+        let task = hash((&command, paths));
+        FileCall { file: task, action: 0, is_write: false }.with_hint(task as u32)
     })
 }
 

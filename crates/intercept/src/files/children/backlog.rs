@@ -71,7 +71,7 @@ pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
 /// For the child's own thread, with the next of its bytes.
 pub(super) fn write(name: Option<Name>, destination: &Destination, bytes: &[u8]) {
     let Some(name) = name else { return destination.write(bytes) };
-    let Some(mut files) = destination.enter(true) else { return };
+    let Some(mut files) = destination.enter(Some(bytes)) else { return };
     let skipped = with_children(|children| {
         let Some(mut backlog) = children.backlogs.remove(&name) else { return Some(0) };
         let length = backlog.written.len().min(bytes.len());

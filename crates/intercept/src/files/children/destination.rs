@@ -118,9 +118,9 @@ impl Destination {
         self.file().map_or_else(|| format!("descriptor {}", self.numbers[0]), |(path, _)| shown(path).to_string())
     }
 
-    /// The files, to write this one or else to close it.
-    pub fn enter(&self, is_write: bool) -> Option<Entered> {
-        enter_for_child(self.file().map(|(path, _)| path), is_write)
+    /// The files, to write these bytes to this one or else to close it.
+    pub fn enter(&self, bytes: Option<&[u8]>) -> Option<Entered> {
+        enter_for_child(self.file().map(|(path, _)| path), bytes)
     }
 
     /// Stops the job if it is not to be found any more.
@@ -130,7 +130,7 @@ impl Destination {
                 borrowed(self.numbers[0]).map(|stream| _ = write_all(stream, bytes))
             }
             Target::Stream(..) => self.open_stream().map(|stream| _ = write_all(stream, bytes)),
-            Target::File(..) => self.enter(true).map_or(Ok(()), |mut files| self.write_file(&mut files, bytes)),
+            Target::File(..) => self.enter(Some(bytes)).map_or(Ok(()), |mut files| self.write_file(&mut files, bytes)),
         };
         written.unwrap_or_else(|_| self.give_up());
     }

@@ -110,7 +110,7 @@ fn pass_on(outputs: Vec<Output>) {
             backlog::write(name, &destination, &bytes);
         }
         if !is_open && is_closed((key, index)) {
-            destination.enter(false).iter_mut().for_each(|files| files.release((key, index)));
+            destination.enter(None).iter_mut().for_each(|files| files.release((key, index)));
         }
     }
 }
