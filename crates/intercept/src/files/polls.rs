@@ -113,7 +113,7 @@ interpose! {
     fn poll(list: *mut pollfd, count: nfds_t, timeout: c_int) -> c_int = |real| {
         let entries = || (0..count as usize).map(|index| &mut *list.add(index));
         if entries().any(|entry| is_transcribed(entry.fd)) {
-            let places = |_| vec![(list as usize, count as usize * size_of::<pollfd>())];
+            let places = |_| entries().map(|entry| (&raw mut entry.revents as usize, size_of_val(&entry.revents))).collect();
             return returned(observe_call((libc::SYS_poll, 0), places, || as_result(real(list, count, timeout)))) as c_int;
         }
         let left = if timeout < 0 { i64::MAX } else { i64::from(timeout) * 1000 };

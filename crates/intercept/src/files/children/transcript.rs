@@ -22,6 +22,8 @@ pub(super) struct Transcript {
     pub thread: usize,
     /// On a replay, the processes that have ended at once in the children's places. They bar snapshots as those did.
     pub stand_ins: Vec<pid_t>,
+    /// On a replay, whether a pipe has had another number than at first, as happens where other threads open files.
+    is_renumbered: bool,
     state: State,
 }
 
@@ -34,7 +36,7 @@ enum State {
 impl Transcript {
     pub fn begin(key: u64, is_whole: bool) -> Transcript {
         let state = if is_whole { State::Writing { key, entries: Vec::new(), size: 0 } } else { State::GivenUp };
-        Transcript { thread: this_thread(), stand_ins: Vec::new(), state }
+        Transcript { thread: this_thread(), stand_ins: Vec::new(), is_renumbered: false, state }
     }
 
     pub fn read(record: &[u8]) -> Transcript {
@@ -61,7 +63,12 @@ impl Transcript {
     /// None unless this is a replay, and then none within if that has made another call than the first run.
     pub fn replay(&mut self, call: c_long, argument: c_int) -> Option<Option<Observation>> {
         let (true, State::Reading(entries)) = (self.is_replay(), &mut self.state) else { return None };
-        let next = entries.pop_front().filter(|entry| (entry.0, entry.1) == (call, argument));
+        let next = entries.pop_front().filter(|(recorded, number, _, bytes)| {
+            self.is_renumbered |= *number != argument;
+            // For these only the number tells which pipe is meant. For the others the program's order of calls does.
+            let needs_number = call == libc::SYS_select || call == libc::SYS_splice && !bytes.is_empty();
+            *recorded == call && (!self.is_renumbered || holdfast_rank::has_started_threads() && !needs_number)
+        });
         Some(next.map(|(_, _, result, bytes)| {
             (usize::try_from(result).map_err(|_| Errno::from_raw_os_error(-result as i32)), bytes)
         }))
