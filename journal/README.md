@@ -336,6 +336,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M580: another thread's `getcwd` stopped a replay](m580-threads-getcwd.md)
 - [M581: `..` did not lead out of a removed working directory](m581-removed-working-directory.md)
 - [M640: a rank's child died if it was linked against MPI](m640-child-linked-to-mpi.md)
+- [M630: a replay of a child stopped the job where threads open files](m630-renumbered-descriptors.md)
 
 **Hangs and needless halts**
 

@@ -12,5 +12,12 @@
 
 **Attacked** with a pool of four threads and 40 such children. Two replays of eight stopped, and five of five with an older build.
 
-**Open.** All starts still look alike. In a replay one thread may take another's place in the order, and then wait for a call that comes only after that one's start. The job stops
-(`threads-starts-stop-replay.py`, expected to fail). A fork does not show which task it is for, and the thread's last file does not either, since that may be of its task before.
+**Second fix.** All starts still looked alike, so one thread took another's place in the order, and then waited for a call that comes only after that one's start. So did all children's writes to one file.
+A call of a thread without MPI now carries a hint (`rank/src/file_order.rs`): for a write its first bytes, and for a start the files that the thread has opened and still has, and the command.
+That is known for `posix_spawn` and `popen`, and is read from the frame of Python's `subprocess` at a `vfork`. A command may hold the time, so a replay that waits in vain gives the hints up, and goes on as before.
+
+The tests are `threads-starts-stop-replay.py` and `threads-children-share-log.py`. The cost is that such a replay stands still once, for 2 s, or for 10 s if some thread is at work or wakes on a timer.
+It was attacked with pools of four threads and 24 or 40 children that write their own files, a common log or pipes, or read files, with the kill at a random point. That found [M630](m630-renumbered-descriptors.md).
+
+**Open.** Tasks that begin with the same command, or with a plain `fork`, and open their files only afterwards (`same-commands-stop-replay.py`, expected to fail). Nothing at such a start shows which task it is for.
+The thread's last call does not either, since that may be of its task before.

@@ -18,15 +18,21 @@ while its child does finds the child's lines after its own. If a handler of `SIG
 **Cost.** A fork does not show which descriptors the child will use, so each start copies every such file, Fortran's scratch files too. It also asks the launcher once or twice about each file that is open for reading.
 While a child has a file for writing, and once afterwards, each call on it takes about 0.3 ms more and makes a determinant, of a new kind. A child that runs again must repeat the bytes that have so been written, or the job stops.
 
+**Second fix** (`children/backlog.rs`). Calls of other threads, of a thread without MPI, and under another name still overtook the child. Such a call now writes a copy of what has come so far, and records those bytes by its own number.
+So a replay waits for no child, and the child's own thread makes the same calls as before; it only leaves out what has been written. Other names are found by `stat` on the rank's machine.
+The tests are `thread-overtakes-childs-write.py` and `childs-writes-are-overtaken.py`. The cost is a record for each such call while the child has the file, and those bytes are in the determinant log and twice in the rank's memory.
+A child that runs again must repeat them, or the job stops. Once any child has had a file to write, each call on a job's file makes two more system calls.
+
 **Open.**
 
 - A larger file ends the job (`child-misses-huge-nameless-input.py`). A copy of any size would exhaust the memory of a rank whose child never reads it.
-- Other ranks, other threads, and a `stat` under another name do not make the rank pass its child's writes on (`thread-overtakes-childs-write.py`). For threads the determinants would not repeat, and for ranks each send would need one.
+- Other ranks do not make the rank pass its child's writes on, and a command or child does so only if the thread that uses MPI starts both. Those may read any file, so all children's writes would be due, which is what failed below.
 
 **What failed.** Passing the writes on before each message. Another rank then found them, also in a replay (`rank-misses-others-childs-write.py`, expected to fail), and a barrier beside such a child took 536 µs instead of 18.
 But a child that logs times or loads beside its rank then had its first lines in the file at once, and could not repeat them. So any loss of that rank stopped the job, which now goes on. That is far more common, and the change was undone.
 Recording the bytes instead would splice the output of two runs.
 
-**Rejected.** Records by key in place of determinants, which would cost nothing while the child is silent. A replay cannot tell from a missing one whether it has passed the end of its log.
+**Rejected.** No record while the child is silent. A replay could not tell from a missing one whether it has passed the end of its log.
 
 **Attacked** with two ranks that each share a log with 50 children, take turns with them across a barrier, and rename the log half way. After four kills among frequent checkpoints the logs were those of MPICH.
+The second fix was attacked with threads that write or read in turns with a child, or race it, and with a link to the log, under one or two kills each; and with a child that had written 300 MiB. The logs were those of MPICH.

@@ -242,6 +242,40 @@ def children_of_threads():
         yield list(pool.map(convert, ["ran", "log"], ["&&", "||"]))
 
 
+def log_of_threads_children():
+    """Likewise, but they share a file."""
+    def convert(name, when):
+        return subprocess.run(f"test -e holding {when} sleep 1; echo {name}", shell=True, stdout=log).returncode
+    with open("log", "w") as log, ThreadPoolExecutor(2) as pool:
+        yield list(pool.map(convert, "ab", ["&&", "||"]))
+
+
+def log_in_turns():
+    """A child and its rank take turns, and the rank looks under another name, or writes from another thread."""
+    def talk(after_line):
+        child = Popen(["sh", "-c", "echo a; echo >&2; read _; echo b"], stdin=PIPE, stdout=log, stderr=PIPE)
+        child.stderr.read(1)
+        return after_line(), child.communicate(b"\n") and child.returncode
+    with open("log", "wb", buffering=0) as log, ThreadPoolExecutor(1) as pool:
+        os.symlink("log", "latest")
+        yield talk(lambda: os.stat("latest").st_size)
+        yield talk(lambda: pool.submit(log.write, b"A\n").result())
+        yield pool.submit(talk, lambda: log.write(b"B\n")).result()
+
+
+def renumbered():
+    """Another thread has more descriptors at first than in a replay."""
+    def open_more():
+        return [os.pipe() for _ in range(2 * subprocess.run(["test", "-e", "holding"]).returncode)]
+    write("first", "1"), write("second", "22")
+    with ThreadPoolExecutor(1) as pool:
+        more = pool.submit(open_more).result()
+        with open("first") as first:
+            pool.submit(lambda: [os.close(end) for pipe in more[:1] for end in pipe]).result()
+            with open("second"):
+                yield subprocess.run(shell("once", "cat; echo error >&2"), stdin=first, capture_output=True, text=True).stderr
+
+
 def signalled():
     signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGRTMIN])
     if (child := os.fork()) == 0:

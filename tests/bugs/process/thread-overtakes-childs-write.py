@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M53. Expected to fail.
+# Bug M53.
 """A child's line must precede what any thread of its rank writes afterwards. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

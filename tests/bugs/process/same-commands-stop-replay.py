@@ -1,0 +1,36 @@
+#!/usr/bin/env python3
+# Bug M420. Expected to fail.
+"""A replay must go on although two threads start the same command in another order, and open their files only afterwards."""
+import sys
+sys.dont_write_bytecode = True
+from harness import *
+
+PROGRAM = """import ctypes, os, subprocess, time
+from concurrent.futures import ThreadPoolExecutor
+mpi = ctypes.CDLL("libmpich.so.12", ctypes.RTLD_GLOBAL)  # import mpi4py
+mpi.MPI_Init(None, None)
+def convert(name, when):
+    subprocess.run(f"sleep 0.2; test -e holding {when} sleep 1", shell=True)
+    subprocess.run("true")
+    with open(name, "w") as file:
+        subprocess.run(["echo", name], stdout=file)
+with ThreadPoolExecutor(2) as pool:
+    list(pool.map(convert, "ab", ["&&", "||"]))
+open("holding", "w").close()
+while os.path.exists("hold"):
+    time.sleep(0.02)
+mpi.MPI_Finalize()
+"""
+
+
+def test(folder):
+    (hold := fresh(folder, "run") / "hold").touch()
+    job = Job(hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", sys.executable, "-c", PROGRAM)
+    job.until("it holds", (job.cwd / "holding").exists)
+    job.kill_rank(0)
+    hold.unlink()
+    found = job.wait(10), *((job.cwd / name).read_text() for name in "ab")
+    return found == (0, "a\n", "b\n"), f"it gave {found}: {job.last_words()}"
+
+
+main(test)
