@@ -270,6 +270,42 @@ These are all the runs that were made, eighteen at a time on twenty saturated co
 
 No real power cuts were made at this commit.
 
+## 2b5e46c
+
+**All eighteen parts held.** `make promise-check`: 515200, 708481, 187322, 979506. Random 367704, aimed 250800, archives 442468, halts 571238, zones 581947, feigned loans 203112, disks 154320 and 534837,
+ledgers 912401 and 122599, consented 702129, without outcomes 847131. The seven programs: 217595 and 978407.
+
+## ceb6635
+
+These are all the runs that were made, up to five at a time on four cores of a busy host. Every seed was fresh. **None gave a wrong answer with code 0, and none showed a new bug.**
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole: 874351, 910012, 563212, 980608 (113 faults) | Held, through one halt after a holder came back with an old disk. 51 of 51 forgeries were noticed. |
+| Random 18419, aimed 692267, archives 11839, zones 882230, without outcomes 807463, halts 930553, consented 842902, disks 774955 and 689307, ledgers 797085 and 130005, feigned loans 531434 | Held. 7 of 8 loans came. |
+| The seven programs, against stock MPICH: 822000 and 413583 | All 13 jobs had the same bytes. |
+| `power/random-cuts.py`: 315771, 154978, 559189, 894604, 723320, 727657 | Held: 252 real power cuts in 42 jobs, and one more after each end |
+| The same in a pool of six, where a copyset's cut leaves survivors, and some jobs have the default checkpoint interval: 197566, 659061 | Held, with no halt: 125 cuts in 25 jobs |
+| Five of the seven programs under 122 real power cuts and 29 restarts: 663320, 775685, 107136, 54975, 325295 | 23 of 25 jobs had the same bytes. **Broken: P40,** once, by the open [L200](l200-command-blocks-attach.md): a cut amid a command made `attach` ask for `--force`. The other is below. Two more jobs got no verdict, since the disks' images had filled the test's memory. |
+| A ring with padded structures and wildcards, under the faults below: 546156, 861521, 310164, 52743, 527915, 187373, 220810, 953014 | 65 of 66 tries held. **One failed by the check's fault;** see below |
+
+The ring is not in this repository. Its stdout and files were compared with computed ones, and most of these faults came with random kills, pauses and restarts of machines.
+
+| Promises | Request or fault |
+| --- | --- |
+| P7, P15, P54 | Three shutdowns of a rank's machine, and five kills of that rank; drains down to two machines, and growth back |
+| P10, P43, P64 | A stdout that nobody reads; no launcher until the output budget is used up; a stopped rank; the sum of `time_spent` |
+| P19 | A copyset off for 50 s, beyond `--wait-for-copies`, and together with the majority |
+| P20, P53, P63 | A full disk at the launcher; logs of 16 MiB; a full archive, and then a restart on a new pool |
+| P27, P50 | A program that sends `rdtsc`, replayed and given to `check`, and a fit one |
+| P41, P42, P49, P58 | `--standby` behind a stopped launcher; the loss of the whole pool during `suspend`; stdin from a file and a pipe through `attach`, with other exit codes than 0 |
+| P46, P62 | The program deleted and overwritten as machines are replaced; a search of all disks for the environment after the end |
+
+**663320.** The test had mounted the machines' disks under `/tmp`, where the job may write. After a command the launcher syncs every such file system, so the cut of a machine was a failed sync at the launcher.
+It named that disk and left with 75, as [operating.md](../docs/operating.md#another-computer) says, and the test did not attach. With the same fault made on purpose, `attach` gave the right bytes. The other seeds had the disks elsewhere.
+
+**527915.** The check demanded a pause within 90 s of blocking stdout. But the ranks had printed only 13 MB of a budget of 64 MiB, and were still going on, so `running` was true. With a budget of 1 MiB the job paused, four times in four.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
