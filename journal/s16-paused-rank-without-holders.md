@@ -16,8 +16,15 @@ a rank was lost for good, although three other machines had had room for its cop
 copy the last saved checkpoint from the machine's [own copy](s11-last-checkpoint.md#the-restart), as they would from a holder (`Tenant::can_repair`).
 `recovery/rank-loses-both-holders-while-another-is-stranded.sh` and two scripts in the simulator's `own_copies` test that.
 
-**What is left.** A machine without room for own copies, of which the job has warned. Its live process could still be copied, but only as a [last checkpoint](s11-last-checkpoint.md), which may depend on
-the stranded rank's lost outcomes and must not be passed on (`recovery/stranded-job-without-room-for-own-copies.sh`).
+**Without room for own copies** there was nothing to copy from. But no checkpoint is begun while a rank is stranded, so the room for the next one is idle. Such a machine now fetches its ranks' saved checkpoints
+into that, if twice their size is free, and gives them up when no rank is stranded any more (`Room::Borrowed`). They serve only new holders: no roll call settles their logs, so a machine that is given up still takes a last checkpoint.
+`recovery/stranded-job-without-room-for-own-copies.sh` lost the job in 7 of 8 timings, and now in none. Of 800 seeds that add restarts, cuts, kills and power cuts, 444 complete where 264 did, and none breaks a promise.
+Three complete only without it. In each a checkpoint that was under way wins or loses its race with the next fault.
+
+**Cost.** While a rank is stranded, such a machine has one more image of each rank that it runs, and one more transfer.
+
+**What is left.** Both holders of such a rank may be destroyed before that transfer, which begins within 10 s (`recovery/holders-are-destroyed-as-a-job-without-room-is-stranded.sh`). Its saved checkpoint is then on no disk.
+Its live process could still be copied, but only as a [last checkpoint](s11-last-checkpoint.md), which may depend on the stranded rank's lost outcomes and must not be passed on.
 
 **Tried and undone:** running such a rank to a snapshot although another is stranded, and saving that alone if it depends only on stable outcomes, as a move does. In the simulator the job then
 survived 3 of 20 timings instead of 2, even with a program that reads no clock and has no wildcards. Where a snapshot falls is itself an outcome, and none becomes stable while a rank is stranded, since no roll call is made.

@@ -18,9 +18,10 @@ No test is known that loses a job so.
 
 **With an old disk** on the rank's own machine the job still waited for good, since that log must not be lent. The cause lay earlier. Nothing becomes stable while a rank is restored from its only
 replica ([S15](s15-log-on-one-disk.md)), but a rank that was read from the archive for the first time was exempt. So roll calls made the holder that rebooted look old. The exemption is gone
-(`Share::has_unreplicated`). Of 200 timings 117 had lost the job, and of 200 with other delays and disks 27; now none does, nor any of 3,000 more with further faults.
+(`Share::has_unreplicated`). Of 200 timings 117 had lost the job, and of 200 with other delays and disks 27; now none does. One of 1,500 with a second burst still did: a rank was read again after a rollback, lost one of three holders, and then the disks of the other two went back.
+So a rank that waits for the archive holds stability up whenever a holder of it is not ready, however many others are.
 
-**Tests.** `a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart` and `…_an_old_disk_and_…` in the simulator's `archives`.
+**Tests.** `a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart` and the three after it, in the simulator's `archives`.
 
 **Cost.** One more list in the ledger's state of a rollback, which changes the format of a snapshot that is taken during one.
 If a rank loses a holder while it is read from the archive, the others' output waits until it has started.

@@ -42,14 +42,23 @@ pub(crate) struct Situation {
     pub replaying: bool,
 }
 
+/// Whether the disk can take copies of the machine's own ranks, beside those that it holds.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(crate) enum Room {
+    #[default]
+    Lacking,
+    /// No checkpoint is begun while a rank is stranded, so until that is over they have the room of the next one.
+    Borrowed,
+    Enough,
+}
+
 #[derive(Default)]
 pub(crate) struct Quota {
     /// What the logs may hold, in memory and on disk, before the limit is raised.
     pub capacity: u64,
     /// The memory that the logs can have touched by now, at a cost that does not show.
     pub warm: u64,
-    /// The disk can take copies of the machine's own ranks, beside those that it holds.
-    pub has_room_for_own: bool,
+    pub room_for_own: Room,
     pub is_computing: bool,
     pub is_backlogged: bool,
     pub awaited_transfer: Option<u64>,
@@ -141,7 +150,12 @@ impl Quota {
             (rest - RESERVE.min(rest / 8)) / need.sharers
         };
         let own = need.for_own_copies(&space, usable);
-        self.has_room_for_own = own.is_some();
+        let can_borrow = self.room_for_own != Room::Lacking || space.free >= need.checkpoints / COPIES as u64;
+        self.room_for_own = match own {
+            Some(_) => Room::Enough,
+            None if can_borrow && !context.job.stranded.is_empty() => Room::Borrowed,
+            None => Room::Lacking,
+        };
         let (own, limit) = (own.unwrap_or(0), space.log_disk);
         let limit = if space.is_limited { limit - own / need.sharers } else { limit };
         let on_disk = limit.min(for_logs((need.checkpoints + own) * 9 / 8));
@@ -170,7 +184,7 @@ impl Quota {
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);
         if usable < need.checkpoints + u64::from(on_disk == 0 && space.log_disk > 0) {
             self.warn(context, &need, usable, space.log_disk);
-        } else if !self.has_room_for_own && !self.has_warned_of_own && context.job.image_bytes > 0 {
+        } else if self.room_for_own != Room::Enough && !self.has_warned_of_own && context.job.image_bytes > 0 {
             self.warn_of_own_copies(context, &need, usable);
         }
     }

@@ -12,6 +12,7 @@ use crate::journal::Journal;
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
 use crate::pool::JobDecree;
+use crate::quota::Room;
 
 /// Stands for the generation of a checkpoint that goes alone, which no commit names.
 const ALONE: Generation = Generation::MAX;
@@ -47,6 +48,9 @@ pub(super) struct OwnCopy {
     ticket: u64,
     /// Set while it waits to fetch again. No seal waits for it meanwhile.
     retry_at: Option<Millis>,
+    /// It is in [`Room::Borrowed`], and has only the saved checkpoint, for new holders to copy. No roll call has settled
+    /// its log, so no restore is offered it.
+    is_borrowed: bool,
     /// The rank did not run here: its copy was handed off (`hints.rs`), by this machine unless that was before a restart.
     pub is_hint: bool,
     pub handed_by: Option<MachineId>,
@@ -63,19 +67,20 @@ impl OwnCopy {
 }
 
 impl Keep {
-    /// Brings the copies in line with the ranks that run here. There are none of those unless the disk `has_room`.
+    /// Brings the copies in line with the ranks that run here. There are none of those unless the disk has `room`.
     pub fn follow_originals<'a>(
         &mut self,
         context: &Context,
         storage: &mut dyn Storage,
-        has_room: bool,
+        room: Room,
         originals: impl Iterator<Item = Original<'a>>,
     ) {
-        let has_room = has_room && context.now >= self.own_room_at && !context.members.has_full_disk(context.me);
+        let has_room =
+            room != Room::Lacking && context.now >= self.own_room_at && !context.members.has_full_disk(context.me);
         self.own_copies.values_mut().for_each(|copy| copy.estate.following = false);
         for original in originals {
             if has_room && !self.holds(original.rank) {
-                self.follow_original(context, storage, original);
+                self.follow_original(context, storage, original, room);
             } else {
                 self.reshaped |= self.own_copies.remove(&original.rank).is_some();
             }
@@ -94,13 +99,15 @@ impl Keep {
         self.reshaped |= self.own_copies.len() != before;
     }
 
-    fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original) {
+    fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original, room: Room) {
         let Original { rank, epoch, journal, base, source, is_overdue, image, sealing } = original;
         let copy = self.own_copies.entry(rank).or_default();
         if copy.epoch != Some(epoch) {
             let estate = Estate { journal: journal.clone(), ..Estate::default() };
             (*copy, self.reshaped) = (OwnCopy { estate, epoch: Some(epoch), ..OwnCopy::default() }, true);
         }
+        copy.is_borrowed = room == Room::Borrowed;
+        let (image, sealing) = if copy.is_borrowed { (None, None) } else { (image, sealing) };
         let estate = &mut copy.estate;
         estate.following = true;
         journal.piece_after(Some(estate.journal.tip())).into_iter().for_each(|piece| estate.journal.extend(piece));
@@ -136,7 +143,8 @@ impl Keep {
 
     /// Whether a checkpoint is on its way to this machine's own copy, and must not be called sealed yet.
     pub fn awaits_own_copy(&self, rank: Rank, manifest: &Manifest) -> bool {
-        self.own_copies.get(&rank).filter(|copy| copy.retry_at.is_none() && self.can_write()).is_some_and(|copy| {
+        let copy = self.own_copies.get(&rank).filter(|copy| copy.retry_at.is_none() && !copy.is_borrowed);
+        copy.filter(|_| self.can_write()).is_some_and(|copy| {
             let is_there = copy.estate.checkpoints.provisional.as_ref().is_some_and(|(_, it)| it == manifest);
             !is_there || !self.is_durable(copy.ticket) || !self.has_parcels(manifest)
         })
@@ -159,7 +167,8 @@ impl Keep {
 
     /// The checkpoint of an own copy that a restore could use, if any.
     pub(super) fn own_checkpoint(&self, context: &Context, rank: Rank) -> Option<&Manifest> {
-        let Estate { checkpoints, journal, settled, relied_on, .. } = &self.own_copies.get(&rank)?.estate;
+        let copy = self.own_copies.get(&rank).filter(|copy| !copy.is_borrowed)?;
+        let Estate { checkpoints, journal, settled, relied_on, .. } = &copy.estate;
         let alone = checkpoints.provisional.iter().filter(|(of, _)| *of == ALONE).map(|(_, manifest)| manifest);
         alone.chain([&checkpoints.usable]).find(|manifest| {
             let is_current = manifest.generation >= context.job.saved_generation(rank)

@@ -51,11 +51,13 @@ impl Share {
         self.restores.keys().any(|rank| context.post(*rank).sources(context.members).all(is_full))
     }
 
-    /// Whether a rank that is being restored here has one replica of its log, and gives it to another once it has started.
+    /// Whether a rank that is being restored here gives its log to a new holder once it has started, and until then has one
+    /// replica of it, or waits for the archive, which may take hours.
     fn has_unreplicated(&self, context: &Context) -> bool {
-        let mut posts = self.restores.keys().map(|rank| context.post(*rank));
-        posts.any(|post| {
-            post.sources(context.members).count() == 1 && post.live_holders(context.members).any(|holder| !holder.ready)
+        self.restores.iter().any(|(rank, restore)| {
+            let post = context.post(*rank);
+            (post.sources(context.members).count() == 1 || restore.reads_archive(context.job))
+                && post.live_holders(context.members).any(|holder| !holder.ready)
         })
     }
 

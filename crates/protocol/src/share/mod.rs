@@ -419,7 +419,7 @@ impl Share {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
         let originals = self.tenants.values().filter(|_| protected).map(|tenant| tenant.original(context));
-        self.keep.follow_originals(context, host, self.quota.has_room_for_own, originals);
+        self.keep.follow_originals(context, host, self.quota.room_for_own, originals);
         self.door.advance(context, host);
         self.advance_caching(context, host);
         self.streams.advance_direct(context, host);

@@ -126,7 +126,7 @@ fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that
     }
 }
 
-/// Bug S590. At this time the rescue falls short for another rank, so it is the global rollback that needs that log.
+/// Bug S590. At this time the rescue falls short for another rank, so all go back.
 #[test]
 fn a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart() {
     assert_outlives_faults_amid_a_slow_restart(DiskFate::Same);
@@ -149,4 +149,45 @@ fn assert_outlives_faults_amid_a_slow_restart(hosts_disk: DiskFate) {
     (scenario.delays.transfer, scenario.jobs[0].program.rounds) = (8_000, 150);
 
     assert_eq!(holdfast_sim::run(&scenario, false).violation, None);
+}
+
+/// A job that syncs is restarted from a slow archive. A holder of `rank` comes back with an old disk, and at `burst_at` the
+/// rank's machine reboots while the other holder is destroyed.
+fn slow_restart(seed: u64, rank: u32, (reboot_at, lasting): (u64, u64), burst_at: u64) -> Scenario {
+    let restarted = |delay| When::After { mark: RESTARTED, count: 1, delay };
+    let burst = vec![Restart(HostOf(rank), DiskFate::Same, 2_000), Destroy(HolderOf(rank, 0))];
+    let mut scenario = Scenario { limits_wait: false, calm_at: 30_000, ..Scenario::plain(seed, 6, 6) }
+        .with(When::After { mark: "a generation is archived", count: 1, delay: 20 }, Cancel(0))
+        .with(restarted(reboot_at), Restart(HolderOf(rank, 0), DiskFate::Old, lasting))
+        .with(restarted(burst_at), Burst(burst));
+    (scenario.archived, scenario.sync_determinants) = (true, true);
+    (scenario.delays.transfer, scenario.jobs[0].program.rounds) = (8_000, 150);
+    scenario
+}
+
+fn assert_needs_one_restart(scenario: &Scenario) {
+    let outcome = holdfast_sim::run(scenario, false);
+    assert_eq!((outcome.violation, outcome.marks.get(RESTARTED)), (None, Some(&1)));
+}
+
+/// Bug S590. Both holders are of no use, and the rescue falls short for another rank.
+#[test]
+fn a_global_rollback_borrows_the_log_that_a_ranks_machine_has_synced() {
+    let mut scenario = slow_restart(89, 0, (1_105, 3_168), 3_273);
+    (scenario.jobs[0].program.clock_rate, scenario.jobs[0].program.wildcard_rate) = (60, 60);
+    assert_needs_one_restart(&scenario);
+}
+
+/// Bug S590. After the rollback a rank is read from the archive again, loses a holder, and then two more disks go back.
+#[test]
+fn nothing_becomes_stable_while_a_rank_that_waits_for_the_archive_lacks_a_holder() {
+    let after = |mark, delay| When::After { mark, count: 1, delay };
+    let borrowing = |delay| after("ranks wait while their holders borrow journals", delay);
+    let old = |target, lasting| Restart(target, DiskFate::Old, lasting);
+    let burst = vec![old(HostOf(5), 3_834), old(HolderOf(5, 0), 1_028), Restart(HolderOf(5, 1), DiskFate::Same, 2_175)];
+    let scenario = Scenario { calm_at: 120_000, ..slow_restart(15, 3, (1_109, 2_642), 2_751) }
+        .with(borrowing(0), Isolate { targets: vec![Marked], outwards: true, inwards: true, lasting: 1_257 })
+        .with(borrowing(775), Pause(HolderOf(3, 0), 1_650))
+        .with(after("decree Revive", 3_945), Burst(burst));
+    assert_needs_one_restart(&scenario);
 }
