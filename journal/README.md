@@ -337,6 +337,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M581: `..` did not lead out of a removed working directory](m581-removed-working-directory.md)
 - [M640: a rank's child died if it was linked against MPI](m640-child-linked-to-mpi.md)
 - [M630: a replay of a child stopped the job where threads open files](m630-renumbered-descriptors.md)
+- [M631: a child that was forked late in its rank's exit took itself for the rank](m631-fork-at-exit.md)
 
 **Hangs and needless halts**
 

@@ -93,6 +93,18 @@ fn this_thread() -> usize {
     unsafe { libc::pthread_self() as usize }
 }
 
+type ForkHandler = Option<extern "C" fn()>;
+
+unsafe extern "C" {
+    /// `pthread_atfork` passes its caller's library, whose handlers `exit` drops while the program may still fork.
+    fn __register_atfork(
+        before: ForkHandler,
+        parent: ForkHandler,
+        child: ForkHandler,
+        library: *const u8,
+    ) -> libc::c_int;
+}
+
 extern "C" fn detach_forked_child() {
     SHARED.attached.store(false, Release);
 }
@@ -165,7 +177,7 @@ fn join() -> World {
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
     unsafe {
         *SHARED.runtime.get() = Some(runtime);
-        libc::pthread_atfork(None, None, Some(detach_forked_child));
+        __register_atfork(None, None, Some(detach_forked_child), std::ptr::null());
     }
     SHARED.thread.store(this_thread(), Relaxed);
     SHARED.attached.store(true, Release);
