@@ -4,6 +4,7 @@
 //! child, and the child's own thread makes the same calls as ever. It only leaves out what has been written.
 
 use holdfast_files::wire::{FileId, frame, script};
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -72,23 +73,25 @@ pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
 pub(super) fn write(name: Option<Name>, destination: &Destination, bytes: &[u8]) {
     let Some(name) = name else { return destination.write(bytes) };
     let Some(mut files) = destination.enter(Some(bytes)) else { return };
-    let skipped = with_children(|children| {
-        let Some(mut backlog) = children.backlogs.remove(&name) else { return Some(0) };
-        let length = backlog.written.len().min(bytes.len());
-        let is_same = backlog.written.drain(..length).as_slice() == &bytes[..length];
-        backlog.taken = Vec::new();
-        children.backlogs.extend((!backlog.written.is_empty()).then_some((name, backlog)));
-        is_same.then_some(length)
+    let rest = with_children(|children| {
+        let Some(mut backlog) = children.backlogs.remove(&name) else { return Some(Cow::from(bytes)) };
+        // Another thread may have collected the child meanwhile, and come first with later bytes.
+        let is_noted = backlog.taken.len() >= bytes.len();
+        let next = if is_noted { backlog.taken.drain(..bytes.len()).collect() } else { Cow::from(bytes) };
+        let length = backlog.written.len().min(next.len());
+        let is_same = backlog.written.drain(..length).as_slice() == &next[..length];
+        let is_spent = backlog.written.is_empty() && backlog.taken.is_empty();
+        children.backlogs.extend((!is_spent).then_some((name, backlog)));
+        is_same.then(|| if length == 0 { next } else { next[length..].to_vec().into() })
     });
-    let write = |rest: &[u8]| if rest.is_empty() { Ok(()) } else { destination.write_file(&mut files, rest) };
-    let written = skipped.map(|length| &bytes[length..]).map(write);
+    let written = rest.map(|rest| if rest.is_empty() { Ok(()) } else { destination.write_file(&mut files, &rest) });
     drop(files);
     written.unwrap_or_else(|| diverged()).unwrap_or_else(|_| destination.give_up());
 }
 
-/// For when all output has been passed on.
+/// For the exit, when all output has been passed on but what other threads have taken.
 pub(super) fn check_none_left() {
-    if with_children(|children| children.backlogs.values().any(|it| !it.written.is_empty())) {
+    if with_children(|children| children.backlogs.values().any(|it| it.written.len() > it.taken.len())) {
         diverged();
     }
 }
@@ -124,7 +127,7 @@ impl Children {
     /// Keeps bytes that are on their way to [`write`] within other threads' reach.
     pub(super) fn note_taken(&mut self, name: Option<Name>, bytes: &[u8]) {
         if let Some(name) = name.filter(|_| !bytes.is_empty() && holdfast_rank::has_started_threads()) {
-            self.backlog(name).into_iter().for_each(|it| it.taken = bytes.into());
+            self.backlog(name).into_iter().for_each(|it| it.taken.extend(bytes));
         }
     }
 

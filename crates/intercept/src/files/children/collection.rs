@@ -6,7 +6,8 @@ use std::mem::take;
 use super::destination::Destination;
 use super::monitor::Monitor;
 use super::{
-    Child, backlog, close_ended, decoy, end_transcript_if_last, note_other_channel, observe, with_children, writes,
+    Child, Children, backlog, close_ended, decoy, end_transcript_if_last, note_other_channel, observe, with_children,
+    writes,
 };
 use crate::files::this_thread;
 
@@ -21,8 +22,7 @@ pub(super) fn collect(pid: pid_t) {
         child.pid = None;
         let mut child =
             Child { destinations, unfinished: Vec::new(), monitor, updates: take(&mut child.updates), ..*child };
-        let gathered = child.take_output();
-        gathered.iter().enumerate().for_each(|(index, bytes)| children.note_taken(child.name_of(index), bytes));
+        let gathered = child.take_output(children);
         Some((child, gathered))
     });
     if let Some((mut child, gathered)) = found {
@@ -62,12 +62,14 @@ impl Child {
         }
     }
 
-    fn take_output(&mut self) -> Vec<Vec<u8>> {
-        self.monitor.as_mut().map(Monitor::take_output).unwrap_or_default()
+    fn take_output(&mut self, children: &mut Children) -> Vec<Vec<u8>> {
+        let gathered = self.monitor.as_mut().map(Monitor::take_output).unwrap_or_default();
+        gathered.iter().enumerate().for_each(|(index, bytes)| children.note_taken(self.name_of(index), bytes));
+        gathered
     }
 
     pub(super) fn pass_on_output(&mut self) {
-        let gathered = self.take_output();
+        let gathered = with_children(|children| self.take_output(children));
         self.pass_on(gathered);
     }
 

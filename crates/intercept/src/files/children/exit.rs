@@ -68,10 +68,13 @@ fn leave(end: End) -> bool {
     if is_entered() || !has_started() {
         return true;
     }
+    // Not amid another thread's call, which may be passing their writes on.
+    let files = enter_out_of_turn();
     let mut all = with_children(|children| {
         children.transcript = None;
         std::mem::take(&mut children.all)
     });
+    drop(files);
     let updates = Vec::from_iter(all.iter_mut().flat_map(|child| child.updates.drain(..)));
     all.retain(|child| child.monitor.is_some());
     if end != End::Exec {
