@@ -29,6 +29,8 @@ const LAPSE: Duration = Duration::from_millis(2800);
 const HEDGE_AFTER: Duration = Duration::from_millis(250);
 /// A change of leader fails writes too, but not for so long.
 const REFUSED_FOR: Duration = Duration::from_secs(4);
+/// Reads are answered within [`LAPSE`] meanwhile, so slow disks do not explain this long without a commit.
+const UNCOMMITTED_FOR: Duration = Duration::from_secs(6);
 const RETRY: Duration = Duration::from_millis(20);
 /// For reading or writing the whole log.
 const BULK_LIMIT: Duration = Duration::from_secs(30);
@@ -63,7 +65,7 @@ impl<'a> EtcdLog<'a> {
     pub async fn serve(self) -> Failure {
         let Err(failure) = self.try_serve().await;
         self.worker.set_serving(false);
-        if matches!(failure, Failure::Behind(_) | Failure::Malformed | Failure::Unwritable(_)) {
+        if matches!(failure, Failure::Behind(_) | Failure::Malformed | Failure::Unwritable(_) | Failure::Uncommitted) {
             self.worker.trouble(failure.to_string());
             sleep(PROBE_EVERY).await;
         }
@@ -213,14 +215,27 @@ impl<'a> EtcdLog<'a> {
     async fn append(&self) -> Result<Infallible, Failure> {
         let writer = RandomState::new().hash_one(std::process::id());
         let (mut pending, mut sequence) = (Vec::new(), 0u64);
+        // The log's length, and for how long writes have been tried in vain while it had that.
+        let mut vain = (0, Duration::ZERO);
         loop {
             self.worker.gather(&mut pending).await;
             let (batch, count) = batch::pack(pending.iter().map(|proposal| &proposal.entry));
             let (key, expires) = (format!("{}{writer:016x}-{sequence}", self.batches), pending[0].expires);
             sequence += 1;
+            let (began, length) = (Instant::now(), self.length.get());
             if let Ok(committed) = tokio::time::timeout_at(expires.into(), self.commit(&key, &batch, expires)).await {
                 committed?;
                 pending.drain(..count);
+                vain.1 = Duration::ZERO;
+                continue;
+            }
+            // No more than was meant counts, since this machine may have stood still itself.
+            let waited = expires.saturating_duration_since(began);
+            vain = (length, if vain.0 == length { vain.1 + waited } else { waited });
+            // Heartbeats may pass where entries do not. A seat that served on would hide that nothing is entered.
+            if vain.1 >= UNCOMMITTED_FOR && self.length.get() == length {
+                self.worker.refused_since.set(Some(Instant::now()));
+                return Err(Failure::Uncommitted);
             }
         }
     }

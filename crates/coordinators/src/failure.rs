@@ -14,6 +14,8 @@ pub(crate) enum Failure {
     Interrupted,
     #[error("the coordinators' store refuses every write: {0}")]
     Unwritable(String),
+    #[error("the coordinators' store answers reads, but commits no write")]
+    Uncommitted,
     #[error("the store holds a value that no agent wrote")]
     Malformed,
     #[error(

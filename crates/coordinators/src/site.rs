@@ -26,7 +26,8 @@ pub(crate) async fn follow(worker: &Worker, endpoints: &[String], prefix: &str) 
         };
         tracing::debug!(endpoint, %failure, "left a member of the site's etcd");
         match failure {
-            Failure::Behind(_) | Failure::Unwritable(_) | Failure::Malformed | Failure::Interrupted => {}
+            Failure::Behind(_) | Failure::Unwritable(_) | Failure::Uncommitted | Failure::Malformed => {}
+            Failure::Interrupted => {}
             Failure::Io(error) => worker.trouble(format!("cannot read a certificate for the site's etcd: {error}")),
             Failure::Silence | Failure::Etcd(_) => worker.trouble(format!(
                 "a member of the site's etcd ({}) fails to serve; check its health and the ETCDCTL_ variables",

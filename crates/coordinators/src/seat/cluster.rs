@@ -120,10 +120,15 @@ impl Cluster {
         self.ask(at, SURVEY_LIMIT, async |client| Ok(client.status().await?.leader())).await
     }
 
-    /// Whether that very member answers at its address and follows a leader.
-    pub async fn is_alive(&self, member: &Member) -> bool {
-        let status = self.ask(&member.address, ALIVE_LIMIT, async |client| Ok(client.status().await?)).await;
-        status.is_ok_and(|status| status.leader() != 0 && status.header().is_some_and(|it| it.member_id() == member.id))
+    pub async fn is_leader(&self, at: &Address) -> bool {
+        let status = self.ask(at, SURVEY_LIMIT, async |client| Ok(client.status().await?)).await;
+        status.is_ok_and(|status| status.header().is_some_and(|it| it.member_id() == status.leader()))
+    }
+
+    /// The member that answers at that address and follows a leader.
+    pub async fn member_at(&self, at: &Address) -> Option<MemberId> {
+        let status = self.ask(at, ALIVE_LIMIT, async |client| Ok(client.status().await?)).await;
+        Some(status.ok().filter(|status| status.leader() != 0)?.header()?.member_id())
     }
 
     pub async fn claim(&self, at: &Address, member: MemberId, machine: u64) -> Result<(), Failure> {

@@ -20,6 +20,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::etcd_log::EtcdLog;
+use crate::failure::Failure;
 use crate::orders::{Orders, Origin};
 use crate::worker::Worker;
 use address::Address;
@@ -192,11 +193,12 @@ impl Keeper<'_> {
             exit = exit => exit,
             () = self.await_removal() => Exit::Removed,
             never = self.tend() => match never {},
-            never = self.serve() => match never {},
+            exit = self.serve() => exit,
         }
     }
 
-    async fn serve(&self) -> Infallible {
+    /// Returns if etcd must stop, so that another member is elected.
+    async fn serve(&self) -> Exit {
         let local = Address::local(self.settings.listen);
         let mut began = Instant::now();
         loop {
@@ -206,6 +208,10 @@ impl Keeper<'_> {
                 Err(failure) => failure,
             };
             tracing::trace!(%failure, "the seat does not serve");
+            // It cannot hand over, since that needs an heir with its whole log.
+            if matches!(failure, Failure::Uncommitted) && self.cluster.is_leader(&local).await {
+                return Exit::Failed("it led, and no write was committed".into());
+            }
             if attempt.elapsed() > WAITING_PAUSE_MAX {
                 began = Instant::now();
             }

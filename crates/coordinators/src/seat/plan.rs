@@ -31,6 +31,8 @@ pub(super) struct Situation<'a> {
     pub roster: &'a [Seat],
     pub members: &'a [Member],
     pub alive: &'a [MemberId],
+    /// Those of the living whose disks have come back at another member's address. They vote, and must be replaced.
+    pub moved: &'a [MemberId],
     pub leader: MemberId,
     /// How long the members have stayed as they are.
     pub members_age: Duration,
@@ -96,7 +98,8 @@ impl Situation<'_> {
 
     /// A live voter at a seat's address is kept under any claim: its agent has a new id and is about to adopt it.
     fn is_wanted(&self, member: &Member) -> bool {
-        let adoptable = member.voter && self.is_alive(member);
+        // A leader may lead from another address, if its disk has come back there.
+        let adoptable = member.voter && self.alive.contains(&member.id) && !self.moved.contains(&member.id);
         is_seated(member, self.roster)
             || adoptable && self.roster.iter().any(|seat| Address::of(seat) == member.address)
     }
@@ -128,7 +131,8 @@ mod tests {
 
     fn step(roster: &[Seat], members: &[Member], alive: &[MemberId]) -> Option<Step> {
         let age = Duration::from_secs(1);
-        Situation { roster, members, alive, leader: 1, members_age: age, roster_age: age, leader_age: age }.next_step()
+        Situation { roster, members, alive, moved: &[], leader: 1, members_age: age, roster_age: age, leader_age: age }
+            .next_step()
     }
 
     #[test]
@@ -173,6 +177,7 @@ mod tests {
                 roster: &roster,
                 members: &members,
                 alive,
+                moved: &[],
                 leader,
                 members_age: age,
                 roster_age: age,
@@ -182,6 +187,20 @@ mod tests {
         };
         assert_eq!([1, 2, 3].map(|leader| step(leader, age)), [2, 3, 1].map(|next| Some(Step::HandOver(next))));
         assert_eq!(step(1, Duration::ZERO), None);
+    }
+
+    #[test]
+    fn a_leader_whose_address_another_machine_has_taken_hands_over() {
+        assert_eq!(step(&[seat(11, 1), seat(2, 2), seat(3, 3)], &voters(3), &[2, 3]), Some(Step::HandOver(2)));
+    }
+
+    #[test]
+    fn voters_at_each_others_addresses_count_for_the_majority_and_are_replaced() {
+        let (roster, members, age) = ([seat(1, 1), seat(22, 2), seat(33, 3)], voters(3), Duration::from_secs(1));
+        let (roster, members, alive, moved) = (&roster[..], &members[..], &[1, 2, 3][..], &[2, 3][..]);
+        let (members_age, roster_age, leader_age) = (age, age, age);
+        let situation = Situation { roster, members, alive, moved, leader: 1, members_age, roster_age, leader_age };
+        assert_eq!(situation.next_step(), Some(Step::Remove(2)));
     }
 
     #[test]

@@ -79,11 +79,19 @@ impl Steward {
             return Ok(true);
         }
 
-        let alive = find_alive(cluster, members, &roster).await;
+        let (alive, moved) = find_alive(cluster, members, &roster).await;
         self.invited.retain(|id, _| roster.iter().any(|seat| seat.id == *id));
         roster.sort_by_key(|seat| self.invited.get(&seat.id).copied());
-        let situation =
-            Situation { roster: &roster, members, alive: &alive, leader, members_age, roster_age, leader_age };
+        let situation = Situation {
+            roster: &roster,
+            members,
+            alive: &alive,
+            moved: &moved,
+            leader,
+            members_age,
+            roster_age,
+            leader_age,
+        };
         let Some(step) = situation.next_step() else { return Ok(true) };
         tracing::debug!(?step, "changing the seats");
         match step {
@@ -100,24 +108,28 @@ impl Steward {
     }
 }
 
-/// The members that answer. One that the roster has dropped is most likely dead, so it is not waited out.
-async fn find_alive(cluster: &Cluster, members: &[Member], roster: &[Seat]) -> Vec<MemberId> {
+/// The members that answer, and those of them that do so at another's address. One that the roster has dropped is most
+/// likely dead, so it is not waited out.
+async fn find_alive(cluster: &Cluster, members: &[Member], roster: &[Seat]) -> (Vec<MemberId>, Vec<MemberId>) {
     let is_listed = |member: &Member| roster.iter().any(|seat| Address::of(seat) == member.address);
-    let answers =
-        members.iter().map(|member| async move { (member, member.started && cluster.is_alive(member).await) });
+    let answers = members.iter().map(|member| async move {
+        (member, if member.started { cluster.member_at(&member.address).await } else { None })
+    });
     let mut answers: FuturesUnordered<_> = answers.collect();
-    let (began, mut alive) = (Instant::now(), Vec::new());
+    let (began, mut alive, mut moved) = (Instant::now(), Vec::new(), Vec::new());
     let mut awaited = members.iter().filter(|member| is_listed(member)).count();
     let mut limit = None;
     while let Ok(Some((member, answered))) =
         timeout(limit.map_or(Duration::MAX, |it: Duration| it.saturating_sub(began.elapsed())), answers.next()).await
     {
-        alive.extend(answered.then_some(member.id));
+        let answered = answered.filter(|id| members.iter().any(|it| it.id == *id));
+        moved.extend(answered.filter(|id| *id != member.id));
+        alive.extend(answered.filter(|id| !alive.contains(id)));
         awaited -= usize::from(is_listed(member));
         // Without a majority, the next step depends on the others.
         if awaited == 0 && 2 * alive.len() > members.len() {
             limit.get_or_insert(2 * began.elapsed() + LAST_CALL);
         }
     }
-    alive
+    (alive, moved)
 }
