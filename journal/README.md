@@ -161,6 +161,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L430: a power cut just after a job's end brought its records back](l430-records-return-after-cut.md)
 - [L431: a job that was stopped amid a replay waited 10 s for nothing](l431-abort-amid-replay-waits.md)
 - [L400: `restart` stopped on a set that was taken amid a child that only reads](l400-set-amid-reading-child.md)
+- [L670: sets were called archived that no restart could use](l670-undo-folder-loses-the-job.md)
 - [L510: a restarted job on a local pool was not cancelled by Ctrl-C or SIGTERM](l510-local-restart-ignores-signals.md)
 - [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
 - [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
@@ -368,3 +369,5 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H107: a rank was said to be restored on a machine that was already lost](h107-restored-after-lost.md)
 - [H200: a pause for full coordinators' disks did not name them](h200-full-seats-not-named.md)
 - [H390: the loss of a zone just after that of a seat pauses the job](h390-zone-lost-while-seats-are-refilled.md)
+- [H670: a leader that committed nothing stopped the pool, whose jobs said `running`](h670-leader-commits-nothing.md)
+- [H671: seats that came back at each other's addresses were never replaced](h671-seats-swap-addresses.md)

@@ -17,9 +17,6 @@ use crate::confinement::Confinement;
 use crate::staging::Files;
 use crate::units::parse_duration;
 
-const JOB: &str = "job";
-const FILES: &str = "staged";
-
 #[derive(clap::Args)]
 pub struct ArchiveOptions {
     /// Keep whole sets of checkpoints for `holdfast restart`: in a folder that all machines share, or at s3://BUCKET/PREFIX
@@ -59,7 +56,9 @@ pub fn settled(place: &Place, confinement: &Confinement) -> Result<Place> {
 pub fn begin(spec: &JobSpec, program: &Program, files: &Files) -> Result<()> {
     let Some((terms, folder)) = program.archive.as_ref().zip(UndoFolder::of(program)) else { return Ok(()) };
     ensure!(spec.protect != Protect::None, "under --protect none there are no checkpoints to archive");
-    let kept = folder.write(JOB, &encode(&(spec, program))).and_then(|()| folder.write(FILES, &encode(files)));
+    let kept = folder
+        .write_twice(UndoFolder::JOB, &encode(&(spec, program)))
+        .and_then(|()| folder.write_twice(UndoFolder::FILES, &encode(files)));
     let kept = kept.and_then(|()| folder.set_owner(spec.submitter, terms, &[]));
     let claimed =
         kept.with_context(|| format!("cannot write {}, which a restart needs", folder.0.display())).and_then(|()| {
@@ -73,12 +72,12 @@ pub fn begin(spec: &JobSpec, program: &Program, files: &Files) -> Result<()> {
 
 /// The job as it was first submitted.
 pub fn read_job(folder: &UndoFolder) -> Result<(JobSpec, Program)> {
-    read(folder, JOB)
+    read(folder, UndoFolder::JOB)
 }
 
 /// The files that were staged for it then, for the job of this submitter.
 pub fn read_files(program: &Program, submitter: MachineId) -> Result<Files> {
-    let mut files: Files = read(&UndoFolder::of(program).context("the job has no archive")?, FILES)?;
+    let mut files: Files = read(&UndoFolder::of(program).context("the job has no archive")?, UndoFolder::FILES)?;
     files.iter_mut().for_each(|(file, _)| file.job = submitter);
     Ok(files)
 }

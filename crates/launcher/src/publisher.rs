@@ -90,9 +90,11 @@ impl Publisher {
         self.warn(format!("archiving to {} is delayed, and the job goes on: {why}", self.terms.place));
     }
 
+    /// Also for the undo folder, without which no set is of any use.
     fn await_store(&self) {
         let mut is_told = false;
-        while let Err(error) = Archive::claim(&self.terms.place, &own_settings(), self.terms.id) {
+        let claim = || Archive::claim(&self.terms.place, &own_settings(), self.terms.id);
+        while let Err(error) = claim().and_then(|()| self.folder.check_job()) {
             if !std::mem::replace(&mut is_told, true) {
                 self.warn_of_delay(error);
             }
@@ -101,6 +103,7 @@ impl Publisher {
     }
 
     fn publish(&self, archive: &Archive, mut draft: Draft) -> io::Result<()> {
+        self.folder.check_job()?;
         let (job, generation, place, settings) =
             (draft.job, draft.generation, self.terms.place.clone(), settings_for_machines(&self.terms.place));
         let order = UploadOrder { job, generation, place, settings, set: draft.set, assignment: Assignment::default() };

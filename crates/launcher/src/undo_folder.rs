@@ -5,6 +5,7 @@
 //! owner            the job that last went on from here, and the output that its launchers have not had to print
 //! lock             held by that job's launcher
 //! last             the highest N, so that a lost log is missed
+//! *.copy           a second copy of `job`, `staged` and `last`, since every set needs those
 //! outputs          the files in the job's directory to which its launchers have printed
 //! times            the files that restarts have put back; ranks read a copy beside this folder
 //! unseen           the commands that have changed files while they had no launcher
@@ -40,6 +41,7 @@ use crate::lines::Chunk;
 use crate::{echoes, frames};
 
 pub(crate) const CHECKPOINT: &str = "checkpoint";
+const COPY: &str = "copy";
 const OWNER: &str = "owner";
 const LAST: &str = "last";
 const OUTPUTS: &str = "outputs";
@@ -50,6 +52,11 @@ const TIMES: &str = "times";
 pub struct UndoFolder(pub PathBuf);
 
 impl UndoFolder {
+    /// The name of the job's description.
+    pub const JOB: &str = "job";
+    /// That of its programs and libraries.
+    pub const FILES: &str = "staged";
+
     /// None unless the job has an archive.
     pub fn of(program: &Program) -> Option<UndoFolder> {
         Some(UndoFolder(program.directory.join(format!("{UNDO_PREFIX}{:016x}", program.archive.as_ref()?.id))))
@@ -68,11 +75,27 @@ impl UndoFolder {
         folder.ancestors().take(3).try_for_each(|folder| File::open(folder).map_or(Ok(()), |it| it.sync_all()))
     }
 
-    /// What [`Self::write`] has written.
+    /// The same with a copy, which is never the older of the two.
+    pub fn write_twice(&self, name: &str, contents: &[u8]) -> io::Result<()> {
+        self.write(Path::new(name).with_added_extension(COPY), contents).and_then(|()| self.write(name, contents))
+    }
+
+    /// What either has written.
     pub fn read(&self, name: impl AsRef<Path>) -> io::Result<Vec<u8>> {
+        let read = |path: &Path| {
+            let damaged = || io::Error::new(io::ErrorKind::InvalidData, format!("{} is damaged", path.display()));
+            frames::read(&File::open(path)?, &mut 0)?.ok_or_else(damaged)
+        };
         let path = self.0.join(name);
-        let damaged = || io::Error::new(io::ErrorKind::InvalidData, format!("{} is damaged", path.display()));
-        frames::read(&File::open(&path)?, &mut 0)?.ok_or_else(damaged)
+        read(&path).or_else(|error| read(&path.with_added_extension(COPY)).or(Err(error)))
+    }
+
+    /// Fails if no restart could read what the job runs.
+    pub(crate) fn check_job(&self) -> io::Result<()> {
+        [Self::JOB, Self::FILES].into_iter().try_for_each(|name| {
+            let needed = |error| format!("a restart needs {}: {error}", self.0.join(name).display());
+            self.read(name).map(drop).map_err(|error| io::Error::other(needed(error)))
+        })
     }
 
     /// Where the job of this submitter spools its stdout if it has no records of its own.
@@ -165,7 +188,7 @@ impl UndoFolder {
 
     /// Before the log of this number is used.
     pub(crate) fn set_last_number(&self, number: u64) -> io::Result<()> {
-        self.write(LAST, &encode(&number))
+        self.write_twice(LAST, &encode(&number))
     }
 
     pub(crate) fn log(&self, number: u64) -> PathBuf {
