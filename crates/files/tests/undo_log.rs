@@ -237,3 +237,27 @@ fn a_dry_run_finds_lost_records_and_damaged_copies() {
         assert!(refusal(prefix, contents).contains("damaged"), "{prefix}");
     }
 }
+
+#[test]
+fn a_file_gets_a_checksum_as_it_loses_the_last_of_its_names() {
+    for is_in_later_log in [false, true] {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (work, mut logs) = (root.path(), vec![root.path().join("first")]);
+        fs::write(work.join("a"), "old").and_then(|()| fs::hard_link(work.join("a"), work.join("b"))).unwrap();
+        let mut service = FileService::new(Policy::uniform(Access::Write), || {});
+        service.log_changes(UndoLog::create(&logs[0], &[]).unwrap());
+        let checkpoint = service.checkpoint().unwrap();
+        carry_out(&mut service, work, 0, (11, 0, 2));
+        // Under its other name it is still the user's to change.
+        fs::write(work.join("b"), "new").unwrap();
+        assert_eq!(dry_run(&logs, &checkpoint), Ok(()));
+        if is_in_later_log {
+            service.log_changes(UndoLog::create(&work.join("second"), &logs).unwrap());
+            logs.insert(0, work.join("second"));
+        }
+        carry_out(&mut service, work, 1, (11, 1, 2));
+        assert_eq!(dry_run(&logs, &checkpoint), Ok(()));
+        fs::write(work.join("first/kept-0"), "odd").unwrap();
+        assert!(dry_run(&logs, &checkpoint).unwrap_err().contains("damaged"));
+    }
+}

@@ -17,6 +17,7 @@ mod notes;
 mod parity;
 mod put_back;
 mod record;
+mod removal;
 mod rollback;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -26,7 +27,7 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, FileType, OFlags, RenameFlags};
+use rustix::fs::{FileType, OFlags, RenameFlags};
 
 use super::disk;
 use super::nameless::{Name, UNKNOWN_NAME};
@@ -76,6 +77,7 @@ pub struct UndoLog {
     file_systems: HashSet<u64>,
     needed: Needed,
     made: made::Made,
+    links: removal::Links,
     /// The names that the last request was to make or remove.
     named: Vec<PathBuf>,
     commands: HashMap<u64, commands::Supervised>,
@@ -133,7 +135,12 @@ impl UndoLog {
     /// Begins a log in a new `folder`, after those in the `earlier` ones, which come in their order.
     pub fn create(folder: &Path, earlier: &[PathBuf]) -> io::Result<UndoLog> {
         let (mut needed, mut unsynced) = (Needed::default(), BTreeSet::new());
-        let records = Vec::from_iter(earlier.iter().flat_map(|folder| Record::read_all(folder)).flatten());
+        let (mut records, mut links) = (Vec::new(), removal::Links::default());
+        for folder in earlier {
+            let logged = Record::read_all(folder).unwrap_or_default();
+            logged.iter().for_each(|(_, record)| links.add(folder, record));
+            records.extend(logged);
+        }
         records.iter().for_each(|(_, record)| needed.add(record));
         // A swap has the most records of any request that changes names.
         let last = records.iter().rev().take(4);
@@ -165,6 +172,7 @@ impl UndoLog {
             file_systems,
             needed,
             made: Default::default(),
+            links,
             named: Vec::new(),
             commands: HashMap::new(),
             unwritten: HashMap::new(),
@@ -370,36 +378,6 @@ impl UndoLog {
             self.changed.entry(status.id).or_default().saved_blocks.extend(run);
         }
         Ok(())
-    }
-
-    /// A file that `is_swapped` gets another name for this one.
-    fn before_removal(&mut self, path: &Path, is_swapped: bool, is_open: impl Fn(FileId) -> bool) -> io::Result<()> {
-        let Some(status) = status(path) else { return Ok(()) };
-        self.named.push(path.into());
-        let record = match FileType::from_raw_mode(status.mode) {
-            FileType::Directory => Record::Folder { path: path.into(), mode: status.mode },
-            FileType::Symlink => Record::Link { path: path.into(), text: fs::read_link(path)?.into() },
-            FileType::RegularFile if !self.changed.get(&status.id).is_some_and(|changed| changed.is_new) => {
-                let kept = format!("kept-{}", self.log.1);
-                let to = self.folder.join(&kept);
-                // It is left from an attempt that found no room.
-                fs::remove_file(&to).ok();
-                // A rank may go on writing to a file that has no name.
-                let place = Place::exactly(path)?;
-                let link = || rustix::fs::linkat(&place.folder, place.name(), CWD, &to, AtFlags::empty());
-                let is_copied = is_open(status.id) && status.links == 1 || link().is_err();
-                if is_copied {
-                    copy(place.open_plain(OFlags::RDONLY)?, &Place::of(&to)?)?;
-                }
-                sync_folder(&self.folder)?;
-                let is_final = is_copied || status.links == 1 && !is_swapped;
-                let place = Place::of(&to).ok().filter(|_| is_final);
-                let digest = place.and_then(|kept| parity::protect_file(&self.folder, &kept).ok());
-                Record::File { path: path.into(), kept, digest, old: status }
-            }
-            _ => return Ok(()),
-        };
-        self.append(record)
     }
 
     /// One that `is_retractable` has its records taken back if it fails.

@@ -1,0 +1,67 @@
+//! Keeps what is about to lose a name. A file may rightly change for as long as it has another, and gets a checksum once it has none.
+
+use std::collections::{BTreeSet, HashMap};
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{AtFlags, CWD, FileType, OFlags};
+
+use super::record::Record;
+use super::{UndoLog, copy, parity, status, sync_folder};
+use crate::service::paths::Place;
+use crate::wire::FileId;
+
+/// By inode number, the names that logs have for files without a checksum.
+#[derive(Default)]
+pub(super) struct Links(HashMap<u64, BTreeSet<PathBuf>>);
+
+impl Links {
+    /// For a record of the log in `folder`.
+    pub fn add(&mut self, folder: &Path, record: &Record) {
+        if let Record::File { kept, digest: None, old, .. } = record {
+            self.0.entry(old.id.inode).or_default().insert(folder.join(kept));
+        }
+    }
+
+    /// Older logs may have been deleted.
+    fn count(&self, id: FileId) -> u64 {
+        let paths = self.0.get(&id.inode).into_iter().flatten();
+        paths.filter(|path| status(path).is_some_and(|it| it.id == id)).count() as u64
+    }
+}
+
+impl UndoLog {
+    /// A file that `is_swapped` gets another name for this one.
+    pub(super) fn before_removal(&mut self, path: &Path, is_swapped: bool, is_open: impl Fn(FileId) -> bool) -> io::Result<()> {
+        let Some(status) = status(path) else { return Ok(()) };
+        self.named.push(path.into());
+        let record = match FileType::from_raw_mode(status.mode) {
+            FileType::Directory => Record::Folder { path: path.into(), mode: status.mode },
+            FileType::Symlink => Record::Link { path: path.into(), text: fs::read_link(path)?.into() },
+            FileType::RegularFile if !self.changed.get(&status.id).is_some_and(|changed| changed.is_new) => {
+                let kept = format!("kept-{}", self.log.1);
+                let to = self.folder.join(&kept);
+                // It is left from an attempt that found no room.
+                fs::remove_file(&to).ok();
+                let is_last_name = status.links == 1 + self.links.count(status.id) && !is_open(status.id);
+                // A rank may go on writing to a file that has no name.
+                let place = Place::exactly(path)?;
+                let link = || rustix::fs::linkat(&place.folder, place.name(), CWD, &to, AtFlags::empty());
+                let is_copied = is_open(status.id) && status.links == 1 || link().is_err();
+                if is_copied {
+                    copy(place.open_plain(OFlags::RDONLY)?, &Place::of(&to)?)?;
+                }
+                sync_folder(&self.folder)?;
+                let is_final = is_copied || is_last_name && !is_swapped;
+                let place = Place::of(&to).ok().filter(|_| is_final);
+                let digest = place.and_then(|kept| parity::protect_file(&self.folder, &kept).ok());
+                let record = Record::File { path: path.into(), kept, digest, old: status };
+                self.links.add(&self.folder, &record);
+                record
+            }
+            _ => return Ok(()),
+        };
+        self.append(record)
+    }
+}
