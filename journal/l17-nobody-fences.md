@@ -7,12 +7,14 @@ Likewise, a launcher that stood still with requests in hand carried those out wh
 **Cause.** A grant lasted for as long as its run of writes did, and a launcher's right to write until it heard otherwise.
 
 **Fix, for ranks.** A grant is also a lease: no direct write begins later than 4 s after the rank asked for it, by a clock that counts a suspended computer's sleep. The rank then asks again.
-A `cancel` that lacks the records returns only after that long.
 
 **Fix, for the launcher.** It carries out file requests only under a lease of 3 s (`launcher/src/lease.rs`), which it renews while it runs and has news of a majority. Once that has lapsed, only an agent's
 word that the job still runs renews it, so Ctrl-Z and `fg` work as before. A launcher that was stopped between two batches just serves no files until then. One that was stopped within a batch gets the
 signal of [the fence](takeover.md#the-fence) before its next instruction, and waits in the handler while another thread asks. If the job has ended, it exits there with the job's code.
 Nor does a launcher fence grants long after its lease, since the copy would take the file from under the next job.
+
+**Fix, for `cancel`.** One that lacks the records returns only when all leases are over. At first it waited 4 s. But news of a majority may be 3 s old when it renews the launcher's,
+so one that was cut off from the pool, and waited for room on its disk, wrote for 2 s more. Now `cancel` waits for that too (`leases_last`).
 
 **Still open.** A rank's lease does not stop a process that stands still between its look at the clock and its write, and no lease stops a write that a frozen kernel has begun. That is one write, where nobody has fenced.
 The signal was not tried in ranks, where the program owns the handlers and the masks.
@@ -24,13 +26,12 @@ that can be asked only by moving the file from under the descriptor, which takes
 But the kernel cannot tell a rank that has yet to write from one that is writing, or has just written. A pause of 5 s amid the writes ended a job under `--protect none` with code 137.
 Where each process's first write took 5 s, a healthy rank was killed 9 times, and 5.6 s became 47 s. Slow disks and pauses are far more common than this bug, and after a crash nobody waits for the lease anyway.
 
-**Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh` and `stopped-launcher-goes-on.py`. `stale-writer-stops-before-write.py` is expected to fail.
+**Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh`, `cut-off-launcher-writes-on.py` and `stopped-launcher-goes-on.py`. `stale-writer-stops-before-write.py` is expected to fail.
 
-**Cost.** A long run of direct writes waits for the launcher every 4 s, and so pauses without one. Such a `cancel` takes 4 s. No files are served from 6 s after the last news of a majority; the job pauses at 8 s anyway.
+**Cost.** A long run of direct writes waits for the launcher every 4 s, and so pauses without one. Such a `cancel` takes 7 s, and half a second more for each doubling of the pool beyond 32 machines. No files are served from 6 s after the last news of a majority; the job pauses at 8 s anyway.
 A launcher that exits in the handler writes no `finished` event, and leaves its records in the job's directory until an `attach`. If it was stopped inside the allocator, and the asking thread needs that lock, it leaves with 75 after 15 s.
 
 **Not taken.** A fence by a later `attach`: by then another job may have the file open, and would lose its writes to the copy. Nor should every launcher that has stood still give up, since that would end Ctrl-Z and `fg`.
 
 **Attacked** with single writes that took 5 s, and with all agents stopped for 20 s: the job went on, and had the right bytes. Where every commit outlasts the lease, a set can begin only in a turn that serves nothing.
 With syncs of 3.1 s, five runs began 3, 4, 6, 6 and 6 sets, where one without a lease began 6. Waiting for the renewal after each commit gave 5, 6, 6, 6 and 6, which was too little to keep it.
-By reading, news of a majority may be 3 s old when it renews the lease. So a launcher that is cut off from the pool, and held up in a batch, may write for 2 s after a `cancel` without its records has returned.

@@ -10,12 +10,13 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use holdfast_files::client::LEASE;
-use holdfast_protocol::{JobId, Kinship, Launcher, Lineage, MachineId, Millis, View};
+use holdfast_protocol::pool::Pool;
+use holdfast_protocol::{JobId, Kinship, Launcher, Lineage, MachineId, Millis, View, adrift_after};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::mailbox::Remote;
 
-/// `holdfast cancel` waits for a rank's [`LEASE`], which is a second longer.
+/// A rank's [`LEASE`] is a second longer.
 const TERM: Millis = 3_000;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -34,6 +35,12 @@ static ASKER: OnceLock<Thread> = OnceLock::new();
 static QUESTIONS: AtomicU64 = AtomicU64::new(0);
 static REFUSAL: OnceLock<Farewell> = OnceLock::new();
 thread_local!(static IS_WRITING: AtomicBool = const { AtomicBool::new(false) });
+
+/// So long after a job's end, all leases of its launcher and its ranks are over. One that is cut off from the pool is renewed
+/// until the last news is too old.
+pub fn leases_last(pool: &Pool) -> Duration {
+    Duration::from_millis(adrift_after(pool)) + LEASE
+}
 
 /// Counts a suspended computer's sleep.
 fn now() -> Millis {

@@ -28,6 +28,7 @@ mod tapes;
 mod undo_folder;
 
 pub use diary::DiaryPlace;
+pub use lease::leases_last;
 pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;

@@ -54,4 +54,5 @@ pub use ids::*;
 pub use launcher::{Errand, Launcher};
 pub use lineage::{Kinship, Lineage};
 pub use machine::{Machine, Standing};
+pub use node::adrift_after;
 pub use provenance::{Provenance, Reliance};

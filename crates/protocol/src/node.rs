@@ -24,6 +24,11 @@ const PAUSE_AFTER: Millis = 8_000;
 /// While a disk is full, they pause this long after going adrift. Disks that fill kill the seats' etcd one by one, so the
 /// job has been without saves for some seconds by the time that the majority goes.
 const PAUSE_WHEN_FULL: Millis = 1_500;
+
+/// For how long a node of this pool relies on its last news of a majority.
+pub fn adrift_after(pool: &Pool) -> Millis {
+    ADRIFT_AFTER + Millis::from((pool.members.live.len() / 32).max(1).ilog2()) * ADRIFT_A_DOUBLING
+}
 /// News of a majority ages by this much at each hop, or two nodes whose clocks differ could keep it fresh.
 const HOP_AGE: Millis = 100;
 /// An agent that has not run for this long may have missed the loss of its seat's majority,
@@ -159,8 +164,7 @@ impl Node {
     }
 
     fn adrift_after(&self) -> Millis {
-        let doublings = Millis::from((self.pool.members.live.len() / 32).max(1).ilog2());
-        ADRIFT_AFTER + doublings * ADRIFT_A_DOUBLING
+        adrift_after(&self.pool)
     }
 
     pub fn is_adrift(&self, now: Millis) -> bool {

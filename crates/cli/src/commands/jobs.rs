@@ -1,7 +1,6 @@
 //! The verbs that list jobs and change their state.
 
 use anyhow::{Result, ensure};
-use holdfast_files::client::LEASE;
 use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, JobDecree};
 use signal_hook::consts::SIGTERM;
@@ -75,7 +74,7 @@ impl Chosen {
         let unfenced =
             jobs.iter().filter_map(|id| sight.pool.jobs.get(id)).filter(|job| !JobFolder::see_off(&job.spec));
         if unfenced.count() > 0 {
-            std::thread::sleep(LEASE);
+            std::thread::sleep(holdfast_launcher::leases_last(&sight.pool));
         }
         Ok(())
     }
