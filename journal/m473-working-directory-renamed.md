@@ -15,8 +15,12 @@ The job's own directory, which no rank may rename, is spared that. `attach` and 
 **Attacked** with a Python program that enters, renames and removes folders and shares an SQLite file, also in `/tmp` and under a script, through kills, `attach` and `restart`. That found [M580](m580-threads-getcwd.md) and [M581](m581-removed-working-directory.md).
 And `attach` forgot a renaming from outside the job that the rank had already followed. Now the launcher records the path whenever it is asked for it (`attach-forgets-renamed-folder.py`).
 
-**Open.** If the launcher is lost before the rank has asked, `attach` takes any new folder at the old path, with the notice that a replaced file gets (`attach-misses-renamed-folder.py`, expected to fail).
-No record can have a name that was given after the launcher's death. A search by inode number could find a stranger that has been given that number since, and to refuse would lose each job whose directory has been copied to another computer.
+**Second fix.** If the launcher was lost before the rank had asked, `attach` took any new folder at the old path. The diary now has the folder's time of birth, which with its inode number tells it from all others.
+If it is not at its path, `attach` searches the job's directory for it, and the open files in it follow (`files/src/service/reopening.rs`). The test is `attach-misses-renamed-folder.py`.
+It costs a field in the diary, and that search, of at most 262,144 names, which finds nothing where the job's directory has been copied.
+
+**Open.** A folder that is not found so is still taken from its old path, with the notice that a replaced file gets: it is outside the job's directory (`attach-misses-moved-folder.py`, expected to fail), or its file system has no times of birth, as NFS may not.
+No record can have a name that was given after the launcher's death. A wider search would lead a job whose directory has been copied back into the original, and to refuse would lose each such job.
 The other rest is the cost of M580.
 
 **Attacked again** after those changes, by the runs of [M580](m580-threads-getcwd.md), where another rank renames the working directory's parent. All was as under MPICH.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M473. Expected to fail.
+# Bug M473.
 """A rank must stay in its folder after `attach`, also if it has not used that since a renaming from outside the job."""
 import sys
 sys.dont_write_bytecode = True

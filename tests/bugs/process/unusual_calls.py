@@ -37,12 +37,14 @@ def replayed(folder, command, case, result, checkpoints=False, meanwhile=lambda:
     return verdict({case: job}, {case: result})
 
 
-def renamed_from_outside(folder, case):
+def renamed_from_outside(folder, case, moves_out=False):
     """The rank's working directory is renamed and another takes its name. Then `attach` takes over from a killed launcher."""
     program, pool, cwd = build(folder, "kernel_state.c", "-pthread"), Pool(folder, machines=3, slots=1), fresh(folder, case)
     job = Job(cwd, "-n", 1, program, case, pool=pool)
     job.until("the rank has entered its folder", lambda: "entered" in job.stdout)
-    (cwd / "a").rename(cwd / "b"), (cwd / "a").mkdir(), (cwd / "go").touch()
+    if moves_out:
+        (cwd / "b").symlink_to(folder / "b")
+    (cwd / "a").rename((cwd / "b").resolve()), (cwd / "a").mkdir(), (cwd / "go").touch()
     job.until("it waits", lambda: "waiting" in job.stdout)
     job.process.kill(), job.wait(), (cwd / "go").unlink()
     done = subprocess.run([HOLDFAST, "attach", "--pool", pool.addresses(), "1"], cwd=cwd, env=pool.env,

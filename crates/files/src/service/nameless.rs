@@ -2,7 +2,7 @@
 //! process, so each gets a name among its records: a link where the kernel allows one, and otherwise a copy, which the
 //! ranks use from then on. Such a file is nearly always still empty.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
@@ -19,7 +19,7 @@ use super::unsynced::sync_path;
 use crate::wire::{AS_ENTERED, Answer, FileId, Handle, OPEN_FILES, Status};
 
 const PREFIX: &str = "removed-";
-/// The search for a file's other name looks at no more names than this.
+/// The search for a file's other name, or a folder's new one, looks at no more names than this.
 const SEARCHED_MAX: usize = 1 << 18;
 
 /// A copy among the records that is not in use yet, and the mode of its original.
@@ -143,21 +143,23 @@ impl OpenFiles {
 
     /// Goes through the folders around its `old` name first.
     fn search(&self, id: FileId, old: &Path) -> Option<PathBuf> {
-        let policy = &self.paths.policy;
-        let mut unseen = Vec::from_iter(policy.writable().map(Path::to_owned));
-        unseen.sort_by_key(|root| old.starts_with(root).then(|| root.as_os_str().len()));
-        for _ in 0..SEARCHED_MAX {
+        let mut roots = Vec::from_iter(self.paths.policy.writable().map(Path::to_owned));
+        roots.sort_by_key(|root| old.starts_with(root).then(|| root.as_os_str().len()));
+        self.walk(roots, id.device).find(|(_, found)| found.ino() == id.inode).map(|(path, _)| path)
+    }
+
+    /// What the job may write on one device, in and below the `unseen` folders. The last of those comes first.
+    pub fn walk(&self, mut unseen: Vec<PathBuf>, device: u64) -> impl Iterator<Item = (PathBuf, Metadata)> {
+        let look = move || {
             let path = unseen.pop()?;
-            let found = path.symlink_metadata().ok().filter(|it| it.dev() == id.device);
-            match found.filter(|_| policy.access(&path) == Access::Write && !is_the_launchers(&path)) {
-                Some(found) if found.ino() == id.inode => return Some(path),
-                Some(found) if found.is_dir() => {
-                    unseen.extend(path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()));
-                }
-                _ => {}
+            let found = path.symlink_metadata().ok().filter(|it| it.dev() == device);
+            let found = found.filter(|_| self.paths.policy.access(&path) == Access::Write && !is_the_launchers(&path));
+            if found.as_ref().is_some_and(Metadata::is_dir) {
+                unseen.extend(path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()));
             }
-        }
-        None
+            Some(found.map(|found| (path, found)))
+        };
+        std::iter::from_fn(look).take(SEARCHED_MAX).flatten()
     }
 
     /// Keeps the open file at `path`, if there is one, and only then calls `act`, which may take that name from it.

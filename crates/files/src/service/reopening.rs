@@ -2,11 +2,13 @@
 
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, MemfdFlags, Mode, OFlags};
@@ -37,6 +39,8 @@ struct ClosedHandle {
     flags: u32,
     is_empty: bool,
     source: Source,
+    /// Of a working directory. Its inode's number alone could be a later folder's.
+    born: Option<SystemTime>,
 }
 
 impl ClosedHandle {
@@ -44,6 +48,16 @@ impl ClosedHandle {
     fn is_entered(&self) -> bool {
         OFlags::from_bits_retain(self.flags).contains(AS_ENTERED)
     }
+
+    /// What tells a working directory from all other folders.
+    fn identity(&self) -> Option<(u64, SystemTime)> {
+        let Source::Same(inode) = self.source else { return None };
+        Some((inode, self.born?))
+    }
+}
+
+fn identity(found: &Metadata) -> Option<(u64, SystemTime)> {
+    Some((found.ino(), found.created().ok()?))
 }
 
 /// What is expected at the path of a file that is opened again.
@@ -110,11 +124,12 @@ impl Closed {
 
 impl OpenFiles {
     /// Returns the names at which it has found other files than were open.
-    pub fn reopen(&mut self, closed: Closed) -> Result<HashSet<String>, String> {
+    pub fn reopen(&mut self, mut closed: Closed) -> Result<HashSet<String>, String> {
+        self.find_renamed_folders(&mut closed);
         let (mut unnamed, mut replaced) = (HashMap::new(), HashSet::new());
         for (key, handle) in closed.handles {
             let is_entered = handle.as_ref().is_some_and(ClosedHandle::is_entered);
-            let Some(ClosedHandle { id, path, flags, is_empty, source }) = handle else { continue };
+            let Some(ClosedHandle { id, path, flags, is_empty, source, .. }) = handle else { continue };
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
             let flags = flags & (OFlags::ACCMODE | OFlags::PATH);
             let usage = closed.files.get(&id).filter(|usage| usage.is_used_by(key.0));
@@ -169,6 +184,30 @@ impl OpenFiles {
         Ok(replaced)
     }
 
+    /// Follows the working directories that others have renamed since their paths were recorded, with the open files in them.
+    /// It stays in the job's directory, since that may be a copy whose original lies beside it.
+    fn find_renamed_folders(&self, closed: &mut Closed) -> Option<()> {
+        let directory = self.records.as_ref()?.parent()?.canonicalize().ok()?;
+        let is_at = |path: &Path, id| path.symlink_metadata().is_ok_and(|it| identity(&it) == Some(id));
+        let entered =
+            closed.handles.values().flatten().filter_map(|it| Some((it.identity()?, PathBuf::from(&it.path))));
+        let mut lost: HashMap<_, _> =
+            entered.filter(|(id, path)| path.starts_with(&directory) && !is_at(path, *id)).collect();
+        let mut all = self.walk(vec![directory.clone()], directory.metadata().ok()?.dev());
+        while !lost.is_empty() {
+            let (new, found) = all.next()?;
+            let Some(old) = identity(&found).and_then(|id| lost.remove(&id)) else { continue };
+            for handle in closed.handles.values_mut().flatten() {
+                let Ok(within) = Path::new(&handle.path).strip_prefix(&old) else { continue };
+                let path = PathBuf::from_iter(new.iter().chain(within));
+                if path.symlink_metadata().is_ok_and(|it| handle.source == Source::Same(it.ino())) {
+                    handle.path = path.into();
+                }
+            }
+        }
+        Some(())
+    }
+
     fn closed_handle(&self, key: &Key) -> Option<ClosedHandle> {
         let Opened { file, id, real_id, .. } = self.handles.get(key)?;
         let flags = fs::fcntl_getfl(file).unwrap_or(OFlags::RDONLY).bits();
@@ -180,6 +219,10 @@ impl OpenFiles {
             flags,
             is_empty: self.size(*key) == Some(0),
             source,
+            born: OFlags::from_bits_retain(flags)
+                .contains(AS_ENTERED)
+                .then(|| file.metadata().ok()?.created().ok())
+                .flatten(),
         })
     }
 
