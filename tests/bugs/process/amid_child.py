@@ -35,6 +35,7 @@ int main(int argc, char **argv) {
         else if (!strcmp(argv[1], "replace")) put("new", "w"), rename("new", "data");
         else if (!strcmp(argv[1], "move")) rename("data", "moved");
         else if (!strcmp(argv[1], "command")) system("echo 3 >> data");
+        else if (!strcmp(argv[1], "link")) link("data", "linked");
         else if (!strcmp(argv[1], "mode")) chmod("data", 0700), put("data", "a");
         else put("data", strcmp(argv[1], "rewrite") ? "a" : "w");
         put("changed", "w"), await("../end");

@@ -124,6 +124,7 @@ impl OpenFiles {
 
     /// Has the undo log note what `request` will change. Fails if that may work later: otherwise the log is given up.
     pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
+        self.unlogged.has_children |= matches!(request, Request::BeforeChild);
         let Some(mut log) = self.undo_log.take() else { return Ok(()) };
         let opened = self.opened_by(rank, request).filter(|opened| opened.changeable);
         let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));

@@ -17,6 +17,6 @@ pub struct PutBack {
     pub from: Timestamp,
     /// The moment of the set.
     pub until: Timestamp,
-    /// All of it comes from a copy, so that what children have written to it since is undone too.
+    /// All of it comes from a copy, or has its old checksum, so it has nothing that children have written since.
     pub is_whole: bool,
 }

@@ -77,6 +77,8 @@ pub(super) fn unseen(folder: &Path, records: &[(u64, Record, Option<Note>)]) -> 
 pub(in crate::service) struct Unlogged {
     /// Where the logs lie, if the job has an archive.
     pub folder: Option<PathBuf>,
+    /// Some rank has started a child, with or without a log.
+    pub has_children: bool,
     commands: HashMap<u64, Supervised>,
 }
 
@@ -155,6 +157,8 @@ impl UndoLog {
         unlogged: &mut Unlogged,
     ) -> io::Result<()> {
         unlogged.folder = self.folder.parent().map(Path::to_owned);
+        self.has_children |= unlogged.has_children;
+        unlogged.has_children = self.has_children;
         for (id, mut command) in last.into_iter().flat_map(|last| last.commands).chain(unlogged.commands.drain()) {
             // What it has left running would not run again, so its work must stay.
             if !command.is_awaited {

@@ -64,6 +64,8 @@ pub struct UndoLog {
     last_change: File,
     /// A rank's request that changes something is under way.
     is_changing: bool,
+    /// Some rank has started a child, which may still run.
+    has_children: bool,
     changed: HashMap<FileId, Changed>,
     /// Those with a record of their mode alone.
     modes: HashSet<FileId>,
@@ -164,6 +166,7 @@ impl UndoLog {
             length,
             last_change,
             is_changing: false,
+            has_children: records.iter().any(|(_, record)| matches!(record, Record::Child(_))),
             changed,
             modes: HashSet::new(),
             creating: Vec::new(),
@@ -435,6 +438,8 @@ impl UndoLog {
         }
         let offset = self.log.1;
         self.write(&record)?;
+        self.has_children |= matches!(record, Record::Child(_));
+        self.note_digest(&record);
         // An old file may be about to get such a name.
         self.creating.retain(|path| !record.paths().iter().any(|named| path.starts_with(named)));
         self.made.add(offset, &record);

@@ -33,7 +33,12 @@ impl Links {
 
 impl UndoLog {
     /// A file that `is_swapped` gets another name for this one.
-    pub(super) fn before_removal(&mut self, path: &Path, is_swapped: bool, is_open: impl Fn(FileId) -> bool) -> io::Result<()> {
+    pub(super) fn before_removal(
+        &mut self,
+        path: &Path,
+        is_swapped: bool,
+        is_open: impl Fn(FileId) -> bool,
+    ) -> io::Result<()> {
         let Some(status) = status(path) else { return Ok(()) };
         self.named.push(path.into());
         let record = match FileType::from_raw_mode(status.mode) {
