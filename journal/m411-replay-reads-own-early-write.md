@@ -10,4 +10,11 @@ A link counts as a name that the replay has written itself.
 **Tried: refusing to open for reading what has been written since the launch.** That stopped the job where `cat` read the flag. But it also stopped `test -f grid || make_grid; cat grid`, which is right today, and it missed reads through an open for update and through the link.
 The calls do not tell a flag that has changed from a grid that was made once. Undoing M500 would stop every replay in which a Fortran command opens a file that was made since the launch, and leave the truncating form as it is.
 
-**Test.** `tests/bugs/process/replay-reads-own-early-write.py`, which is expected to fail.
+**Narrowed.** The commonest form, a counter that is read and then written anew, now stops the job. If the replay reads a file that was written between the launch and the first joining, and then writes or replaces it,
+the old bytes are kept aside. Unless the file has them again as the rank joins, the code is 1 (`intercept/src/files/early/changes.rs`). So `sed -i` goes on if it comes to the same.
+That costs a copy of such a file, up to 256 MiB, and a needless stop where a command reads a process id or a date and then writes its own ([M346](m346-harmless-rewrite-stops-replay.md)).
+
+**Open.** A flag that the replay only reads, or sets to the same bytes; a read through an open for update; and a rank that had never joined. For the flag, the replay makes the very calls that it makes for the grid,
+and finds the same. So no rule for the replay can stop the one and pass the other. That needs a record of all that commands do before the rank joins, which [R41](r41-calls-that-bypass-the-launcher.md) tried.
+
+**Tests.** `replay-counts-twice.py` in `tests/bugs/process`. `replay-reads-own-early-write.py` is expected to fail.

@@ -3,7 +3,8 @@
 //! Nothing records those. So a file that has been written since the rank first joined, and not by this replay, is left as it is:
 //! what would write it anew or in place gets a copy, and what would read, remove or rename it is refused. So is an append to
 //! a file that has been written since the job's launch. An update of one gets a copy, and is refused afterwards if that has
-//! come to differ: Fortran opens every file so. After a refusal the job stops as the rank joins.
+//! come to differ: Fortran opens every file so. After a refusal the job stops as the rank joins. So it does if the replay has
+//! read what the first process left in a file, and then left other bytes there, as a counter does.
 
 use holdfast_files::wire::{frame, script};
 use libc::c_int;
@@ -31,6 +32,9 @@ const JOINING: &str = "joining";
 /// A folder there, with the replay's copies, and an empty file for each name that it has written on the machine.
 /// See also [`updates`].
 const CHANGED: &str = "changed";
+
+/// The extension of an empty file there for each name under which the replay has read what the first process wrote.
+const READ: &str = "read";
 
 /// A longer file is not copied to be written in place.
 const COPIED_MAX: i64 = 256 << 20;
@@ -147,6 +151,9 @@ pub(super) fn check(name: Name, what: Use) -> Result<Verdict> {
             if file.is_later() && file.has_bytes() && file.is_in_workspace() && !has_refused() {
                 return Err(refuse("read", name.text));
             }
+            if watched.joining.is_some() && file.is_written_since(watched.launched) {
+                open_mark(&file.own.with_extension(READ), OFlags::CREATE | OFlags::WRONLY).ok();
+            }
             if file.status.is_some() || flags & libc::O_CREAT == 0 {
                 return Ok(Verdict::Kernel);
             }
@@ -176,6 +183,7 @@ pub(super) fn check(name: Name, what: Use) -> Result<Verdict> {
         return Err(Errno::IO);
     }
     if !matches!(what, Use::Remove) {
+        file.keep_if_read();
         open_mark(&file.own, OFlags::CREATE | OFlags::WRONLY).ok();
     }
     Ok(Verdict::Kernel)
@@ -237,9 +245,11 @@ impl Found<'_> {
 
     /// Whether it holds what the job has written since the rank first joined, and the replay will not write again here.
     fn is_later(&self) -> bool {
-        let path = self.name.text;
-        !(self.is_written_again() || is_bytecode(path) || path.ends_with(b".pyc"))
-            && self.watched.joining.as_ref().is_some_and(|it| self.is_written_since(it.time))
+        !self.is_rewritten_anyway() && self.watched.joining.as_ref().is_some_and(|it| self.is_written_since(it.time))
+    }
+
+    fn is_rewritten_anyway(&self) -> bool {
+        self.is_written_again() || is_bytecode(self.name.text) || self.name.text.ends_with(b".pyc")
     }
 
     fn is_written_again(&self) -> bool {
@@ -290,6 +300,16 @@ impl Found<'_> {
         let begun = resolve(self.name).and_then(|original| updates::begin(&self.copy, &original));
         begun.map_err(|_| refuse("update", self.name.text))?;
         self.make_copy(true)
+    }
+
+    /// For a file that is about to be written on the machine. If the replay has read it, it must come to have these bytes again.
+    fn keep_if_read(&self) -> Option<()> {
+        rustix::fs::stat(self.own.with_extension(READ)).ok()?;
+        (self.is_written_since(self.watched.launched) && !self.is_rewritten_anyway()).then_some(())?;
+        let copy = self.own.with_extension("first.copy");
+        let first = Found { copy, own: self.own.clone(), ..*self };
+        first.fill_copy(Some(self)).ok()?;
+        updates::begin(&first.copy, &resolve(self.name).ok()?).ok()
     }
 
     /// For a rename over this file.
