@@ -171,6 +171,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L23: a scratch file that still had its name made `attach` impossible](l23-new-scratch-file-blocks-attach.md)
 - [L24: a launcher that stood still in a sync said that the pool had no majority](l24-slow-sync-blames-the-pool.md)
 - [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
+- [L690: a launcher with a slow disk archived nothing](l690-slow-disk-bars-archive.md)
 - [L550: `attach` took any input for a standard input that was still unread](l550-unread-stdin.md)
 - [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)

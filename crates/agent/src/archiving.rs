@@ -45,7 +45,9 @@ impl Archiving {
             return UploadReport::default();
         }
         let known = self.0.remove(&id).map(|(task, _)| task);
-        let known = known.filter(|task| task.lock().expect("a panic aborts").order.set == order.set);
+        // A number is used again if its launcher has not got beyond pinning.
+        let is_same = |earlier: &UploadOrder| (earlier.set, earlier.generation) == (order.set, order.generation);
+        let known = known.filter(|task| is_same(&task.lock().expect("a panic aborts").order));
         let shared = known.unwrap_or_else(|| Arc::new(Mutex::new(Task::new(order.clone(), machine, depot))));
         self.0.insert(id, (shared.clone(), Instant::now()));
         let mut task = shared.lock().expect("a panic aborts");

@@ -137,23 +137,24 @@ impl Archivist {
         files.expect_logs(archivist.folder.0.clone());
         // Before the first set there is nothing to go back to.
         if !archivist.folder.numbers().is_empty() {
-            archivist.begin_log(files)?;
+            archivist.begin_log(archivist.next_number(), files)?;
         }
         Ok(Some(archivist))
     }
 
-    /// Returns the new log's number.
-    fn begin_log(&mut self, files: &mut FileService) -> io::Result<u64> {
+    /// If the last log may be lost, a gap keeps any rollback from passing it.
+    fn next_number(&self) -> u64 {
+        self.folder.last_number().or_else(|| self.folder.numbers().last().map(|last| last + 1)).unwrap_or(0) + 1
+    }
+
+    fn begin_log(&mut self, number: u64, files: &mut FileService) -> io::Result<()> {
         self.lock = self.lock.take().or_else(|| self.folder.lock());
-        let earlier = self.folder.numbers();
-        // If the last one may be lost, a gap keeps any rollback from passing it.
-        let number = self.folder.last_number().or(earlier.last().map(|last| last + 1)).unwrap_or(0) + 1;
-        let earlier = Vec::from_iter(earlier.into_iter().map(|number| self.folder.log(number)));
+        let earlier = Vec::from_iter(self.folder.numbers().into_iter().map(|number| self.folder.log(number)));
         let log = UndoLog::create(&self.folder.log(number), &earlier)?;
         self.folder.set_last_number(number)?;
         files.log_changes(log);
         self.echoes.keep_in(&self.folder.log(number)).ok();
-        Ok(number)
+        Ok(())
     }
 
     /// Whether a set must wait for commands or filters. Ranks may run them in turns without end, and then a set
@@ -190,17 +191,21 @@ impl Archivist {
         self.delay = None;
         let cut = Cut::new(job, launcher.relied_on().below, tapes.log_ranges(), tapes.all_published().collect());
         let Some(cut) = cut else { return Ok(()) };
-        // That also reaches a file system which `syncfs` does not.
-        files.sync().map_err(io::Error::other)?;
-        let (set, file_systems) = (self.begin_log(files)?, files.file_systems());
-        let time = UNIX_EPOCH.elapsed().unwrap_or_default();
-        let checkpoint = Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into(), time };
         let members = &launcher.pool().members;
         let (uploads, machines) = (Uploads::new(job, members), members.live.iter());
         let machines = machines.map(|(id, member)| (*id, member.spec.clone())).collect();
+        let (set, file_systems, (finished, checkpoint)) = (self.next_number(), files.file_systems(), channel());
+        // The replicas must pin the ranks' checkpoints before the next replace them, and the syncs below may take longer.
         self.is_due = false;
         self.drafts
             .send(Draft { job: id, generation: job.generation, set, checkpoint, file_systems, uploads, machines })
+            .ok();
+        // That also reaches a file system which `syncfs` does not.
+        files.sync().map_err(io::Error::other)?;
+        self.begin_log(set, files)?;
+        let time = UNIX_EPOCH.elapsed().unwrap_or_default();
+        finished
+            .send(Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into(), time })
             .ok();
         Ok(())
     }

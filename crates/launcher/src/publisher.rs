@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use holdfast_archive::{
@@ -31,12 +31,13 @@ const ASK_EVERY: (Duration, Duration) = (Duration::from_millis(50), Duration::fr
 const WARN_AFTER: Duration = Duration::from_secs(10);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(180);
 
-/// A set of which only the launcher's checkpoint exists.
+/// A set that has just been begun.
 pub(crate) struct Draft {
     pub job: JobId,
     pub generation: Generation,
     pub set: u64,
-    pub checkpoint: Checkpoint,
+    /// The launcher's own part. If that fails, the session tells the user and hangs up.
+    pub checkpoint: Receiver<Checkpoint>,
     /// Where the files are that it stands on: the job's, its commands', and those that were there before.
     pub file_systems: FileSystems,
     pub uploads: Uploads,
@@ -59,10 +60,11 @@ impl Publisher {
             self.await_store();
             self.session.post(Mail::ArchiveDue);
             let Ok(draft) = drafts.recv() else { return };
+            let Some(checkpoint) = self.pin(&draft) else { continue };
             let (began, set) = (Instant::now(), draft.set);
             let archive = Archive::open(&self.terms.place, &own_settings());
             let published = archive.and_then(|archive| {
-                let published = self.publish(&archive, draft);
+                let published = self.publish(&archive, draft, checkpoint);
                 self.prune(&archive, set, published.is_ok()).ok();
                 published
             });
@@ -102,21 +104,40 @@ impl Publisher {
         }
     }
 
-    fn publish(&self, archive: &Archive, mut draft: Draft) -> io::Result<()> {
-        self.folder.check_job()?;
+    fn order(&self, draft: &Draft) -> UploadOrder {
         let (job, generation, place, settings) =
             (draft.job, draft.generation, self.terms.place.clone(), settings_for_machines(&self.terms.place));
-        let order = UploadOrder { job, generation, place, settings, set: draft.set, assignment: Assignment::default() };
+        UploadOrder { job, generation, place, settings, set: draft.set, assignment: Assignment::default() }
+    }
+
+    /// Has the replicas keep the ranks' checkpoints until the launcher has its own. They upload nothing meanwhile, since the
+    /// set's number is not taken yet.
+    fn pin(&self, draft: &Draft) -> Option<Checkpoint> {
+        let began = Instant::now();
+        loop {
+            match draft.checkpoint.recv_timeout((began.elapsed() / 4).clamp(ASK_EVERY.0, ASK_EVERY.1)) {
+                Err(RecvTimeoutError::Timeout) => {}
+                finished => return finished.ok(),
+            }
+            let mut assignments = draft.uploads.assignments(0);
+            assignments.values_mut().for_each(|assignment| assignment.upload.clear());
+            self.ask(draft, &self.order(draft), assignments);
+        }
+    }
+
+    fn publish(&self, archive: &Archive, mut draft: Draft, checkpoint: Checkpoint) -> io::Result<()> {
+        let order = self.order(&draft);
         let uploaded = self.collect(&mut draft, &order)?;
-        if !draft.checkpoint.cut.fits(uploaded.values().map(|(holding, _)| holding)) {
+        self.folder.check_job()?;
+        if !checkpoint.cut.fits(uploaded.values().map(|(holding, _)| holding)) {
             return Err(io::Error::other("the ranks' checkpoints are from different times"));
         }
-        draft.checkpoint.write(&self.folder, draft.set)?;
+        checkpoint.write(&self.folder, draft.set)?;
         draft.file_systems.sync().map_err(io::Error::other)?;
         // A restart does not print again what came before the set.
         sync_file(io::stdout())?;
         let ranks = uploaded.into_values().map(|(_, object)| object).collect();
-        let index = Index { cut: draft.checkpoint.cut.stamp, ranks, undo_folder: self.folder.0.clone().into() };
+        let index = Index { cut: checkpoint.cut.stamp, ranks, undo_folder: self.folder.0.clone().into() };
         through_outages(|| archive.set(draft.set).publish(&index), |error| self.warn_of_delay(error))?;
         let is_reachable = self.folder.reachable_sets().contains(&draft.set);
         is_reachable.then_some(()).ok_or(io::Error::other("the undo log does not lead back to it"))
