@@ -20,5 +20,8 @@ of stdout is tried again. An append is repeated only if the file has its old siz
 **Still open.** Without a next launcher, a failed sync ends the job with that error. Such a launcher acknowledges writes unsynced, so the ranks have forgotten what the kernel has dropped, and trying again would
 hide the loss. A fix needs the diary and its syncs on local pools too. `process/local-failed-sync-ends-job.sh` is expected to fail.
 
+**Tried, and taken out:** a sync after each write at an offset, so that its failure is that request's. The job then paused, wrote its file again and resumed, but the script still failed, at the sync of the redirected stdout.
+Nor can the writes of commands be repeated so. And 50,000 flushed lines took 2.1 s for 0.5, on a disk whose syncs are fast.
+
 **Attacked** with an `EIO` for good, of a job's file and of stdout, on a local pool. The pause is told even under `--quiet`, and Ctrl-C or SIGTERM ends the job at once.
 By reading, a `stat` of a dead mount now pauses such a job too, where the program used to get the error, and `check` and `chaos` wait in that pause as `run` does.
