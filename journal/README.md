@@ -237,6 +237,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [X641: a job could read and plant keys in its user's keyrings](x641-keyrings.md)
 - [X642: a job's library ran outside the sandbox, in programs that the launcher starts](x642-planted-library.md)
 - [X643: a job reaches the System V shared memory of its user's other programs](x643-system-v-memory.md)
+- [X700: a job's `cp` ran outside the sandbox, under `chaos`](x700-planted-program.md)
 
 **Legal programs went wrong**
 

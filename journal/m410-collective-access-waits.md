@@ -22,3 +22,6 @@ It replaces a script that had the same limit in real time, which a busy host cou
 A muster has 2³² numbers for its calls, which weeks of that could use up, so the pause comes back after an eighth of them.
 
 **Rejected.** Leaving out barriers is M10 again, and sending the request before output commit is R14. A pause of 1 ms leaves too little to spare.
+
+**Attacked** with four ranks that make such accesses between wildcard receives. With a machine frozen or cut off, a disk stalled, or the launcher stopped or killed, no agent used over 4% of a core
+while the job stood still, against up to 40% while it ran. Only one call is open at a time, and there is a pause unless calls make outcomes durable. Output and file were right, and R14's test passes.

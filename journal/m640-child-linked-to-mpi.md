@@ -12,3 +12,6 @@ So did a Python whose script only names `mpi4py`, such as the rank's own script 
 **Cost.** One system call as a program is loaded.
 
 **The limit.** A child that does call `MPI_Init` still ends there with that message. Under MPICH it breaks the job, unless the rank takes the `PMI_*` variables from it.
+
+**Attacked** with the program as a child of `sh`, `bash`, `timeout` and Python's `os.system`, and with a linked tool by `system()` and `fork` through lost machines. All was as under MPICH.
+A wrapper that is itself linked against MPI, or a script's earlier tool that is, still needs `HOLDFAST_ATTACH=init`.

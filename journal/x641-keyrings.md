@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/security/keyring-within-reach.py`. By hand: the three calls and their neighbours, also as a 32-bit program makes them.
 
 **Cost.** Four more steps in the filter. A command that needs a ticket must be given a file with it, by `KRB5CCNAME` and `--allow-read`. What the kernel itself does with keys, as for a file system, does not pass the filter.
+
+**Attacked** with `git`, `curl`, `ssh -G` and libkrb5 in a command. Only a `KEYRING:` ticket cache is refused, with an error. `su` fails for want of privileges, not of keys.

@@ -12,3 +12,5 @@ That is the keeper, the relay of a rank's calls, `rm`, `cp`, an agent that start
 **Cost.** Those programs must find libc and `libgcc_s` without these variables.
 
 **The limit.** What you start yourself with such a setting, a later `holdfast` too, loads what the job has left there.
+
+**Attacked** with a job that needs both `LD_LIBRARY_PATH` and `LD_PRELOAD`, takes locks and runs commands, under `check`, and under `chaos` on later agents. It was right. The `PATH` was another way out: [X700](x700-planted-program.md).

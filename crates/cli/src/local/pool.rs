@@ -75,6 +75,15 @@ pub struct LocalPool {
     inherited: Vec<Pid>,
 }
 
+/// `cp` runs outside any sandbox, and the user's `PATH` may begin with a folder of the job's, such as a virtual environment.
+pub fn systems_cp() -> Command {
+    let mut path = std::ffi::OsString::from("/usr/bin:/bin:");
+    path.push(std::env::var_os("PATH").unwrap_or_default());
+    let mut cp = holdfast_sandbox::without_loader_settings(Command::new("cp"));
+    cp.env("PATH", path);
+    cp
+}
+
 /// A new temporary folder in `parent`, which is closed to other users from its first moment.
 pub fn private_folder(prefix: &str, parent: &Path) -> std::io::Result<tempfile::TempDir> {
     tempfile::Builder::new().prefix(prefix).permissions(Permissions::from_mode(0o700)).tempdir_in(parent)
@@ -235,7 +244,7 @@ impl LocalPool {
     /// Copies a machine's disk. Files come and go meanwhile, as in any backup of a live machine.
     pub fn back_up(&self, name: &str) -> Result<()> {
         let disk = self.folder.join(name);
-        let mut copy = holdfast_sandbox::without_loader_settings(Command::new("cp"));
+        let mut copy = systems_cp();
         copy.args(["--archive", "--sparse=always"]).args([&disk, &disk.with_extension("old")]).stderr(Stdio::null());
         copy.status().map(drop).context("cannot run cp")
     }

@@ -6,7 +6,6 @@ mod outputs;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -22,7 +21,7 @@ use crate::confinement;
 use crate::job_options::JobOptions;
 use crate::launch::Output;
 use crate::local::mischief::{Fault, Mischief};
-use crate::local::pool::private_folder;
+use crate::local::pool::{private_folder, systems_cp};
 use crate::progress::Progress;
 use crate::report::{Footprint, Story};
 use crate::tally::{Tally, read_events};
@@ -321,7 +320,7 @@ fn verdict(
 }
 
 fn copy(from: &Path, to: &Path) -> Result<()> {
-    let mut copy = holdfast_sandbox::without_loader_settings(Command::new("cp"));
+    let mut copy = systems_cp();
     let copied = copy.args(["--archive", "--reflink=auto", "--no-target-directory"]).args([from, to]).output()?;
     let complaint = String::from_utf8_lossy(&copied.stderr);
     ensure!(copied.status.success(), "cannot copy the directory: {}", complaint.lines().next().unwrap_or_default());
