@@ -172,6 +172,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L24: a launcher that stood still in a sync said that the pool had no majority](l24-slow-sync-blames-the-pool.md)
 - [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
 - [L690: a launcher with a slow disk archived nothing](l690-slow-disk-bars-archive.md)
+- [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)
 - [L550: `attach` took any input for a standard input that was still unread](l550-unread-stdin.md)
 - [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)
@@ -338,6 +339,10 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M544: in the home folder, a command could make no name after its first change](m544-home-command-makes-one-name.md)
 - [M580: another thread's `getcwd` stopped a replay](m580-threads-getcwd.md)
 - [M581: `..` did not lead out of a removed working directory](m581-removed-working-directory.md)
+- [M650: commands and scripts could not move or link a file into another folder](m650-commands-move-files.md)
+- [M651: `pwrite` moved the position in a file that was open for appending](m651-pwrite-moves-position.md)
+- [M652: a command that opened `/dev/stdout` or `/dev/stderr` lost its output](m652-command-reopens-stdout.md)
+- [M655: a replay stops where a Python with threads writes its profile](m655-profile-with-threads.md)
 - [M640: a rank's child died if it was linked against MPI](m640-child-linked-to-mpi.md)
 - [M630: a replay of a child stopped the job where threads open files](m630-renumbered-descriptors.md)
 - [M631: a child that was forked late in its rank's exit took itself for the rank](m631-fork-at-exit.md)

@@ -110,6 +110,39 @@ fn a_name_that_the_job_has_left_free_is_left_to_others() {
     }
 }
 
+/// Carries out the `steps` on the old file `a`, after `before` and before `after`. That must all be undone.
+fn is_undone(before: fn(&Path), steps: &[(u8, usize, usize)], after: fn(&Path)) {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (work, log) = (root.path().join("work"), root.path().join("log"));
+    fs::create_dir(&work).and_then(|()| fs::write(work.join("a"), "old")).unwrap();
+    before(&work);
+    // The one writable folder is then on another file system.
+    let mut service = FileService::new(Policy::uniform(Access::Write), || {});
+    carry_out(&mut service, &work, 0, (0, 0, 0));
+    service.log_changes(UndoLog::create(&log, &[]).unwrap());
+    let (checkpoint, expected) = (service.checkpoint().unwrap(), tree(&work));
+    steps.iter().for_each(|step| carry_out(&mut service, &work, 0, *step));
+    drop(service);
+    after(&work);
+    assert_eq!(dry_run(std::slice::from_ref(&log), &checkpoint), Ok(()));
+    roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
+    assert_eq!(tree(&work), expected);
+}
+
+#[test]
+fn a_file_that_was_renamed_onto_itself_is_in_nobodys_way() {
+    let touch_later = |work: &Path| {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        fs::write(work.join("a"), "old").unwrap();
+    };
+    is_undone(|_| (), &[(12, 0, 0)], touch_later);
+}
+
+#[test]
+fn a_write_to_a_file_that_has_lost_one_of_its_names_is_undone() {
+    is_undone(|work| fs::hard_link(work.join("a"), work.join("b")).unwrap(), &[(11, 0, 2), (4, 0, 0)], |_| ());
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 150, failure_persistence: None, ..ProptestConfig::default() })]
 
@@ -139,7 +172,7 @@ proptest! {
             }
         }
         drop(service);
-        // Swapping folders, or writing under a name that is gone to a file with another, gives the log up.
+        // Swapping folders gives the log up.
         let whole = moments.iter().rev().take_while(|(log, ..)| UndoLog::is_whole(log)).count();
         let logs = Vec::from_iter(moments.iter().rev().map(|(log, ..)| log.clone()));
         for (count, (.., checkpoint)) in (1..=whole).zip(moments.iter().rev()) {

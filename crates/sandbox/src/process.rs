@@ -10,7 +10,6 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::OnceLock;
 
-use landlock::{BitFlags, Scope};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Resource, getpid, getrlimit, getsid, setpgid, setsid};
@@ -44,7 +43,7 @@ impl Support {
     fn find() -> io::Result<Support> {
         let mut policy = Policy::uniform(Access::Read);
         policy.restrict("/proc/sys".as_ref(), Access::Hidden);
-        let with = |support| Sandbox::with(support, &policy, "/".as_ref(), Scope::Signal.into());
+        let with = |support| Sandbox::with(support, &policy, "/".as_ref());
         let landlock = with(Support { mounts: false, landlock: true })?.ruleset.is_some();
         let mut trial = Command::new("/bin/sh");
         trial.args(["-c", ":"]).env_clear().stdin(Stdio::null());
@@ -142,18 +141,17 @@ pub struct Sandbox {
 impl Sandbox {
     /// For a process that is to start in `folder`.
     pub fn new(policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
-        Sandbox::with(Support::here()?, policy, folder, Scope::Signal | Scope::AbstractUnixSocket)
+        Sandbox::with(Support::here()?, policy, folder)
     }
 
-    /// Has `command` start in a sandbox. This thread joins its scope of sockets for good, so that the command reaches
-    /// those that the thread binds.
+    /// Has `command` start in a sandbox. It reaches only the abstract sockets that are made in there.
     pub fn surround(command: &mut Command, policy: &Policy) -> io::Result<()> {
         let folder = command.get_current_dir().unwrap_or("/".as_ref());
-        Sandbox::with(Support::here()?, policy, folder, Scope::Signal.into())?.confine(command);
-        ruleset::scope_abstract_sockets()
+        Sandbox::new(policy, folder)?.confine(command);
+        Ok(())
     }
 
-    fn with(support: Support, policy: &Policy, folder: &Path, scopes: BitFlags<Scope>) -> io::Result<Sandbox> {
+    fn with(support: Support, policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
         let (mut rules, mut listings) = (policy.existing_rules()?, BTreeMap::new());
         let is_listed = |home: &&PathBuf| support.mounts && policy.access(home) == Access::Read && home.is_dir();
         for home in policy.private_files.homes.iter().filter(is_listed) {
@@ -164,7 +162,7 @@ impl Sandbox {
         let homes = Vec::from_iter(policy.writable_homes());
         Ok(Sandbox {
             mounts: support.mounts.then(|| Mounts::plan(&rules, listings)),
-            ruleset: if support.landlock { ruleset::build(&rules, &homes, support.mounts, scopes)? } else { None },
+            ruleset: if support.landlock { ruleset::build(&rules, &homes, support.mounts)? } else { None },
             folder: CString::new(folder.as_os_str().as_bytes())?,
         })
     }

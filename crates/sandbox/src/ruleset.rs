@@ -18,12 +18,7 @@ const NAME_SERVICES: [&str; 4] = ["/run/nscd", "/run/systemd/resolve", "/run/sys
 
 /// None if the kernel has no Landlock. Unless hidden paths are `covered` by mounts, the rules go round them.
 /// Nothing can be made directly in the `homes`.
-pub(crate) fn build(
-    rules: &BTreeMap<PathBuf, Access>,
-    homes: &[&Path],
-    covered: bool,
-    scopes: BitFlags<Scope>,
-) -> io::Result<Option<OwnedFd>> {
+pub(crate) fn build(rules: &BTreeMap<PathBuf, Access>, homes: &[&Path], covered: bool) -> io::Result<Option<OwnedFd>> {
     let mut allowed = Vec::from(NAME_SERVICES.map(|path| (PathBuf::from(path), AccessFs::ResolveUnix.into())));
     let temporary = resolved(&std::env::temp_dir());
     for (path, access) in rules {
@@ -44,6 +39,8 @@ pub(crate) fn build(
             }
         }
     }
+    // A ruleset of their own for these would forbid moving or linking a file into another folder.
+    let scopes = Scope::Signal | Scope::AbstractUnixSocket;
     let handled = Ruleset::default().handle_access(AccessFs::from_all(LATEST)).and_then(|it| it.scope(scopes));
     let mut ruleset = handled.and_then(Ruleset::create).map_err(io::Error::other)?;
     for (path, rights) in allowed {
@@ -94,10 +91,4 @@ pub(crate) fn enter(ruleset: &OwnedFd) -> io::Result<()> {
         0 => Ok(()),
         _ => Err(io::Error::last_os_error()),
     }
-}
-
-/// From now on this thread and what it starts reach only the abstract sockets that they bind, if the kernel can see to that.
-pub(crate) fn scope_abstract_sockets() -> io::Result<()> {
-    let ruleset = Ruleset::default().scope(Scope::AbstractUnixSocket).and_then(Ruleset::create);
-    ruleset.and_then(|ruleset| ruleset.restrict_self()).map(drop).map_err(io::Error::other)
 }

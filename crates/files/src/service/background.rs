@@ -10,11 +10,12 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, flock};
+use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, Timespec, flock};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
+
+use super::capture::Capture;
 
 /// A file has one of these, the boot's id, and the command's text.
 const AWAITED: u8 = b'a';
@@ -24,7 +25,7 @@ const DETACHED: u8 = b'd';
 const ENDED: u8 = b'e';
 const CUT_SHORT: u8 = b'c';
 const TEXT_AT: usize = 64;
-const LOOK_AGAIN: Duration = Duration::from_millis(50);
+const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
 /// The folder of those files. They have the names of their commands' records.
 pub(super) struct Background(PathBuf);
@@ -152,7 +153,7 @@ impl Watch {
     pub fn keep(
         &self,
         [file, leash]: [File; 2],
-        (command, output): (Pid, &[File; 2]),
+        (command, output, capture): (Pid, &[File; 2], &mut Capture),
         records: &File,
         has_failed: impl Fn() -> bool,
     ) {
@@ -181,7 +182,7 @@ impl Watch {
                 has_members.then(|| end_group(command));
                 break;
             }
-            std::thread::sleep(LOOK_AGAIN);
+            capture.wait(None, &LOOK_AGAIN);
         }
         drop(leash);
         rustix::fs::unlinkat(records, &*self.leash, AtFlags::empty()).ok();

@@ -17,6 +17,7 @@ use rustix::process::Pid;
 use serde_bytes::ByteBuf;
 
 use super::background::is_held;
+use super::capture::Capture;
 use super::disk;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
 use super::waiter::{Orders, Waiter};
@@ -37,8 +38,9 @@ pub(super) struct Commands {
 
 pub(super) struct Running {
     child: Child,
-    /// Files rather than pipes, or a command that leaves something running would never be seen to end.
     output: [File; 2],
+    /// Unless the waiter has it.
+    capture: Option<Arc<Mutex<Capture>>>,
     supervised: Option<Supervised>,
     /// If the child is that, with the command's process.
     waiter: Option<(Waiter, Pid)>,
@@ -71,11 +73,14 @@ impl Commands {
         orders: Option<&Orders>,
     ) -> io::Result<Running> {
         let output = [unnamed_file()?, unnamed_file()?];
+        let mut capture = Some(Capture::new(&mut shell, [held(&output[0])?, held(&output[1])?])?);
         // A record that stays would say that the command has not begun.
-        let interpose = |it: &Orders| Waiter::interpose(&mut shell, it, &output).inspect_err(|_| it.record.remove());
+        let interpose =
+            |it: &Orders| Waiter::interpose(&mut shell, it, &output, &mut capture).inspect_err(|_| it.record.remove());
         let waiter = orders.map(interpose).and_then(Result::ok);
         Sandbox::surround(&mut shell, &self.policy)?;
-        shell.stdin(input).stdout(held(&output[0])?).stderr(held(&output[1])?);
+        let capture = capture.map(Capture::on_thread).transpose()?;
+        shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
         let (child, supervised) = self.spawn_by(shell, (terms, orders), |shell| {
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
@@ -95,7 +100,7 @@ impl Commands {
             }
             Some((waiter, id))
         });
-        Ok(Running { child, output, supervised, waiter })
+        Ok(Running { child, output, capture, supervised, waiter })
     }
 
     fn waited(&self) -> MutexGuard<'_, Option<HashSet<Pid>>> {
@@ -158,13 +163,14 @@ impl Commands {
     }
 
     /// Ends its input, and waits for it.
-    pub fn finish(&self, Running { child, output, supervised, waiter }: Running) -> io::Result<Answer> {
+    pub fn finish(&self, Running { child, output, capture, supervised, waiter }: Running) -> io::Result<Answer> {
         let status = self.wait(child, waiter)?;
         supervised.into_iter().for_each(Supervised::finish);
         // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
         if status.signal().is_some() {
             std::thread::sleep(std::time::Duration::from_secs(1));
         }
+        capture.iter().for_each(|capture| capture.lock().expect("a panic aborts").copy());
         let (stdout, stderr) = (contents(&output[0])?, contents(&output[1])?);
         output.into_iter().filter(is_held).for_each(|output| self.add_background(output));
         Ok(Answer::Ran { wait_status: status.into_raw(), stdout, stderr })

@@ -2,6 +2,7 @@
 
 mod aliases;
 mod background;
+mod capture;
 mod claims;
 mod commands;
 mod disk;
@@ -13,6 +14,7 @@ mod keeper;
 mod kernel_locks;
 mod locking;
 mod locks;
+mod logging;
 mod making;
 mod mappings;
 mod nameless;

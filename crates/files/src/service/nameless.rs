@@ -144,16 +144,24 @@ impl OpenFiles {
     /// Goes through the folders around its `old` name first.
     fn search(&self, id: FileId, old: &Path) -> Option<PathBuf> {
         let mut roots = Vec::from_iter(self.paths.policy.writable().map(Path::to_owned));
+        // Its file system may be mounted within a writable folder.
+        let is_searched = |folder: &&Path| self.writable_on(id.device, folder).is_some();
+        let top = old.ancestors().filter(is_searched).last().map(Path::to_owned);
+        roots.extend(top.filter(|top| !self.paths.policy.writable().any(|root| root == top)));
         roots.sort_by_key(|root| old.starts_with(root).then(|| root.as_os_str().len()));
         self.walk(roots, id.device).find(|(_, found)| found.ino() == id.inode).map(|(path, _)| path)
+    }
+
+    fn writable_on(&self, device: u64, path: &Path) -> Option<Metadata> {
+        let found = path.symlink_metadata().ok().filter(|it| it.dev() == device);
+        found.filter(|_| self.paths.policy.access(path) == Access::Write && !is_the_launchers(path))
     }
 
     /// What the job may write on one device, in and below the `unseen` folders. The last of those comes first.
     pub fn walk(&self, mut unseen: Vec<PathBuf>, device: u64) -> impl Iterator<Item = (PathBuf, Metadata)> {
         let look = move || {
             let path = unseen.pop()?;
-            let found = path.symlink_metadata().ok().filter(|it| it.dev() == device);
-            let found = found.filter(|_| self.paths.policy.access(&path) == Access::Write && !is_the_launchers(&path));
+            let found = self.writable_on(device, &path);
             if found.as_ref().is_some_and(Metadata::is_dir) {
                 unseen.extend(path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()));
             }

@@ -22,7 +22,7 @@ use super::nameless::Name;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
 use super::undo::UndoLog;
-use super::unsynced::{Unsynced, is_outage};
+use super::unsynced::Unsynced;
 use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Inode, MAPPED, OPEN_FILES, Request, Status, Target, Timestamp, View};
 
@@ -122,29 +122,6 @@ impl OpenFiles {
         }
     }
 
-    /// Has the undo log note what `request` will change. Fails if that may work later: otherwise the log is given up.
-    pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
-        self.unlogged.has_children |= matches!(request, Request::BeforeChild);
-        let Some(mut log) = self.undo_log.take() else { return Ok(()) };
-        let opened = self.opened_by(rank, request).filter(|opened| opened.changeable);
-        let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));
-        let file = opened.map(|opened| (&opened.file, &name as _));
-        let may_pass = |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || is_outage(error);
-        let logged = match log.before(request, file, &self.paths, |id| self.has_writer(id)) {
-            Err(error) if !Errno::from_io_error(&error).is_some_and(may_pass) => match log.abandon() {
-                Ok(()) => {
-                    let loss = "the job cannot be restarted from its archive until the next set";
-                    self.notice = Some(format!("changed a file in a way that cannot be undone ({error}); {loss}"));
-                    return Ok(());
-                }
-                failure => failure,
-            },
-            logged => logged,
-        };
-        self.undo_log = Some(log);
-        logged.map_err(errno)
-    }
-
     pub fn has_writer(&self, id: FileId) -> bool {
         self.files.get(&self.aliases.id(id)).is_some_and(|usage| usage.users.values().any(|it| it.writable_handles > 0))
     }
@@ -232,7 +209,7 @@ impl OpenFiles {
         self.notice.take().or(self.paths.refusal.take())
     }
 
-    fn opened_by(&self, rank: u32, request: &Request) -> Option<&Opened> {
+    pub fn opened_by(&self, rank: u32, request: &Request) -> Option<&Opened> {
         self.handles.get(&(rank, handle_of(request)?))
     }
 

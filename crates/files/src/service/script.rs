@@ -2,9 +2,8 @@
 
 use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::os::linux::net::SocketAddrExt;
-use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
-use std::os::unix::process::ExitStatusExt;
+use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 
@@ -12,10 +11,11 @@ use holdfast_sandbox::Groups;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
+use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::{self, Pid, PidfdFlags};
 
 use super::commands::Commands;
-use super::disk;
+use super::{disk, supervisor};
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
 use crate::wire::{FileId, frame};
 
@@ -31,17 +31,34 @@ pub(super) struct Script {
     stand_in: Option<UnixStream>,
 }
 
+/// A script reaches only sockets that were made in its sandbox. So `command` makes the launcher's as it starts, and sends it
+/// to the one that is returned.
+#[expect(unsafe_code, reason = "the socket is made between `fork` and `exec`")]
+fn listen_in_sandbox(command: &mut Command, name: &str) -> io::Result<UnixStream> {
+    let (address, (ours, theirs)) = (SocketAddrUnix::new_abstract_name(name.as_bytes())?, UnixStream::pair()?);
+    let listen = move || {
+        let listener = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        net::bind(&listener, &address)?;
+        net::listen(&listener, libc::SOMAXCONN)?;
+        supervisor::send(&theirs, listener.as_fd())
+    };
+    // SAFETY: the closure only makes system calls, and neither allocates nor locks.
+    unsafe { command.pre_exec(listen) };
+    Ok(ours)
+}
+
 impl Script {
     /// Runs `command` until it starts the MPI program or ends. Only the script that `has_input` reads the launcher's.
     pub fn start(mut command: Command, has_input: bool, commands: &Commands) -> io::Result<(Script, Progress)> {
         let mut name = [0; 8];
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
-        let listener = UnixListener::bind_addr(&SocketAddr::from_abstract_name(&name)?)?;
+        let handed_over = listen_in_sandbox(&mut command, &name)?;
         command.env(SOCKET_VARIABLE, name).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.stdin(if has_input { Stdio::inherit() } else { Stdio::null() });
         let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
         let (mut child, groups) = (commands.spawn_supervised(command, None).0?, commands.groups.clone());
+        let listener = UnixListener::from(supervisor::receive(handed_over.as_fd(), RecvFlags::DONTWAIT)?);
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let mut streams = vec![id_at_launcher(0)];
         for pipe in pipes.iter().flatten() {

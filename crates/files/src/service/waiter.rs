@@ -18,13 +18,14 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::time::{Duration, Instant};
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::event::Timespec;
 use rustix::fs::{AtFlags, FlockOperation, flock};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
 
 use super::background::{self, Background, Watch, is_gone, is_locked};
+use super::capture::Capture;
 use super::disk;
 use super::supervisor::{self, check, close_all_but, close_range};
 use crate::wire::Answer;
@@ -230,6 +231,7 @@ struct Post {
     name: CString,
     record: File,
     output: [File; 2],
+    capture: Capture,
     watch: Watch,
     is_inheritable: bool,
     needs_launcher: bool,
@@ -237,10 +239,16 @@ struct Post {
 
 impl Waiter {
     /// Makes the process that `command` spawns the waiter, and the command its child. So this comes before the sandbox.
-    pub fn interpose(command: &mut Command, orders: &Orders, output: &[File; 2]) -> io::Result<Waiter> {
+    /// It takes the `capture`, unless it fails.
+    pub fn interpose(
+        command: &mut Command,
+        orders: &Orders,
+        output: &[File; 2],
+        capture: &mut Option<Capture>,
+    ) -> io::Result<Waiter> {
         let ((ours, launcher), record) = (UnixStream::pair()?, &orders.record);
         let name = CString::new(record.name().as_encoded_bytes())?;
-        let post = Post {
+        let mut post = Post {
             launcher,
             folder: File::open(record.0.with_file_name(""))?,
             watch: Watch::new(&orders.background, &name, &orders.text)?,
@@ -249,6 +257,7 @@ impl Waiter {
             needs_launcher: orders.needs_launcher,
             record: record.open()?,
             output: [output[0].try_clone()?, output[1].try_clone()?],
+            capture: capture.take().ok_or(Errno::BADF)?,
         };
         // SAFETY: the closure only makes system calls, and neither allocates nor locks.
         unsafe { command.pre_exec(move || post.fork()) };
@@ -273,7 +282,7 @@ impl Waiter {
 
 impl Post {
     /// Returns only in the command's process, or if there is none.
-    fn fork(&self) -> io::Result<()> {
+    fn fork(&mut self) -> io::Result<()> {
         process::setsid()?;
         retry_on_intr(|| flock(&self.record, FlockOperation::LockExclusive))?;
         let mut state = [0];
@@ -292,7 +301,7 @@ impl Post {
         unsafe { libc::_exit(0) }
     }
 
-    fn follow(&self, command: Pid) {
+    fn follow(&mut self, command: Pid) {
         take_default_signals();
         let leader = process::pidfd_open(command, PidfdFlags::empty()).ok();
         self.tell(&command.as_raw_pid().to_ne_bytes());
@@ -300,13 +309,15 @@ impl Post {
             self.tell(&[0]);
         }
         let [stdout, stderr] = self.output.each_ref().map(AsFd::as_fd);
-        let watched = leader.as_ref().map_or(stdout, AsFd::as_fd);
+        let watched = leader.as_ref().map(AsFd::as_fd);
+        let [[a, b], [c, d]] = self.capture.descriptors(stdout);
         let [folder, record, background] = [&self.folder, &self.record, &self.watch.folder].map(AsFd::as_fd);
-        let kept = [self.launcher.as_fd(), folder, record, background, stdout, stderr, watched];
+        let kept =
+            [self.launcher.as_fd(), folder, record, background, stdout, stderr, watched.unwrap_or(a), a, b, c, d];
         close_all_but(kept.map(|it| it.as_raw_fd() as u32));
         process::chdir(c"/").ok();
         let mut ended = None;
-        while ended.is_none() && poll(&mut [PollFd::new(&watched, PollFlags::IN)], Some(&LOOK_AGAIN)) == Ok(0) {
+        while ended.is_none() && !self.capture.wait(watched, &LOOK_AGAIN) {
             if is_gone(&self.folder, &self.name) {
                 return background::end_group(command);
             }
@@ -315,6 +326,11 @@ impl Post {
         let wait = || Some(retry_on_intr(|| process::waitpid(Some(command), WaitOptions::empty())).ok()??.1);
         let Some(status) = ended.or_else(wait) else { return };
         let has_left_any = background::reap(command).1;
+        self.capture.copy();
+        if !has_left_any {
+            // A command that another thread is starting may have a copy of the pipes.
+            self.capture.close();
+        }
         let files = has_left_any.then(|| self.watch.begin(&self.folder).ok()).flatten();
         if has_left_any && files.is_none() && is_gone(&self.folder, &self.name) {
             return background::end_group(command);
@@ -325,7 +341,9 @@ impl Post {
         flock(&self.record, FlockOperation::Unlock).ok();
         self.tell([status.as_raw(), files.is_some().into()].map(i32::to_ne_bytes).as_flattened());
         let has_failed = || self.needs_launcher && is_set(&self.record, UNSERVED_AT);
-        files.into_iter().for_each(|files| self.watch.keep(files, (command, &self.output), &self.folder, has_failed));
+        if let Some(files) = files {
+            self.watch.keep(files, (command, &self.output, &mut self.capture), &self.folder, has_failed);
+        }
     }
 
     fn tell(&self, bytes: &[u8]) {
@@ -365,6 +383,7 @@ fn take_default_signals() {
 
 #[test]
 fn a_later_launcher_follows_the_supervisor_and_no_stranger_that_has_its_name() {
+    use rustix::event::{PollFd, PollFlags, poll};
     let records = tempfile::tempdir().unwrap();
     let Ok(id) = Record::create(records.path()) else { return };
     let record = Record::at(records.path(), id);

@@ -392,6 +392,10 @@ impl Files {
             _ => return Err(Errno::BADF),
         };
         let append = flags & libc::RWF_APPEND != 0 || description.flags & libc::O_APPEND != 0;
+        if append && at.is_some() {
+            // Linux appends here too, but leaves the position, which the launcher knows only until the next append.
+            self.position(description)?;
+        }
         let start = (!append).then(|| at.map_or_else(|| self.position(description), unsigned)).transpose()?;
         // The pieces of one call go as one, or another rank's append could come between them.
         let joined;

@@ -392,7 +392,9 @@ impl UndoLog {
         is_retractable: bool,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        let Some(moved) = status(&from) else { return Ok(()) };
+        // A rename between two names of one file, or of a name onto itself, does nothing.
+        let is_another = |moved: &Status| status(&to).is_none_or(|it| it.id != moved.id);
+        let Some(moved) = status(&from).filter(is_another) else { return Ok(()) };
         if let Some(other) = status(&to).filter(|_| flags.contains(RenameFlags::EXCHANGE)) {
             if moved.is_folder() || other.is_folder() {
                 return Err(io::Error::other("it swapped a folder"));
@@ -406,7 +408,7 @@ impl UndoLog {
         // A new file need not go back only to be removed, and so its first name is left to others.
         let is_new = self.made.has(&from) && self.changed.get(&moved.id).is_some_and(|it| it.is_new);
         // After a failure, a rollback would remove the file that was to be replaced.
-        let is_safe = status(&to).is_none_or(|it| is_retractable && it.id != moved.id);
+        let is_safe = is_retractable || status(&to).is_none();
         if is_new && is_safe && FileType::from_raw_mode(moved.mode).is_file() {
             self.append(Record::Absent(to.into()))?;
             self.disturb_appends(&from);

@@ -1,0 +1,44 @@
+//! Tells the undo log of each request of a rank's before it is carried out.
+
+use std::io;
+
+use rustix::io::{Errno, Result};
+
+use super::nameless::{Name, UNKNOWN_NAME};
+use super::open_files::OpenFiles;
+use super::paths::errno;
+use super::unsynced::is_outage;
+use crate::wire::Request;
+
+impl OpenFiles {
+    /// Has the undo log note what `request` will change. Fails if that may work later: otherwise the log is given up.
+    pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
+        self.unlogged.has_children |= matches!(request, Request::BeforeChild);
+        let mut logged = self.try_to_log(rank, request);
+        if logged.as_ref().is_err_and(|error| error.to_string() == UNKNOWN_NAME) {
+            self.find_lost_names();
+            logged = self.try_to_log(rank, request);
+        }
+        let may_pass = |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || is_outage(error);
+        match logged {
+            Err(error) if !Errno::from_io_error(&error).is_some_and(may_pass) => {
+                self.undo_log.iter().try_for_each(|log| log.abandon()).map_err(errno)?;
+                let loss = "the job cannot be restarted from its archive until the next set";
+                self.notice = Some(format!("changed a file in a way that cannot be undone ({error}); {loss}"));
+                self.undo_log = None;
+                Ok(())
+            }
+            logged => logged.map_err(errno),
+        }
+    }
+
+    fn try_to_log(&mut self, rank: u32, request: &Request) -> io::Result<()> {
+        let Some(mut log) = self.undo_log.take() else { return Ok(()) };
+        let opened = self.opened_by(rank, request).filter(|opened| opened.changeable);
+        let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));
+        let file = opened.map(|opened| (&opened.file, &name as _));
+        let logged = log.before(request, file, &self.paths, |id| self.has_writer(id));
+        self.undo_log = Some(log);
+        logged
+    }
+}

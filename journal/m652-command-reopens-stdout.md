@@ -1,0 +1,13 @@
+# M652: a command that opened `/dev/stdout` or `/dev/stderr` lost its output
+
+**How it showed.** Ordinary shell commands, compared with MPICH. `echo failed > /dev/stderr` wiped out all that the command had written there, and later lines overwrote it, with code 0.
+
+**Cause.** The streams of a command of `system` or `popen(…, "w")` were files, which such an `open` empties and then writes from their start. Under `mpiexec` they are pipes.
+
+**Fix.** They are pipes, which are copied to those files (`files/src/service/capture.rs`): by the command's waiter, which outlives the launcher, or else by a thread.
+
+**Test.** `tests/bugs/process/command-reopens-stdout.py`.
+
+**Cost.** One more copy of the output. Each filter takes a thread and six more descriptors at the launcher. A command that writes after its waiter has been killed gets `SIGPIPE`, as does a filter that has lost its launcher.
+
+**Rejected.** Sealing the files against shrinking makes that `open` fail.

@@ -1,0 +1,25 @@
+/* Prints a result that is the same under MPICH. */
+#include <fcntl.h>
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+static long moved(int log) {
+    struct stat status;
+    if (system("mkdir -p old kept && mv log old/ && ln old/log kept/")) fputs("the command has failed\n", stderr);
+    return write(log, "678", 3) != 3 || stat("old/log", &status) ? -1 : 10 * status.st_size + status.st_nlink;
+}
+
+static long position(int log) {
+    return pwrite(log, "678", 3, 0) != 3 ? -1 : lseek(log, 0, SEEK_CUR);
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    int log = open("log", O_WRONLY | O_CREAT | O_APPEND, 0666);
+    if (write(log, "12345", 5) == 5) printf("result %ld\n", strcmp(argv[1], "moved") ? position(log) : moved(log));
+    MPI_Finalize();
+}
