@@ -29,3 +29,7 @@ Its live process could still be copied, but only as a [last checkpoint](s11-last
 **Tried and undone:** running such a rank to a snapshot although another is stranded, and saving that alone if it depends only on stable outcomes, as a move does. In the simulator the job then
 survived 3 of 20 timings instead of 2, even with a program that reads no clock and has no wildcards. Where a snapshot falls is itself an outcome, and none becomes stable while a rank is stranded, since no roll call is made.
 So the copy would have to count as a last checkpoint does, on a machine that is not the rank's, and cease to count if the rank goes on in the same epoch. That has not been built.
+
+**Tried and undone:** saving that snapshot on the new holders at once, without waiting for stability. With 60 timings of the open script, 25 complete as things are. If its manifest says what it depends on, as a last checkpoint's
+does, still 25 do, presumably since the stranded rank's returning disks then look old. If it does not say so, all 60 do. But a global rollback could then discard outcomes that the checkpoint has acted on, and give a wrong answer.
+So the copy helps only if it can state a dependency that a rescue may meet from piggybacks, that makes no disk look old, and that bars a rollback. A claim has no such field.
