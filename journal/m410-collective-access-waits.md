@@ -15,6 +15,8 @@ Milliseconds for one access on 4 ranks, on a busy host:
 | 1 ms | 4.7 | 6.2 | 144 s |
 | None | 1.8 | 3.1 | 56 s |
 
+All 20 tests pass on three local machines that share four cores: in about 55 s alone, and in up to 125 s with three at once beside other work.
+
 **Test.** `a_file_call_after_a_message_…` in the simulator allows the 7.5 ms that those tests leave. A call takes 5.5 simulated ms, and 14.9 without the fix.
 It replaces a script that had the same limit in real time, which a busy host could exceed.
 
