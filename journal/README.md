@@ -173,6 +173,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
 - [L690: a launcher with a slow disk archived nothing](l690-slow-disk-bars-archive.md)
 - [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)
+- [L656: `attach` could not find an open file of which a command had removed one name](l656-attach-misses-unlinked-file.md)
 - [L550: `attach` took any input for a standard input that was still unread](l550-unread-stdin.md)
 - [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)

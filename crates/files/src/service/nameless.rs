@@ -203,6 +203,12 @@ impl OpenFiles {
         for id in nameless.map(|opened| opened.id).collect::<Vec<_>>() {
             self.keep_if_nameless(id).unwrap_or_else(|error| self.warn_of_unkept(error));
         }
+        // No later launcher would find its other name, which may be an undo log's. A copy would part it from that.
+        let unkept = self.handles.values().filter(|it| self.records.is_some() && !self.kept.contains(&it.id));
+        let lost = Vec::from_iter(unkept.filter(|it| matches!(self.name_of(it), Ok(Name::Unknown))).map(|it| it.id));
+        if lost.into_iter().filter(|id| self.link(*id)).count() > 0 {
+            self.sync_records().unwrap_or_else(|error| self.warn_of_unkept(error));
+        }
     }
 
     /// The last launcher may have kept files for requests that it never committed.
@@ -215,14 +221,29 @@ impl OpenFiles {
         }
     }
 
-    fn link_or_copy(&mut self, id: FileId) -> Result<Copy> {
+    /// The file and its place among the records, if it may be kept and is not yet.
+    fn to_keep(&self, id: FileId) -> Option<(&File, PathBuf)> {
         let opened = self.handles_of(id).find(|it| it.changeable && !self.kept.contains(&id) && is_regular(&it.file));
-        let Some((file, path)) = opened.map(|it| &it.file).zip(self.kept_path(id)) else { return Ok(None) };
-        if fs::linkat(CWD, format!("/proc/self/fd/{}", file.as_raw_fd()), CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok() {
+        opened.map(|it| &it.file).zip(self.kept_path(id))
+    }
+
+    /// Whether it has got a link among the records, which are not synced yet.
+    fn link(&mut self, id: FileId) -> bool {
+        let Some((file, path)) = self.to_keep(id) else { return false };
+        let from = format!("/proc/self/fd/{}", file.as_raw_fd());
+        let is_linked = fs::linkat(CWD, from, CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok();
+        if is_linked {
             self.kept.insert(id);
             self.doubt_path(id);
+        }
+        is_linked
+    }
+
+    fn link_or_copy(&mut self, id: FileId) -> Result<Copy> {
+        if self.link(id) {
             return self.sync_records().map(|()| None);
         }
+        let Some((file, path)) = self.to_keep(id) else { return Ok(None) };
         let copy = || {
             // A copy would part it from its other names.
             (fs::fstat(file)?.st_nlink <= 1).then_some(()).ok_or(Errno::XDEV)?;

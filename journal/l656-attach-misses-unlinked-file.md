@@ -1,0 +1,13 @@
+# L656: `attach` could not find an open file of which a command had removed one name
+
+**How it showed.** Amid random file calls and commands, `attach` refused, since it could not open `d (deleted)`.
+
+**Cause.** After a command the launcher kept only the open files that had no link left. One with another hard link, or with one beside the undo log, was recorded under the name that had gone.
+
+**Fix.** It gets a link among the records, as it does when a rank removes the name (`keep_all_nameless`).
+
+**Test.** `tests/bugs/process/attach-misses-unlinked-file.py`.
+
+**Cost.** After each command, the name of each open file is looked up once more.
+
+**The limit.** No such link can be made from another file system than the job directory's. There `attach` still refuses, and names the file.
