@@ -172,6 +172,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L24: a launcher that stood still in a sync said that the pool had no majority](l24-slow-sync-blames-the-pool.md)
 - [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
 - [L690: a launcher with a slow disk archived nothing](l690-slow-disk-bars-archive.md)
+- [L720: a folder that was born before 1970 crashed the launcher](l720-folder-born-before-1970.md)
 - [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)
 - [L656: `attach` could not find an open file of which a command had removed one name](l656-attach-misses-unlinked-file.md)
 - [L550: `attach` took any input for a standard input that was still unread](l550-unread-stdin.md)

@@ -29,3 +29,5 @@ The scripts that restart after real cuts pass. A removed file that a command sti
 The copy was read likewise. It shares a sync with the length, but is used only if the log is damaged too, and then only if all of its noted length is sound.
 
 **Attacked.** By reading, and with the review's scripts of L5, L6 and L8 to L11, which hold. Nothing was found in the repair from parity.
+
+**Attacked** after the fix for hard links, with a job that links, overwrites and removes its files in turns, through 15 power cuts and restarts. No sound copy was called damaged, and the files were right.

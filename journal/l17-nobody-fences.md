@@ -35,3 +35,5 @@ A launcher that exits in the handler writes no `finished` event, and leaves its 
 
 **Attacked** with single writes that took 5 s, and with all agents stopped for 20 s: the job went on, and had the right bytes. Where every commit outlasts the lease, a set can begin only in a turn that serves nothing.
 With syncs of 3.1 s, five runs began 3, 4, 6, 6 and 6 sets, where one without a lease began 6. Waiting for the renewal after each commit gave 5, 6, 6, 6 and 6, which was too little to keep it.
+
+The longer wait of `cancel` was attacked by reading only. It is a fixed time, once for all jobs named, so it cannot hang.

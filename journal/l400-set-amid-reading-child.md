@@ -31,3 +31,6 @@ Each case counts only if the restart was from that set. The second fix has `rest
 A change of mode, and an update of a file that had been rewritten, still stopped the job, and no longer do.
 
 **Attacked again** with two ranks that append to tables and spend most of their time in children that read those, through six `restart`s after signals. The results were MPICH's.
+
+**Attacked** after the second fix, by reading: a child's write before the checksum moves the `ctime` beyond the child's start, and one after it changes the checksum.
+A Python job whose children open its growing log for update had the right files after five power cuts and restarts, in each of three runs.

@@ -11,3 +11,5 @@ archiving resumes when the folder is put back.
 **Test.** `tests/bugs/power/undo-folder-loses-the-job.py`.
 
 **Cost.** The staged files take twice the room in the job's directory, and are read twice for each set, off the ranks' path. A set takes four more syncs.
+
+**Attacked** by the power cuts of [L690](l690-slow-disk-bars-archive.md), also after a failed sync of `last` or of its copy. Nothing was found.

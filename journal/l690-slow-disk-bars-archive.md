@@ -12,3 +12,5 @@ But with syncs of 150 ms at the launcher, the second waited in vain for its set:
 **Cost.** A few more requests, if the syncs take over 50 ms.
 
 **Limit.** A set still fails, with that warning, if the launcher hears of a generation only as the next is committed. A later one is tried.
+
+**Attacked** with 25 power cuts and restarts, at or soon after `archived`, while the launcher's syncs took up to 200 ms, or failed after the pinning. Sets kept coming, and each job ended with the right files.

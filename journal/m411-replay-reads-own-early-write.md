@@ -18,3 +18,6 @@ That costs a copy of such a file, up to 256 MiB, and a needless stop where a com
 and finds the same. So no rule for the replay can stop the one and pass the other. That needs a record of all that commands do before the rank joins, which [R41](r41-calls-that-bypass-the-launcher.md) tried.
 
 **Tests.** `replay-counts-twice.py` in `tests/bugs/process`. `replay-reads-own-early-write.py` is expected to fail.
+
+**Attacked** with 28 commands, such as `cp`, `sed -i`, `make`, `tar`, `git` and a compiler, before and after that change. 24 go on as before. Four now stop needlessly, each of which opens a file for reading and then leaves
+a process id or a time in it: among them `flock lock sh -c 'echo $$ > lock'` and `cmp -s new old || mv new old`. The change stays, since these make the calls of a counter, whose answer was wrong.

@@ -24,3 +24,6 @@ No record can have a name that was given after the launcher's death. A wider sea
 The other rest is the cost of M580.
 
 **Attacked again** after those changes, by the runs of [M580](m580-threads-getcwd.md), where another rank renames the working directory's parent. All was as under MPICH.
+
+**Attacked** after the second fix, with three ranks whose folders were swapped, nested anew, copied or replaced by links before `attach`, and with a copy of the job's directory. Each file was right.
+A folder that was born before 1970 crashed the launcher ([L720](l720-folder-born-before-1970.md)).

@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, UNIX_EPOCH};
 
 use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, MemfdFlags, Mode, OFlags};
@@ -40,7 +40,7 @@ struct ClosedHandle {
     is_empty: bool,
     source: Source,
     /// Of a working directory. Its inode's number alone could be a later folder's.
-    born: Option<SystemTime>,
+    born: Option<Duration>,
 }
 
 impl ClosedHandle {
@@ -50,14 +50,15 @@ impl ClosedHandle {
     }
 
     /// What tells a working directory from all other folders.
-    fn identity(&self) -> Option<(u64, SystemTime)> {
+    fn identity(&self) -> Option<(u64, Duration)> {
         let Source::Same(inode) = self.source else { return None };
         Some((inode, self.born?))
     }
 }
 
-fn identity(found: &Metadata) -> Option<(u64, SystemTime)> {
-    Some((found.ino(), found.created().ok()?))
+/// A time of birth before 1970 stands for one that is not known.
+fn identity(found: &Metadata) -> Option<(u64, Duration)> {
+    Some((found.ino(), found.created().ok()?.duration_since(UNIX_EPOCH).ok()?))
 }
 
 /// What is expected at the path of a file that is opened again.
@@ -221,7 +222,7 @@ impl OpenFiles {
             source,
             born: OFlags::from_bits_retain(flags)
                 .contains(AS_ENTERED)
-                .then(|| file.metadata().ok()?.created().ok())
+                .then(|| Some(identity(&file.metadata().ok()?)?.1))
                 .flatten(),
         })
     }
