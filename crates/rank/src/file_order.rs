@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
 use holdfast_shm::OutcomeHeader;
-use rustix::process::{WaitId, WaitIdOptions, waitid};
 use rustix::thread::futex;
 
 use crate::runtime::{Runtime, recording, visit};
@@ -92,11 +91,9 @@ impl FileOrder {
         recorded == call.action || self.ignores_hints && call.is_like(recorded)
     }
 
-    /// Whether this call has a place further on, and a child lives, after whose end a thread may make the next.
-    fn is_worth_waiting(&self, call: FileCall) -> bool {
+    fn has_later_place(&self, call: FileCall) -> bool {
         let mut to_come = self.ahead.iter().chain([&self.passed]).flat_map(|calls| calls.range(self.made..));
         to_come.any(|(_, (action, _))| *action == call.action)
-            && waitid(WaitId::All, WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok()
     }
 
     fn note(&mut self, source: Source) {
@@ -167,19 +164,19 @@ impl Runtime {
 /// Calls `enter`, which gives sole use of the files and says what the caller will do with them, until that comes next.
 ///
 /// Where threads use MPI, the call that this gives is the caller's turn. That is taken before the files, since a thread in
-/// an MPI call may want those.
-pub fn in_file_order<T>(mut enter: impl FnMut() -> (T, FileCall)) -> (T, Option<Call>) {
+/// an MPI call may want those. `is_child_awaited` says whether a child runs after whose end another thread may make the next call.
+pub fn in_file_order<T>(is_child_awaited: fn() -> bool, mut enter: impl FnMut() -> (T, FileCall)) -> (T, Option<Call>) {
     let is_recorded = recording();
     if is_recorded && among_threads() {
         // Without the library's lock, which the thread that must go first may need on its way.
-        until(|insist| {
+        until(is_child_awaited, |insist| {
             let ((_files, call), mut runtime) = (enter(), visit());
             let is_next = runtime.next_file_call().is_none_or(|(action, _)| runtime.file_order.is_same(action, call));
             (insist || is_next).then_some(()).ok_or(call)
         });
     }
     let turn = is_recorded.then(Call::ordered);
-    let files = until(|insist| {
+    let files = until(is_child_awaited, |insist| {
         let (files, call) = enter();
         visit().admit(call, if is_recorded { 0 } else { call.file | 1 }, insist).then_some(files).ok_or(call)
     });
@@ -191,7 +188,7 @@ pub fn in_file_order<T>(mut enter: impl FnMut() -> (T, FileCall)) -> (T, Option<
 }
 
 /// `attempt` is told to insist once the awaited call can no longer come. The replay check then says whether that matters.
-fn until<T>(mut attempt: impl FnMut(bool) -> Result<T, FileCall>) -> T {
+fn until<T>(is_child_awaited: fn() -> bool, mut attempt: impl FnMut(bool) -> Result<T, FileCall>) -> T {
     let (mut looks, mut found_stuck) = (0, 0);
     loop {
         let (seen, mut released) = (CHANGES.load(SeqCst), 0);
@@ -206,9 +203,10 @@ fn until<T>(mut attempt: impl FnMut(bool) -> Result<T, FileCall>) -> T {
         (looks, found_stuck) = if CHANGES.load(SeqCst) == seen { (looks + 1, found_stuck) } else { (1, 0) };
         if looks % LOOKS == 0 {
             found_stuck += u32::from(deadlock::all_others_wait(&[&CHANGES]));
-            let mut runtime = visit();
+            let (has_child, mut runtime) = (is_child_awaited(), visit());
             let is_like = runtime.next_file_call().is_some_and(|(action, _)| call.is_like(action));
-            let is_late = found_stuck > 0 || looks >= LOOKS_FOR_A_HINT && !runtime.file_order.is_worth_waiting(call);
+            let is_worth_waiting = has_child && runtime.file_order.has_later_place(call);
+            let is_late = found_stuck > 0 || looks >= LOOKS_FOR_A_HINT && !is_worth_waiting;
             runtime.file_order.ignores_hints |= is_like && is_late;
         }
         if released != 0 {

@@ -1,5 +1,6 @@
 """Starts children in the usual ways, each of which appends to a file, and keeps what they say until after it has held."""
 import ctypes
+import logging
 import mmap
 import multiprocessing
 import os
@@ -274,6 +275,44 @@ def renumbered():
             pool.submit(lambda: [os.close(end) for pipe in more[:1] for end in pipe]).result()
             with open("second"):
                 yield subprocess.run(shell("once", "cat; echo error >&2"), stdin=first, capture_output=True, text=True).stderr
+
+
+def same_timed_command():
+    """The clock of a thread without MPI is not recorded, so the command is another in a replay."""
+    def repeat():
+        command = ["true", str(time.time())]
+        return sum(subprocess.run(command).returncode for _ in range(90))
+    with ThreadPoolExecutor(1) as pool:
+        yield pool.submit(repeat).result()
+
+
+def in_either_order():
+    """For a thread without MPI, whose children run again."""
+    return "ab" if subprocess.run(["test", "-e", "holding"]).returncode else "ba"
+
+
+def commands_beside_server():
+    server = Popen(["cat"], stdin=PIPE)
+    with ThreadPoolExecutor(1) as pool:
+        task = pool.submit(lambda: [subprocess.run(["true", name]).returncode for name in in_either_order()])
+        while not task.done():
+            time.sleep(0.02)
+    yield task.result(), server.communicate() and server.returncode
+
+
+def logging_threads():
+    logging.basicConfig(filename="log", format="%(message)s")
+    with ThreadPoolExecutor(2) as pool:
+        order = pool.submit(in_either_order).result()
+        yield list(pool.map(lambda name: time.sleep(order.index(name)) or logging.error(name), "ab"))
+
+
+def timed_child_beside_thread():
+    with open("log", "wb", buffering=0) as log, ThreadPoolExecutor(1) as pool:
+        child = Popen(["sh", "-c", "date +%N; echo >&2; cat"], stdin=PIPE, stdout=log, stderr=PIPE)
+        child.stderr.read(1), pool.submit(log.write, b"step\n").result()
+        hold()
+        yield child.communicate() and child.returncode
 
 
 def signalled():

@@ -42,8 +42,8 @@ pub(super) fn enter_for_start(command: impl FnOnce() -> Vec<u8>) -> Option<Enter
         let own = files.descriptors.iter().filter(|(_, description)| description.borrow().opener == this_thread());
         // Timing decides their numbers.
         let paths = BTreeSet::from_iter(own.filter_map(|(number, _)| files.path_of(*number)));
-        let task = hash((&command, paths));
-        FileCall { file: task, action: 0, is_write: false }.with_hint(task as u32)
+        // Not as its file, which decides what calls have records, and so must repeat.
+        FileCall { file: 0, action: 0, is_write: false }.with_hint(hash((&command, paths)) as u32)
     })
 }
 
@@ -52,7 +52,7 @@ fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
     if has_started_threads() {
         drop(entered);
         let turn;
-        (entered, turn) = in_file_order(|| {
+        (entered, turn) = in_file_order(super::children::is_task_running, || {
             let entered = lock().expect("this thread has let go");
             let call = describe(&entered);
             (entered, call)

@@ -28,7 +28,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::*};
 
 use super::order::{enter_for_start, enter_out_of_turn};
-use super::{is_entered, this_thread};
+use super::{is_entered, is_other_thread, this_thread};
 use crate::interruptions::{action, mask};
 use crate::kernel::{self, Arguments};
 use collection::collect;
@@ -75,6 +75,8 @@ struct Child {
     key: u64,
     /// The one that started it.
     thread: usize,
+    /// That thread does not use MPI.
+    is_task: bool,
     /// As the program knows it. None unless its output is due when a call of the program's collects it.
     pid: Option<pid_t>,
     destinations: Vec<Destination>,
@@ -117,6 +119,16 @@ pub(super) fn note_renamed(from: &[u8], to: &[u8]) {
 fn has_real_children() -> bool {
     use rustix::process::{WaitId, WaitIdOptions as Options, waitid};
     waitid(WaitId::All, Options::EXITED | Options::NOHANG | Options::NOWAIT).is_ok()
+}
+
+/// Whether a child runs that another thread without MPI has started, as a pool's threads do. The others' may never end.
+pub(super) fn is_task_running() -> bool {
+    use rustix::process::{Pid, WaitId, WaitIdOptions as Options, waitid};
+    let runs = |pid| matches!(waitid(WaitId::Pid(pid), Options::EXITED | Options::NOHANG | Options::NOWAIT), Ok(None));
+    with_children(|children| {
+        let others = children.all.iter().filter(|it| it.is_task && it.thread != this_thread());
+        others.filter_map(|it| Pid::from_raw(it.pid?)).any(runs)
+    })
 }
 
 fn is_blocked(signal: c_int) -> bool {
@@ -202,7 +214,8 @@ pub(crate) fn start(
             children.add_unwatched(pid as pid_t, take(&mut inventory.decoys), take(&mut inventory.updates));
         }
         let updates = inventory.updates.drain(..).filter(|_| pid.is_some()).collect();
-        children.all.push(Child { key, thread: this_thread(), pid, destinations, unfinished, monitor, updates });
+        let (thread, is_task) = (this_thread(), is_other_thread());
+        children.all.push(Child { key, thread, is_task, pid, destinations, unfinished, monitor, updates });
         children.decoys.append(&mut inventory.decoys);
         children.unended.push(key);
         children.has_handled_ends |= on_end != libc::SIG_DFL;
