@@ -347,10 +347,14 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M655: a replay stops where a Python with threads writes its profile](m655-profile-with-threads.md)
 - [M640: a rank's child died if it was linked against MPI](m640-child-linked-to-mpi.md)
 - [M630: a replay of a child stopped the job where threads open files](m630-renumbered-descriptors.md)
+- [M712: threads that log under Python's lock stop a replay](m712-logging-threads.md)
+- [M713: an OpenMP team's commands stopped a replay](m713-teams-commands.md)
 - [M631: a child that was forked late in its rank's exit took itself for the rank](m631-fork-at-exit.md)
 
 **Hangs and needless halts**
 
+- [M710: a replay crawled where a thread's command held the time](m710-timed-command.md)
+- [M711: a child that lived all along made a replay of threads hang](m711-server-beside-threads.md)
 - [H1: a job halted if a copyset lost power just as it turned to syncing](h1-turn-to-syncing.md)
 - [H2: a job halted with all three disks back, just after a rank had got a new process](h2-stable-starts.md)
 - [H3: the launcher of a halted job left just as the halt ended](h3-launcher-leaves-early.md)

@@ -21,3 +21,6 @@ It was attacked with pools of four threads and 24 or 40 children that write thei
 
 **Open.** Tasks that begin with the same command, or with a plain `fork`, and open their files only afterwards (`same-commands-stop-replay.py`, expected to fail). Nothing at such a start shows which task it is for.
 The thread's last call does not either, since that may be of its task before.
+
+**The second fix was attacked** with pools, `asyncio`, `multiprocessing`, OpenMP and Fortran. Two programs that had replayed no longer did ([M710](m710-timed-command.md), [M711](m711-server-beside-threads.md)), and two never had ([M712](m712-logging-threads.md), [M713](m713-teams-commands.md)).
+Pools whose commands name a free slot, or start under a lock, pay the 2 s or 10 s.

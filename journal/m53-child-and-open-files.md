@@ -37,3 +37,5 @@ Recording the bytes instead would splice the output of two runs.
 **Attacked** with two ranks that each share a log with 50 children, take turns with them across a barrier, and rename the log half way. After four kills among frequent checkpoints the logs were those of MPICH.
 The second fix was attacked with threads that write or read in turns with a child, or race it, and with a link to the log, under one or two kills each; and with a child that had written 300 MiB. The logs were those of MPICH.
 Daemon threads that ran children across the rank's exit made its first version stop one job of fifteen, with no fault. The exit now leaves out what another thread is about to write, and 120 such jobs ended well.
+Pools whose children and threads share a log replay, also after two kills. But a child that logs times while another thread writes that log now stops the job if its rank is lost meanwhile (`timed-child-shares-log.py`, expected to fail).
+That is the cost above. The fix stays, since the same program used to get its lines in the wrong order, with code 0.

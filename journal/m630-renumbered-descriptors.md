@@ -11,3 +11,5 @@
 **Cost.** Such a replay no longer notices that the program reads a child's pipes in another order; the replay check judges what comes of that.
 
 **Limits.** Once a number has differed, a `select`, or output that is still unread when the last child is collected, stops the job as before. For those only the number tells which pipe is meant.
+
+**Attacked** with children of the main thread beside a thread that logs to the same file, which replayed, also after two kills. One beside another thread's child may still stop the job ([M713](m713-teams-commands.md)).

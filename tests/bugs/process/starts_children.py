@@ -304,7 +304,8 @@ def logging_threads():
     logging.basicConfig(filename="log", format="%(message)s")
     with ThreadPoolExecutor(2) as pool:
         order = pool.submit(in_either_order).result()
-        yield list(pool.map(lambda name: time.sleep(order.index(name)) or logging.error(name), "ab"))
+        first = pool.submit(logging.error, order[0])
+        yield list(pool.map(lambda name: first.result() or logging.error(name), order[1] * 2))
 
 
 def timed_child_beside_thread():

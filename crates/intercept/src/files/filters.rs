@@ -7,6 +7,7 @@ use rustix::io::{Errno, Result};
 use std::collections::BTreeMap;
 
 use super::descriptors::{Backing, Operation};
+use super::order::enter_for_pclose;
 use super::{Files, enter, enter_for_command, print_output};
 use crate::kernel::returned;
 
@@ -60,7 +61,7 @@ pub(crate) fn open(command: &[u8]) -> Option<*mut FILE> {
 pub(crate) unsafe fn close(stream: *mut FILE) -> Option<Result<usize>> {
     // SAFETY: the caller says so.
     let descriptor = unsafe { libc::fileno(stream) };
-    let mut files = enter()?;
+    let mut files = enter_for_pclose()?;
     let filter = files.filter_of(descriptor)?;
     // The last close would end the command, and keep its status to itself.
     let spare = files.duplicate(descriptor, 0, true);

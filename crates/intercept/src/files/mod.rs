@@ -420,7 +420,7 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
 
 fn enter_for_command(command: &[u8]) -> Option<Entered> {
     children::before_process();
-    let mut files = enter()?;
+    let mut files = order::enter_to_run(command)?;
     files.follow_working_folder();
     if let Some(problem) = files.scratch_in_command(command) {
         drop(files);

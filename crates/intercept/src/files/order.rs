@@ -1,6 +1,7 @@
 //! Getting at the files, in an order that a replay repeats.
 
 use holdfast_rank::{FileCall, has_started_threads, in_file_order};
+use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::mem::discriminant;
@@ -13,6 +14,11 @@ use crate::from_program;
 
 /// So much of a write tells it from others.
 const HASHED_MAX: usize = 256;
+
+thread_local! {
+    /// The hint of this thread's last start, if that had one.
+    static LAST_START: Cell<u32> = const { Cell::new(0) };
+}
 
 /// The files, if the caller is the program and is not in the middle of a file call.
 pub(crate) fn enter() -> Option<Entered> {
@@ -32,6 +38,16 @@ pub(super) fn enter_for_child(path: Option<&[u8]>, bytes: Option<&[u8]>) -> Opti
     enter_to(|_| call.with_hint(hash(start) as u32))
 }
 
+/// To run a command at the launcher. Threads that do so differ by that.
+pub(super) fn enter_to_run(command: &[u8]) -> Option<Entered> {
+    enter_to(|_| FileCall { file: 0, action: 0, is_write: false }.with_hint(hash(command) as u32))
+}
+
+/// A thread that took another's place here would hold up that one's next start. The stream is mostly of its last child.
+pub(super) fn enter_for_pclose() -> Option<Entered> {
+    enter_to(|_| FileCall { file: 0, action: hash("pclose"), is_write: false }.with_hint(LAST_START.get()))
+}
+
 /// To start a child. A thread without MPI is known by its `command`, as far as that is known, and by the files that it has opened.
 pub(super) fn enter_for_start(command: impl FnOnce() -> Vec<u8>) -> Option<Entered> {
     if !(has_started_threads() && is_other_thread() && from_program()) || is_entered() {
@@ -42,8 +58,9 @@ pub(super) fn enter_for_start(command: impl FnOnce() -> Vec<u8>) -> Option<Enter
         let own = files.descriptors.iter().filter(|(_, description)| description.borrow().opener == this_thread());
         // Timing decides their numbers.
         let paths = BTreeSet::from_iter(own.filter_map(|(number, _)| files.path_of(*number)));
+        LAST_START.set(hash((&command, paths)) as u32);
         // Not as its file, which decides what calls have records, and so must repeat.
-        FileCall { file: 0, action: 0, is_write: false }.with_hint(hash((&command, paths)) as u32)
+        FileCall { file: 0, action: 0, is_write: false }.with_hint(LAST_START.get())
     })
 }
 
