@@ -305,7 +305,8 @@ def logging_threads():
     with ThreadPoolExecutor(2) as pool:
         order = pool.submit(in_either_order).result()
         first = pool.submit(logging.error, order[0])
-        yield list(pool.map(lambda name: first.result() or logging.error(name), order[1] * 2))
+        second = pool.submit(lambda: first.result() or logging.error(order[1]))
+        yield [first.result(), second.result()]
 
 
 def timed_child_beside_thread():
