@@ -16,8 +16,15 @@ use crate::inheritance;
 use crate::procfs::{self, PATH_MAX};
 
 /// The limits that change what a program can do. Those on time and on processes are the new machine's to set.
-const LIMITS: [Resource; 6] =
-    [Resource::Stack, Resource::Nofile, Resource::Core, Resource::Fsize, Resource::Data, Resource::As];
+const LIMITS: [Resource; 7] = [
+    Resource::Stack,
+    Resource::Nofile,
+    Resource::Core,
+    Resource::Fsize,
+    Resource::Data,
+    Resource::As,
+    Resource::Memlock,
+];
 
 /// The kernel's `struct sigaction`.
 #[repr(C)]
@@ -67,6 +74,8 @@ pub struct Attributes {
     timers: [[u64; 4]; 3],
     limits: [Option<u64>; LIMITS.len()],
     umask: Mode,
+    is_subreaper: bool,
+    refuses_huge_pages: bool,
     folder: [u8; PATH_MAX],
     is_in_first_folder: bool,
     landmarks: Landmarks,
@@ -91,6 +100,8 @@ impl Attributes {
             }),
             limits: LIMITS.map(|resource| rustix::process::getrlimit(resource).current),
             umask,
+            is_subreaper: rustix::process::child_subreaper().is_ok_and(|it| it.is_some()),
+            refuses_huge_pages: rustix::thread::transparent_huge_pages_are_disabled().unwrap_or(false),
             folder: link(c"/proc/self/cwd"),
             is_in_first_folder: inheritance::is_in_first_folder(),
             landmarks: Landmarks { auxiliary_vector_length: vector_length as u32, ..Landmarks::read()? },
@@ -108,6 +119,12 @@ impl Attributes {
             rustix::process::chdir(path(&self.folder)).ok();
         }
         rustix::process::umask(self.umask);
+        if self.is_subreaper {
+            rustix::process::set_child_subreaper(Some(rustix::process::getpid())).ok();
+        }
+        if self.refuses_huge_pages {
+            rustix::thread::disable_transparent_huge_pages(true).ok();
+        }
         for (resource, wanted) in LIMITS.into_iter().zip(self.limits) {
             let maximum = rustix::process::getrlimit(resource).maximum;
             let current = [wanted, maximum].into_iter().flatten().min();

@@ -37,6 +37,12 @@ int main(void) {
     getrlimit(RLIMIT_NOFILE, &limit);
     limit.rlim_cur = 777;
     CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0 && chdir("work") == 0);
+    struct rlimit locked;
+    getrlimit(RLIMIT_MEMLOCK, &locked);
+    locked.rlim_cur = 0;
+    CHECK(setrlimit(RLIMIT_MEMLOCK, &locked) == 0);
+    prctl(PR_SET_CHILD_SUBREAPER, 1L);
+    prctl(PR_SET_THP_DISABLE, 1L, 0L, 0L, 0L);
     umask(027);
     prctl(PR_SET_NAME, "renamed");
     fesetround(FE_UPWARD);
@@ -62,6 +68,10 @@ int main(void) {
         CHECK(getitimer(ITIMER_VIRTUAL, &timer) == 0 && timer.it_value.tv_sec > 900);
         struct timespec now;
         CHECK(clock_gettime(CLOCK_REALTIME, &now) == 0 && labs(now.tv_sec - time(NULL)) < 100);
+        int is_subreaper = 0;
+        CHECK(prctl(PR_GET_CHILD_SUBREAPER, &is_subreaper) == 0 && is_subreaper);
+        CHECK(prctl(PR_GET_THP_DISABLE, 0L, 0L, 0L, 0L) == 1);
+        CHECK(getrlimit(RLIMIT_MEMLOCK, &locked) == 0 && locked.rlim_cur == 0);
         getrlimit(RLIMIT_NOFILE, &limit);
         char folder[4096];
         printf("%d %d %lu %o ", local, handled_on_signal_stack, limit.rlim_cur, umask(027));
