@@ -19,6 +19,8 @@ All 20 tests pass on three local machines that share four cores: in about 55 s a
 
 **Test.** `a_file_call_after_a_message_…` in the simulator allows the 7.5 ms that those tests leave. A call takes 5.5 simulated ms, and 14.9 without the fix.
 It replaces a script that had the same limit in real time, which a busy host could exceed.
+A second reader checked that. With the old pause put back the test fails, at 14.9 ms, and the old script passes on the fixed build, at 2.5 to 2.9 ms in five runs.
+So the test is as strict about this cause. It would not see a new delay outside the protocol, in the MPI library or on a real disk, as the script would have.
 
 **Cost.** While a rank makes such calls one after another, holders sync as often as they can. `Hurry` and a roll call's answer have an urgency instead of a flag.
 A muster has 2³² numbers for its calls, which weeks of that could use up, so the pause comes back after an eighth of them.
