@@ -31,10 +31,12 @@ fn every_kind_of_argument_is_converted_also_behind_a_wrapper_script() {
 fn a_structure_has_the_bounds_of_the_mpi_that_its_program_was_built_for() {
     let lane = Lane::take();
     let (site, [_, open_mpi]) = (Site::open(lane.cores()), compilers());
-    for (compiler, disputed) in [("mpicc.mpich", "0+17 0+24 0+16 0+24"), (&open_mpi, "0+24 0+18 0+9 9+9")] {
+    let cases = [("mpicc.mpich", "0+17 0+24 0+16 0+24", "0+17 1+17"), (&open_mpi, "0+24 0+18 0+9 9+9", "0+24 1+24")];
+    for (compiler, disputed, copies) in cases {
         let program = build(&site, compiler, "tests/programs/bounds.c", "");
         let stdout = site.holdfast("run", &format!("-n 1 {program}")).finish().succeeded().stdout;
-        assert_eq!(stdout.trim(), format!("0+24 0+18 0+18 0+18 {disputed}"), "{compiler}");
+        let expected = format!("0+24 0+18 0+18 0+18 {disputed} \n0+18 1+18 0+0 0+0 {copies}");
+        assert_eq!(stdout.trim(), expected, "{compiler}");
     }
 }
 

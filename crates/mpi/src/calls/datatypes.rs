@@ -35,7 +35,7 @@ fn contiguous<C: Count>(count: C, old: Type, new: Out<i32>) -> Result {
 fn strided(count: impl Count, length: impl Count, stride: isize, old: &Type) -> Result<Rc<Layout>> {
     let (count, length) = (count.count()?, length.length()?);
     let of = Layout::of([Block::array(0, length, &old.layout)]);
-    Ok(Layout::of((length > 0).then_some(Block { offset: 0, count, stride, of })))
+    Ok(Layout::copies((length > 0).then_some(Block { offset: 0, count, stride, of })))
 }
 
 #[local(Type_vector)]
@@ -53,7 +53,7 @@ fn hvector<C: Count>(count: C, length: C, stride: isize, old: Type, new: Out<i32
 fn listed(lengths: &[i64], offsets: impl Iterator<Item = isize>, old: &Type) -> Result<Rc<Layout>> {
     let blocks =
         lengths.iter().cycle().zip(offsets).map(|(length, at)| Ok(Block::array(at, length.length()?, &old.layout)));
-    Ok(Layout::of(blocks.collect::<Result<Vec<_>>>()?))
+    Ok(Layout::copies(blocks.collect::<Result<Vec<_>>>()?))
 }
 
 #[local(Type_indexed)]

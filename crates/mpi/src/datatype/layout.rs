@@ -113,7 +113,8 @@ impl Layout {
         Rc::new(Layout {
             size: total(|layout| layout.size),
             elements: total(|layout| layout.elements),
-            bounds,
+            // An empty type map has no entries to displace.
+            bounds: if blocks.is_empty() && !has_explicit_bounds { 0..0 } else { bounds },
             has_explicit_bounds,
             true_bounds: spans().reduce(hull).unwrap_or(0..0),
             alignment: blocks.iter().map(|block| block.of.alignment).max().unwrap_or(1),
@@ -130,11 +131,18 @@ impl Layout {
         let layout = Layout::of(blocks.iter().cloned());
         let is_uniform = blocks.iter().all(|block| Rc::ptr_eq(&block.of, &blocks[0].of));
         let is_exact = if is_for_open_mpi() { layout.has_explicit_bounds } else { is_uniform };
-        if is_exact {
-            return layout;
-        }
-        let padding = (-layout.extent()).rem_euclid(layout.alignment as isize);
-        Rc::new(Layout { bounds: layout.bounds.start..layout.bounds.end.wrapping_add(padding), ..(*layout).clone() })
+        if is_exact { layout } else { layout.rounded() }
+    }
+
+    /// As [`Layout::of`], for copies of one type. The standard and Open MPI round these too, and MPICH does not.
+    pub fn copies(blocks: impl IntoIterator<Item = Block>) -> Rc<Layout> {
+        let layout = Layout::of(blocks);
+        if is_for_open_mpi() && !layout.has_explicit_bounds { layout.rounded() } else { layout }
+    }
+
+    fn rounded(&self) -> Rc<Layout> {
+        let padding = (-self.extent()).rem_euclid(self.alignment as isize);
+        Rc::new(Layout { bounds: self.bounds.start..self.bounds.end.wrapping_add(padding), ..self.clone() })
     }
 
     pub fn resized(&self, lower: isize, extent: isize) -> Rc<Layout> {
