@@ -28,7 +28,7 @@ def test(folder):
     job.until("it holds", (job.cwd / "holding").exists)
     job.kill_rank(0)
     hold.unlink()
-    found = job.wait(), *((job.cwd / name).read_text() for name in "ab")
+    found = job.wait(10), *((job.cwd / name).read_text() for name in "ab")
     return found == (0, "a\n", "b\n"), f"it gave {found}: {job.last_words()}"
 
 
