@@ -175,6 +175,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L720: a folder that was born before 1970 crashed the launcher](l720-folder-born-before-1970.md)
 - [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)
 - [L656: `attach` could not find an open file of which a command had removed one name](l656-attach-misses-unlinked-file.md)
+- [L750: what a filter had left running died with the launcher](l750-filter-background-killed.md)
 - [L550: `attach` took any input for a standard input that was still unread](l550-unread-stdin.md)
 - [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
 - [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)

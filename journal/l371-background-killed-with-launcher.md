@@ -17,7 +17,7 @@ A lost daemon gives code 1 even if the job did not need it.
 
 **Open.** Work that was cut short is not done again, since nothing tells how far it got. That is so after a power cut, and for what was running both at a set and when the job was cancelled.
 In a home folder it needs its launcher to make names, so any change without one counts (`background-fails-in-home.sh` is expected to fail).
-The work of filters and scripts has no waiter, and ends with its launcher as they do ([M24](m24-filters-run-late.md), [L14](l14-script-lost-with-launcher.md)). Nor is there one before Linux 5.9.
+The work of scripts has no waiter, and ends with its launcher as they do ([L14](l14-script-lost-with-launcher.md)). Nor is there one before Linux 5.9.
 
 **Attacked** in [those jobs](l40-restart-repeats-commands.md) with daemons, `setsid` and short work in the background, and with 600 such commands in a row. No waiter was left without its work, and no work was lost with code 0.
 A job that has started a daemon with `nohup` before its set ends with 1 after any `restart`, although its files are right.

@@ -11,4 +11,6 @@
 
 **Cost.** That search, or a copy of the file, at such a write.
 
-**The limit.** The log is still given up if the other name lies where the job may not write, or if such a file gets a mode or time through a descriptor that only reads it, for which no search is made. Until the next set, `st_nlink` then counts the log's own links too.
+**The limit.** The log is still given up if the other name lies where the job may not write. Until the next set, `st_nlink` then counts the log's own links too.
+
+**Attacked.** A mode or time that such a file got through a descriptor that only reads it still cost the log. The search is now made for that too (`a_mode_that_is_set_through_a_reader_of_a_removed_file_is_undone`).

@@ -10,4 +10,6 @@
 
 **Cost.** After each command, the name of each open file is looked up once more.
 
-**The limit.** No such link can be made from another file system than the job directory's. There `attach` still refuses, and names the file.
+**Open.** No such link can be made from another file system than the job directory's. There `attach` still refuses, and names the file (`attach-misses-unlinked-file-elsewhere.py` is expected to fail).
+
+**Rejected.** A copy would part the file from its other name. A search by inode number at `attach` could find a later file that has got the number.

@@ -15,3 +15,5 @@ that does not grant `REFER` denies it. It cannot grant that either, since it wou
 **The limit.** The job's directory and each other writable folder are mounts of their own, so between those a command still gets `EXDEV`, as between file systems.
 
 **Attacked** with the same random calls under losses, `attach` and `restart`, which found [L653 and L654](l653-needless-loss-of-the-undo-log.md).
+
+**Attacked** again by moving and linking private files, the token, the records and the folders around them, from a home folder and from a subfolder. Nothing could be read that was hidden before.

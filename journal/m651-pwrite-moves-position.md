@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/pwrite-moves-position.py`.
 
 **Cost.** One wait for the launcher in such a call, if it follows a `write`.
+
+**Attacked** only by reading, which found nothing.

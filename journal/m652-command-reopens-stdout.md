@@ -8,6 +8,8 @@
 
 **Test.** `tests/bugs/process/command-reopens-stdout.py`.
 
-**Cost.** One more copy of the output. Each filter takes a thread and six more descriptors at the launcher. A command that writes after its waiter has been killed gets `SIGPIPE`, as does a filter that has lost its launcher.
+**Cost.** One more copy of the output. A filter without a waiter takes a thread and six more descriptors at the launcher, so a hard limit of 1,024 allows about 100 at once. A command that writes after its waiter has been killed gets `SIGPIPE`.
 
 **Rejected.** Sealing the files against shrinking makes that `open` fail.
+
+**Attacked** with 60 MB of output, closed streams, daemons, 300 filters at once, and a lost rank or launcher amid commands and filters. That found [L750](l750-filter-background-killed.md).

@@ -52,6 +52,8 @@ fn carry_out(service: &mut FileService, work: &Path, serial: u64, (kind, one, ot
         12 | 13 => Request::Rename { from: path, to, flags: if kind == 12 { 0 } else { serial as u32 % 3 } },
         14 => Request::Symlink { text: to, path },
         15 => Request::Link { from: path, to, flags: 0 },
+        17 => Request::Open { handle: Handle(serial), path, flags: 0, mode: 0, prefetch: 0 },
+        18 => Request::SetMode { target: Target::Open(handle), mode: 0o700 + other as u32 },
         _ => Request::SetMode { target: Target::Path { path, follow: true }, mode: 0o700 + other as u32 },
     };
     service.feed(0, &frame(&request));
@@ -141,6 +143,13 @@ fn a_file_that_was_renamed_onto_itself_is_in_nobodys_way() {
 #[test]
 fn a_write_to_a_file_that_has_lost_one_of_its_names_is_undone() {
     is_undone(|work| fs::hard_link(work.join("a"), work.join("b")).unwrap(), &[(11, 0, 2), (4, 0, 0)], |_| ());
+}
+
+#[test]
+fn a_mode_that_is_set_through_a_reader_of_a_removed_file_is_undone() {
+    let steps = [(9, 0, 0), (17, 0, 0), (11, 0, 2), (18, 0, 0)];
+    is_undone(|_| (), &steps, |_| ());
+    is_undone(|work| fs::hard_link(work.join("a"), work.join("b")).unwrap(), &steps, |_| ());
 }
 
 proptest! {

@@ -26,6 +26,7 @@ static long removed(int log) {
 
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
+    if (argc > 2 && chdir(argv[2])) return 1;
     int log = open("log", O_WRONLY | O_CREAT | O_APPEND, 0666);
     long (*run)(int) = !strcmp(argv[1], "moved") ? moved : !strcmp(argv[1], "removed") ? removed : position;
     if (write(log, "12345", 5) == 5) printf("result %ld\n", run(log));

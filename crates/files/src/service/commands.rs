@@ -20,16 +20,18 @@ use super::background::is_held;
 use super::capture::Capture;
 use super::disk;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
-use super::waiter::{Orders, Waiter};
+use super::waiter::{Orders, Record, Waiter};
 use crate::wire::{Answer, Variables};
 
 /// A rank, and its number for a filter.
 type FilterKey = (u32, u64);
+/// With the record of its waiter.
+type Filter = (Running, Option<Record>);
 
 pub(super) struct Commands {
     pub policy: Policy,
     pub groups: Groups,
-    filters: Mutex<HashMap<FilterKey, Running>>,
+    filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
     /// The output of commands that had left something running when they ended. None if there has been no such command.
@@ -114,6 +116,7 @@ impl Commands {
 
     fn wait(&self, mut child: Child, waiter: Option<(Waiter, Pid)>) -> io::Result<ExitStatus> {
         let Some((waiter, id)) = waiter else { return self.groups.wait(&mut child) };
+        drop(child.stdin.take());
         let end = waiter.wait();
         match end {
             None => self.groups.kill(id),
@@ -176,25 +179,34 @@ impl Commands {
         Ok(Answer::Ran { wait_status: status.into_raw(), stdout, stderr })
     }
 
-    pub fn open_filter(&self, key: FilterKey, shell: Command, terms: Option<Terms>) -> io::Result<()> {
-        let running = self.spawn(shell, Stdio::piped(), terms, None)?;
-        self.filters().insert(key, running);
+    pub fn open_filter(
+        &self,
+        key: FilterKey,
+        shell: Command,
+        terms: Option<Terms>,
+        orders: Option<Orders>,
+    ) -> io::Result<()> {
+        let (running, record) = (self.spawn(shell, Stdio::piped(), terms, orders.as_ref()), orders.map(|it| it.record));
+        let running = running.inspect_err(|_| record.iter().for_each(Record::remove))?;
+        self.filters().insert(key, (running, record));
         Ok(())
     }
 
     pub fn feed(&self, key: FilterKey, bytes: &[u8]) -> io::Result<()> {
-        let mut running = self.filters().remove(&key).ok_or(Errno::SRCH)?;
+        let (mut running, record) = self.filters().remove(&key).ok_or(Errno::SRCH)?;
         let written = running.child.stdin.as_mut().expect("it has a pipe").write_all(bytes);
-        self.filters().insert(key, running);
+        self.filters().insert(key, (running, record));
         written
     }
 
     pub fn close_filter(&self, key: FilterKey) -> io::Result<Answer> {
-        let running = self.filters().remove(&key).ok_or(Errno::SRCH)?;
-        self.finish(running)
+        let (running, record) = self.filters().remove(&key).ok_or(Errno::SRCH)?;
+        let answer = self.finish(running);
+        record.inspect(Record::remove);
+        answer
     }
 
-    fn filters(&self) -> MutexGuard<'_, HashMap<FilterKey, Running>> {
+    fn filters(&self) -> MutexGuard<'_, HashMap<FilterKey, Filter>> {
         self.filters.lock().expect("a panic aborts")
     }
 

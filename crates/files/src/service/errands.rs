@@ -134,13 +134,11 @@ impl Errands {
     }
 
     /// None unless another launcher may come, by `attach` or `restart`.
-    fn orders(&mut self, rank: u32, files: &OpenFiles, text: &[u8]) -> Option<Orders> {
-        let (home, named) = (files.records_of_commands()?, self.records.get(&rank).map(|(record, _)| record.clone()));
-        let is_inheritable = named.is_some();
+    fn orders(&self, named: Option<Record>, files: &OpenFiles, text: &[u8]) -> Option<Orders> {
+        let (home, background, is_inheritable) = (files.records_of_commands()?, files.background()?, named.is_some());
         let record = named.or_else(|| Record::create(home).ok().map(|id| Record::at(home, id)))?;
-        self.own_records.extend((!is_inheritable).then(|| (rank, record.clone())));
         let needs_launcher = self.commands.policy.writable_homes().next().is_some();
-        Some(Orders { record, is_inheritable, needs_launcher, background: files.background()?, text: text.into() })
+        Some(Orders { record, is_inheritable, needs_launcher, background, text: text.into() })
     }
 
     /// The names in `background` of the commands whose ranks have their results.
@@ -166,7 +164,9 @@ impl Errands {
             Request::Run { command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
-                let orders = self.orders(rank, files, command);
+                let orders = self.orders(self.records.get(&rank).map(|(record, _)| record.clone()), files, command);
+                self.own_records
+                    .extend(orders.iter().filter(|it| !it.is_inheritable).map(|it| (rank, it.record.clone())));
                 self.start(rank, move || {
                     commands.finish(commands.spawn(shell, Stdio::null(), terms, orders.as_ref())?)
                 });
@@ -174,7 +174,10 @@ impl Errands {
             Request::OpenFilter { filter, command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, false));
                 self.filters.insert((rank, filter), Instant::now());
-                self.start(rank, move || commands.open_filter((rank, filter), shell, terms).map(|()| Answer::Done));
+                let orders = self.orders(None, files, command);
+                self.start(rank, move || {
+                    commands.open_filter((rank, filter), shell, terms, orders).map(|()| Answer::Done)
+                });
             }
             Request::Feed { filter, bytes } => {
                 let bytes = bytes.to_vec();

@@ -192,7 +192,7 @@ impl FileService {
         let inherited = log.inherit_commands(self.files.undo_log.take(), &mut self.files.unlogged);
         self.files.undo_log = Some(log);
         self.abandon_log_unless(inherited);
-        self.files.find_lost_names();
+        self.files.find_lost_names(None);
         // A command that is running goes on changing files.
         for (rank, stream) in &self.streams {
             let request = wire::first_frame(&stream.errand).and_then(|body| postcard::from_bytes(body).ok());

@@ -16,7 +16,7 @@ impl OpenFiles {
         self.unlogged.has_children |= matches!(request, Request::BeforeChild);
         let mut logged = self.try_to_log(rank, request);
         if logged.as_ref().is_err_and(|error| error.to_string() == UNKNOWN_NAME) {
-            self.find_lost_names();
+            self.find_lost_names(self.opened_by(rank, request).map(|it| it.id));
             logged = self.try_to_log(rank, request);
         }
         let may_pass = |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || is_outage(error);

@@ -114,8 +114,10 @@ impl OpenFiles {
     }
 
     /// Looks for another name of each file that is open for writing and has lost its own, wherever the job may write.
-    pub fn find_lost_names(&mut self) {
-        let lost = self.handles.values().filter(|it| it.writable && matches!(self.name_of(it), Ok(Name::Unknown)));
+    /// So it does for one whose mode or times are about to be `changed`.
+    pub fn find_lost_names(&mut self, changed: Option<FileId>) {
+        let changing = self.handles.values().filter(|it| it.writable || Some(it.id) == changed);
+        let lost = changing.filter(|it| matches!(self.name_of(it), Ok(Name::Unknown)));
         let lost: std::collections::HashMap<_, _> = lost.map(|opened| (opened.real_id, opened.path())).collect();
         for (id, old) in lost {
             if self.part_from_logs(self.aliases.id(id)).is_some() {
@@ -126,9 +128,9 @@ impl OpenFiles {
         }
     }
 
-    /// If a file that is open for writing has no names but the launcher's, leaves it to the undo logs, and gives the ranks a copy.
+    /// If an open file has no names but the launcher's, leaves it to the undo logs, and gives the ranks a copy.
     fn part_from_logs(&mut self, id: FileId) -> Option<()> {
-        let (log, opened) = (self.undo_log.as_ref()?, self.handles_of(id).find(|it| it.writable)?);
+        let (log, opened) = (self.undo_log.as_ref()?, self.handles_of(id).max_by_key(|it| it.writable)?);
         let (own, kept) = (opened.file.metadata().ok()?, self.kept_path(id));
         let is_ours = || own.nlink() == log.links_to(opened.real_id) + u64::from(self.kept.contains(&id));
         (matches!(self.name_of(opened), Ok(Name::Unknown)) && is_ours()).then_some(())?;
@@ -184,7 +186,9 @@ impl OpenFiles {
             }
             copy => self.use_copy(id, copy)?,
         }
-        self.part_from_logs(id);
+        if self.handles_of(id).any(|it| it.writable) {
+            self.part_from_logs(id);
+        }
         outcome
     }
 
