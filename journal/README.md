@@ -173,6 +173,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
 - [L690: a launcher with a slow disk archived nothing](l690-slow-disk-bars-archive.md)
 - [L720: a folder that was born before 1970 crashed the launcher](l720-folder-born-before-1970.md)
+- [L730: a disk that had failed before a job began stopped that job](l730-dead-mount-ends-job.md)
+- [L731: without `lock` among a job's records, `attach` blamed another file](l731-removed-lock.md)
 - [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)
 - [L656: `attach` could not find an open file of which a command had removed one name](l656-attach-misses-unlinked-file.md)
 - [L750: what a filter had left running died with the launcher](l750-filter-background-killed.md)

@@ -14,3 +14,6 @@ proposals then go to the other seats, and so reach the leader's, which finds the
 **Cost.** The pool stands still for 6 to 15 s. A leader whose disks need over 6 s for a commit, although reads take under 2.8 s, is restarted needlessly.
 
 **Not chosen.** Handing the lead over, which needs an heir that has the leader's whole log. A probe that writes, which would sync five disks every second.
+
+**Attacked** with syncs of 0.9 to 8 s, in pools of one and three: on all seats, the leader, the followers, now and then, and in etcd's database alone. The rule never applied, since reads lapse first.
+With large packets dropped by all of three or five seats for a minute, leaders were restarted up to three times and the job paused, but no seat was wiped, and it went on after the repair.

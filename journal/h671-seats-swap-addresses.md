@@ -12,3 +12,5 @@ the living, and changed nothing. If one of them led, it was taken for alive at i
 in pools of three and five, the seats were refilled or the drain ended in every run with the fix, and in none without. That is no script, since two such members cannot reach each other, so whether they elect a leader is chance.
 
 **Cost.** None. A cold start is still promised only once most seats are at their old addresses.
+
+**Attacked** by reading only. Nothing was found.

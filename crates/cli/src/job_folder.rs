@@ -140,6 +140,13 @@ impl JobFolder {
 
     pub fn find(id: JobId, spec: &JobSpec) -> Result<JobFolder> {
         let folder = JobFolder::of(spec)?;
+        // Nothing else shows whether a launcher is still at work.
+        let lock = folder.live.join("lock");
+        ensure!(
+            folder.path() == folder.live || lock.exists() || !folder.live.join("diary").exists(),
+            "{} has been removed; stop the launcher of job {id} if it still runs, and make an empty file of that name",
+            lock.display()
+        );
         ensure!(
             folder.path().is_dir(),
             "there is neither {} nor {}; job {id} can be followed only by the user who launched it, where its directory \
