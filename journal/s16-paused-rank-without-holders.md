@@ -33,3 +33,5 @@ So the copy would have to count as a last checkpoint does, on a machine that is 
 **Tried and undone:** saving that snapshot on the new holders at once, without waiting for stability. With 60 timings of the open script, 25 complete as things are. If its manifest says what it depends on, as a last checkpoint's
 does, still 25 do, presumably since the stranded rank's returning disks then look old. If it does not say so, all 60 do. But a global rollback could then discard outcomes that the checkpoint has acted on, and give a wrong answer.
 So the copy helps only if it can state a dependency that a rescue may meet from piggybacks, that makes no disk look old, and that bars a rollback. A claim has no such field.
+
+**Attacked** in its last form by reading the changes between the kinds of room, and with 17,000 fresh seeds, a seventh of them with small disks. Nothing was found.

@@ -27,3 +27,5 @@ So a rank that waits for the archive holds stability up whenever a holder of it 
 If a rank loses a holder while it is read from the archive, the others' output waits until it has started.
 
 **Attacked again** after that with 2,000 scenarios on three to six machines, with up to three faults of eight kinds amid a restart or a first start, and with six real `restart`s that each lost a machine at once. All jobs ended rightly.
+
+**Attacked** in its last form by reading, and with 17,000 fresh seeds, none of them aimed at it. Nothing was found.
