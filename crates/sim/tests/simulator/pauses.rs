@@ -141,6 +141,18 @@ fn members_replace_lost_copies_without_a_majority() {
     assert!(campaign.marks.contains_key("decree OwnCopies"));
 }
 
+/// All three machines with a rank restart, so no running member has it. Then they are destroyed.
+#[test]
+fn machines_that_have_restarted_hand_their_copies_on() {
+    completes(|seed| {
+        let victims = [HostOf(8), HolderOf(8, 0), HolderOf(8, 1)];
+        let restarts = Burst(victims.map(|victim| Restart(victim, DiskFate::Same, 1_000)).into());
+        let scenario = without_majority(seed, 9).with(At(14_000), restarts);
+        let victims = victims.into_iter().zip((35_000..).step_by(15_000));
+        victims.fold(scenario, |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)))
+    });
+}
+
 /// No member is left, and in the end the newcomers lose power too.
 #[test]
 fn machines_that_cannot_join_replace_lost_copies() {
