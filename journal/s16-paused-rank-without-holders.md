@@ -34,4 +34,15 @@ So the copy would have to count as a last checkpoint does, on a machine that is 
 does, still 25 do, presumably since the stranded rank's returning disks then look old. If it does not say so, all 60 do. But a global rollback could then discard outcomes that the checkpoint has acted on, and give a wrong answer.
 So the copy helps only if it can state a dependency that a rescue may meet from piggybacks, that makes no disk look old, and that bars a rollback. A claim has no such field.
 
+**Tried and undone:** that field. The rank ran to a snapshot, which its new holders kept as a provisional checkpoint that no commit names, so nothing was called saved and no log was trimmed. Once the rank was stranded they offered it
+as a last checkpoint. Its manifest and claim had `depends` beside `relied_on`, and a rollback had to reach that. It took about 45 lines. Of 60 timings of the open script 10 then completed without it, and the other 50 came to such a checkpoint.
+
+- If a rescue must meet `depends` from the disks, still 10 complete.
+- If it is waived while a holder that took the snapshot has stayed up, and so has heard its machine's piggybacks, 54 complete. In the other 6 the rescue never ends although the copy is there, which breaks the simulator's check of liveness. The cause was not found.
+  With a program that reads clocks 95 of 100 complete, 5 fail in the same way, and none gives wrong bytes.
+- If those holders restart too, or the pool loses power, it gains nothing: 8 of 60 either way. The piggybacks were only in memory.
+
+The waiver is not safe as it was built. A holder's account has what its own ranks depend on (`Account::outcomes_below`), not what its checkpoints do, so a rescue from disks alone could discard outcomes that the snapshot has acted on.
+That was found by reading, and no run showed it. The waiver would have to hold only in a rescue from piggybacks, and those do not travel in a job that syncs. So this attempt failed, but it does not show that no fix is possible.
+
 **Attacked** in its last form by reading the changes between the kinds of room, and with 17,000 fresh seeds, a seventh of them with small disks. Nothing was found.
