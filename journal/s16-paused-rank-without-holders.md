@@ -28,7 +28,7 @@ Its live process could still be copied, but only as a [last checkpoint](s11-last
 
 **Tried and undone:** running such a rank to a snapshot although another is stranded, and saving that alone if it depends only on stable outcomes, as a move does. In the simulator the job then
 survived 3 of 20 timings instead of 2, even with a program that reads no clock and has no wildcards. Where a snapshot falls is itself an outcome, and none becomes stable while a rank is stranded, since no roll call is made.
-So the copy would have to count as a last checkpoint does, on a machine that is not the rank's, and cease to count if the rank goes on in the same epoch. That has not been built.
+So the copy would have to count as a last checkpoint does, on a machine that is not the rank's, and cease to count if the rank goes on in the same epoch. The third attempt below built that.
 
 **Tried and undone:** saving that snapshot on the new holders at once, without waiting for stability. With 60 timings of the open script, 25 complete as things are. If its manifest says what it depends on, as a last checkpoint's
 does, still 25 do, presumably since the stranded rank's returning disks then look old. If it does not say so, all 60 do. But a global rollback could then discard outcomes that the checkpoint has acted on, and give a wrong answer.
@@ -45,4 +45,4 @@ as a last checkpoint. Its manifest and claim had `depends` beside `relied_on`, a
 The waiver is not safe as it was built. A holder's account has what its own ranks depend on (`Account::outcomes_below`), not what its checkpoints do, so a rescue from disks alone could discard outcomes that the snapshot has acted on.
 That was found by reading, and no run showed it. The waiver would have to hold only in a rescue from piggybacks, and those do not travel in a job that syncs. So this attempt failed, but it does not show that no fix is possible.
 
-**Attacked** in its last form by reading the changes between the kinds of room, and with 17,000 fresh seeds, a seventh of them with small disks. Nothing was found.
+**Attacked** as it stands, without those attempts, by reading the changes between the kinds of room, and with 17,000 fresh seeds, a seventh of them with small disks. Nothing was found.
