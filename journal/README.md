@@ -350,6 +350,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M655: a replay stops where a Python with threads writes its profile](m655-profile-with-threads.md)
 - [M760: copies of a type had other bounds than the standard's](m760-bounds-of-copies.md)
 - [M761: a restore lost three settings of the process](m761-settings-after-a-restore.md)
+- [M790: a local run could open only 97 filters under a hard limit of 1,024 descriptors](m790-filters-use-up-descriptors.md)
 - [M640: a rank's child died if it was linked against MPI](m640-child-linked-to-mpi.md)
 - [M630: a replay of a child stopped the job where threads open files](m630-renumbered-descriptors.md)
 - [M712: threads that log under Python's lock stop a replay](m712-logging-threads.md)

@@ -17,3 +17,6 @@ that does not grant `REFER` denies it. It cannot grant that either, since it wou
 **Attacked** with the same random calls under losses, `attach` and `restart`, which found [L653 and L654](l653-needless-loss-of-the-undo-log.md).
 
 **Attacked** again by moving and linking private files, the token, the records and the folders around them, from a home folder and from a subfolder. Nothing could be read that was hidden before.
+
+**Attacked** with Landlock alone, by linking, renaming and swapping keys and hidden folders into writable ones, and files into the home folder: all were refused.
+A job that runs in the home folder itself reads them directly there, as it is warned.

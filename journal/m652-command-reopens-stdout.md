@@ -8,7 +8,7 @@
 
 **Test.** `tests/bugs/process/command-reopens-stdout.py`.
 
-**Cost.** One more copy of the output. A filter without a waiter takes a thread and six more descriptors at the launcher, so a hard limit of 1,024 allows about 100 at once. A command that writes after its waiter has been killed gets `SIGPIPE`.
+**Cost.** One more copy of the output. A filter without a waiter takes a thread and two more descriptors at the launcher ([M790](m790-filters-use-up-descriptors.md)). A command that writes after its waiter has been killed gets `SIGPIPE`.
 
 **Rejected.** Sealing the files against shrinking makes that `open` fail.
 

@@ -3,6 +3,7 @@
 //! The command cannot have the files themselves: it would empty one by opening `/dev/stderr`. A waiter does the copying after
 //! a `fork`, so that only makes system calls.
 
+use std::borrow::Borrow;
 use std::fs::File;
 use std::io::{self, PipeReader, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
@@ -12,7 +13,9 @@ use std::sync::{Arc, Mutex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 /// Each pipe with its file, until the pipe's end. The file is [`super::background::is_held`] for so long.
-pub(super) struct Capture([Option<(PipeReader, File)>; 2]);
+pub(super) struct Capture<P = PipeReader, F = File>([Option<(P, F)>; 2]);
+/// One that a thread copies.
+pub(super) type Shared = Arc<Mutex<Capture<Arc<PipeReader>, Arc<File>>>>;
 
 impl Capture {
     pub fn new(command: &mut Command, [stdout, stderr]: [File; 2]) -> io::Result<Capture> {
@@ -25,24 +28,6 @@ impl Capture {
     /// Gives `spare` for each that it has closed.
     pub fn descriptors<'a>(&'a self, spare: BorrowedFd<'a>) -> [[BorrowedFd<'a>; 2]; 2] {
         self.0.each_ref().map(|it| it.as_ref().map_or([spare; 2], |(pipe, file)| [pipe.as_fd(), file.as_fd()]))
-    }
-
-    /// Copies all that has been written so far. It does not keep up with a process that writes on.
-    pub fn copy(&mut self) {
-        let mut buffer = [0; 1 << 15];
-        for stream in &mut self.0 {
-            let Some((pipe, file)) = stream else { continue };
-            // The last read finds the end, if that has come.
-            let reads = rustix::io::ioctl_fionread(&*pipe).unwrap_or(0).div_ceil(buffer.len() as u64) + 1;
-            let mut counts = (0..reads).map_while(|_| {
-                let count = pipe.read(&mut buffer).ok()?;
-                file.write_all(&buffer[..count]).ok();
-                Some(count)
-            });
-            if counts.any(|count| count == 0) {
-                *stream = None;
-            }
-        }
     }
 
     /// Waits for output, for `also` to be readable, or for the `limit`, and copies. True if `also` is readable.
@@ -64,14 +49,13 @@ impl Capture {
         self.0 = [None, None];
     }
 
-    /// For a command without a waiter: has a thread copy, until the pipes' ends.
-    pub fn on_thread(self) -> io::Result<Arc<Mutex<Capture>>> {
-        // Another thread may copy too, and close a pipe.
-        let mut pipes = Vec::new();
-        for (index, (pipe, _)) in self.0.iter().flatten().enumerate() {
-            pipes.push((index, pipe.try_clone()?));
-        }
-        let shared = Arc::new(Mutex::new(self));
+    /// For a command without a waiter: has a thread copy to `output`, until the pipes' ends. It takes no descriptors but
+    /// the pipes, since a job may have hundreds of filters. So the files are not held until [`Capture::hold`].
+    pub fn on_thread(self, output: &[Arc<File>; 2]) -> io::Result<Shared> {
+        let pipes = self.0.map(|it| it.map(|(pipe, _)| Arc::new(pipe)));
+        let shared = Arc::new(Mutex::new(Capture([0, 1].map(|it| Some((pipes[it].clone()?, output[it].clone()))))));
+        // Another thread may copy too, and let go of a pipe.
+        let mut pipes = Vec::from_iter(pipes.into_iter().enumerate().filter_map(|(index, it)| Some((index, it?))));
         let own = shared.clone();
         std::thread::Builder::new().spawn(move || {
             while !pipes.is_empty() {
@@ -82,5 +66,33 @@ impl Capture {
             }
         })?;
         Ok(shared)
+    }
+}
+
+impl Capture<Arc<PipeReader>, Arc<File>> {
+    /// From now on, each file is `held` until its pipe's end.
+    pub fn hold(&mut self, held: impl Fn(&File) -> io::Result<File>) -> io::Result<()> {
+        self.0.iter_mut().flatten().try_for_each(|(_, file)| held(file).map(|held| *file = Arc::new(held)))
+    }
+}
+
+impl<P: Borrow<PipeReader>, F: Borrow<File>> Capture<P, F> {
+    /// Copies all that has been written so far. It does not keep up with a process that writes on.
+    pub fn copy(&mut self) {
+        let mut buffer = [0; 1 << 15];
+        for stream in &mut self.0 {
+            let Some((pipe, file)) = stream else { continue };
+            let (mut pipe, mut file): (&PipeReader, &File) = ((*pipe).borrow(), (*file).borrow());
+            // The last read finds the end, if that has come.
+            let reads = rustix::io::ioctl_fionread(pipe).unwrap_or(0).div_ceil(buffer.len() as u64) + 1;
+            let mut counts = (0..reads).map_while(|_| {
+                let count = pipe.read(&mut buffer).ok()?;
+                file.write_all(&buffer[..count]).ok();
+                Some(count)
+            });
+            if counts.any(|count| count == 0) {
+                *stream = None;
+            }
+        }
     }
 }

@@ -17,7 +17,7 @@ use rustix::process::Pid;
 use serde_bytes::ByteBuf;
 
 use super::background::is_held;
-use super::capture::Capture;
+use super::capture::{Capture, Shared};
 use super::disk;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
 use super::waiter::{Orders, Record, Waiter};
@@ -35,14 +35,14 @@ pub(super) struct Commands {
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
     /// The output of commands that had left something running when they ended. None if there has been no such command.
-    background: Mutex<Option<Vec<File>>>,
+    background: Mutex<Option<Vec<Arc<File>>>>,
 }
 
 pub(super) struct Running {
     child: Child,
-    output: [File; 2],
+    output: [Arc<File>; 2],
     /// Unless the waiter has it.
-    capture: Option<Arc<Mutex<Capture>>>,
+    capture: Option<Shared>,
     supervised: Option<Supervised>,
     /// If the child is that, with the command's process.
     waiter: Option<(Waiter, Pid)>,
@@ -81,7 +81,8 @@ impl Commands {
             |it: &Orders| Waiter::interpose(&mut shell, it, &output, &mut capture).inspect_err(|_| it.record.remove());
         let waiter = orders.map(interpose).and_then(Result::ok);
         Sandbox::surround(&mut shell, &self.policy)?;
-        let capture = capture.map(Capture::on_thread).transpose()?;
+        let output = output.map(Arc::new);
+        let capture = capture.map(|it| it.on_thread(&output)).transpose()?;
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
         let (child, supervised) = self.spawn_by(shell, (terms, orders), |shell| {
@@ -175,7 +176,8 @@ impl Commands {
         }
         capture.iter().for_each(|capture| capture.lock().expect("a panic aborts").copy());
         let (stdout, stderr) = (contents(&output[0])?, contents(&output[1])?);
-        output.into_iter().filter(is_held).for_each(|output| self.add_background(output));
+        capture.iter().try_for_each(|capture| capture.lock().expect("a panic aborts").hold(held))?;
+        output.into_iter().filter(|it| is_held(it)).for_each(|output| self.add_background(output));
         Ok(Answer::Ran { wait_status: status.into_raw(), stdout, stderr })
     }
 
@@ -219,19 +221,19 @@ impl Commands {
             io::copy(&mut File::from(pipe), &mut io::sink()).ok();
             drop(held);
         })?;
-        self.add_background(output);
+        self.add_background(output.into());
         Ok(())
     }
 
-    fn add_background(&self, output: File) {
+    fn add_background(&self, output: Arc<File>) {
         let mut background = self.background.lock().expect("a panic aborts");
-        background.get_or_insert_default().retain(is_held);
+        background.get_or_insert_default().retain(|it| is_held(it));
         background.get_or_insert_default().push(output);
     }
 
     /// Whether anything still has a command's stdout or stderr open, which is what `mpiexec` waits for. None if nothing ever had.
     pub fn has_background(&self) -> Option<bool> {
-        self.background.lock().expect("a panic aborts").as_ref().map(|outputs| outputs.iter().any(is_held))
+        self.background.lock().expect("a panic aborts").as_ref().map(|outputs| outputs.iter().any(|it| is_held(it)))
     }
 }
 
