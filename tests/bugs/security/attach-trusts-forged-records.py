@@ -26,7 +26,7 @@ def framed(body):
 
 def diary(path):
     """One commit, in which rank 0 has a file open whose source is `Unnamed` (files/src/service/reopening.rs)."""
-    handles = bytes([1, 0, 9, 1, 1, 1, 0]) + counted(bytes(path)) + bytes([0, 0, 2])
+    handles = bytes([1, 0, 9, 1, 1, 1, 0]) + counted(bytes(path)) + bytes([0, 0, 2, 0])
     # Zeros stand for whatever else a commit may have.
     usages = bytes([1, 1, 1, 1, 0, 1]) + bytes(32)
     return framed(bytes([1, 0, 0, 0]) + counted(handles + usages) + b"\0")
