@@ -173,7 +173,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
 - [L690: a launcher with a slow disk archived nothing](l690-slow-disk-bars-archive.md)
 - [L720: a folder that was born before 1970 crashed the launcher](l720-folder-born-before-1970.md)
-- [L730: a disk that had failed before a job began stopped that job](l730-dead-mount-ends-job.md)
+- [L730: a disk that has failed before a job begins stops that job](l730-dead-mount-ends-job.md)
+- [L800: after a failed sync, `attach` took a command for done whose writes were lost](l800-failed-sync-loses-command.md)
 - [L731: without `lock` among a job's records, `attach` blamed another file](l731-removed-lock.md)
 - [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)
 - [L656: `attach` could not find an open file of which a command had removed one name](l656-attach-misses-unlinked-file.md)
@@ -390,3 +391,4 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [H390: the loss of a zone just after that of a seat pauses the job](h390-zone-lost-while-seats-are-refilled.md)
 - [H670: a leader that committed nothing stopped the pool, whose jobs said `running`](h670-leader-commits-nothing.md)
 - [H671: seats that came back at each other's addresses were never replaced](h671-seats-swap-addresses.md)
+- [H801: a job that waits for checkpoints which cannot be sent says `running` for too long](h801-stuck-save-is-told-late.md)

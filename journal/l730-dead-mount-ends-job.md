@@ -1,16 +1,17 @@
-# L730: a disk that had failed before a job began stopped that job
+# L730: a disk that has failed before a job begins stops that job
 
-**How it showed.** A file system that answered `EIO` was mounted below `/tmp`. A job that never used it ended with code 1 after its first command on a local pool.
-On a named pool its launcher left with 75, and no set was archived.
+**How it shows.** A file system that answers `EIO` is mounted below `/tmp`. A job that never uses it ends with code 1 after its first command on a local pool.
+On a named pool its launcher leaves with 75, and no set is archived. The message names the mount.
 
-**Cause.** Nobody knows which files a command has written, so [every writable file system is synced](l8-holes-in-syncing.md), and any error counted.
+**Cause.** Nobody knows which files a command has written, so [every writable file system is synced](l8-holes-in-syncing.md), and any error counts.
 
-**Fix.** As it starts, a launcher syncs the top folder of each disk that is mounted below a writable folder. One that refuses can take no write of the job's, so its later errors do not count.
-The errors of the disks that have the job's directory or a granted folder always do.
+**Test.** `tests/bugs/power/dead-mount-ends-job.py` is expected to fail.
 
-**Test.** `tests/bugs/power/dead-mount-ends-job.py`.
+**Tried, and taken out.** As it started, a launcher synced the top folder of each disk below a writable folder, and passed over the later errors of one that refused.
 
-**Cost.** One `fsync` for each such mount, of which there usually is none.
+**Attacked,** that did more harm than the bug. A disk that failed after a command had written to it was passed over by the launcher of `attach`, so the job ended with 0 and the file was empty.
+And a disk that hung held up every launch without a word, even of a job without commands. By reading, a disk that was mounted again and then failed was passed over too.
+`tests/bugs/power/failed-sync-loses-command.py` guards against the first, and found [L800](l800-failed-sync-loses-command.md).
 
-**Not chosen.** Passing over every mount that the job is not known to have written. A disk that fails while the job runs may have lost a command's writes, so that
-is still [a failed sync](l4-launcher-error-ends-job.md), which names the mount. File servers are not asked at the start, since one that is away would hold up every job.
+**Not chosen.** Asking only at a job's first launch, which leaves the other two. A time limit, since a process cannot end while one of its threads waits for a disk.
+Passing over every mount that the job is not known to have written, since a disk that fails while the job runs may have lost a command's writes.

@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/operations/removed-lock-is-not-named.py`.
 
 **Cost.** None.
+
+**Attacked** by reading only. Nothing was found.

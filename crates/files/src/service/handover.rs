@@ -415,6 +415,11 @@ impl FileService {
         Ok(())
     }
 
+    /// For a failed sync. Unlike a rank's writes, those of a command whose result is not committed are not made again.
+    pub(super) fn void_records(&self) {
+        self.errands.records.values().map(|(record, _)| record).chain(&self.spent[1]).for_each(Record::void);
+    }
+
     fn doubt(&self, rank: u32, request: &Request) -> Option<Doubt> {
         let unrepeatable = |what: &str| Some(Doubt::Unrepeatable(format!("rank {rank} was {what}")));
         let (path, to) = match *request {

@@ -251,7 +251,7 @@ impl FileService {
 
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
-        self.files.sync()
+        self.files.sync().inspect_err(|_| self.void_records())
     }
 
     /// All that the job or its commands may write to.
@@ -376,7 +376,7 @@ impl FileService {
             }
             // The commit syncs it before the reply leaves. Another thread's `fsync` could take an error away from that.
             Request::Persist { .. } if self.files.syncs => self.reply(rank, &Ok(Answer::Done)),
-            Request::Sync => match self.files.sync() {
+            Request::Sync => match self.sync() {
                 Ok(()) => self.reply(rank, &Ok(Answer::Done)),
                 Err(reason) => self.actions.push_back(Action::Failed(reason)),
             },
@@ -430,7 +430,8 @@ impl FileService {
         }
         // The error may have been that of earlier writes, which no rank has any more.
         if self.outage.take().is_some_and(is_outage) {
-            self.actions.extend(self.files.sync().err().map(Action::Failed));
+            let failure = self.sync().err();
+            self.actions.extend(failure.map(Action::Failed));
         }
         true
     }

@@ -22,7 +22,7 @@ use super::nameless::Name;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
 use super::undo::UndoLog;
-use super::unsynced::{Unsynced, failed_disks};
+use super::unsynced::Unsynced;
 use crate::wire::script::Cue;
 use crate::wire::{Answer, FileId, Handle, Inode, MAPPED, OPEN_FILES, Request, Status, Target, Timestamp, View};
 
@@ -46,7 +46,6 @@ pub(super) struct OpenFiles {
     pub syncs: bool,
     pub unrecorded: Unrecorded,
     pub unsynced: Unsynced,
-    pub failed_disks: HashSet<u64>,
     /// The handles whose first append since the last commit has been announced. That doubt covers the later ones.
     pub appended: HashSet<Key>,
     /// The open files that have a name only there.
@@ -103,7 +102,6 @@ impl Opened {
 impl OpenFiles {
     pub fn new(policy: Policy) -> OpenFiles {
         OpenFiles {
-            failed_disks: failed_disks(&policy),
             paths: Paths { policy, refusal: None },
             handles: HashMap::new(),
             files: HashMap::new(),

@@ -134,16 +134,12 @@ impl OpenFiles {
 
     /// All that the job may write to.
     pub fn file_systems(&self) -> FileSystems {
-        FileSystems { policy: self.paths.policy.clone(), failed: self.failed_disks.clone() }
+        FileSystems(self.paths.policy.clone())
     }
 }
 
 /// Those that a job with this policy may write to.
-pub struct FileSystems {
-    policy: Policy,
-    /// See [`failed_disks`].
-    failed: HashSet<u64>,
-}
+pub struct FileSystems(Policy);
 
 impl FileSystems {
     /// Makes durable whatever anybody has written to them. That may take long. The error is for the user.
@@ -152,18 +148,15 @@ impl FileSystems {
     }
 
     fn sync_since(&self, since: i64) -> Result<(), String> {
-        let places = self.policy.writable().map(Path::to_owned).chain(mount_points(b""));
-        let writable = places.filter(|path| is_writable(&self.policy, path));
+        let places = self.0.writable().map(Path::to_owned).chain(mount_points());
+        let writable = places.filter(|path| self.0.access(path) == Access::Write && !is_the_launchers(path));
         let mut devices = HashSet::new();
         for (file, path) in writable.filter_map(|path| Some((open(&path).ok()??, path))) {
             let Ok(device) = file.metadata().map(|it| it.dev()) else { continue };
             if fs::fstatfs(&file).is_ok_and(|it| it.f_type == FUSE) {
                 self.sync_tree(&path, device, since)?;
             } else if devices.insert(device) {
-                let synced = named(&path, fs::syncfs(file).map_err(Into::into));
-                if !self.failed.contains(&device) {
-                    synced?;
-                }
+                named(&path, fs::syncfs(file).map_err(Into::into))?;
             }
         }
         Ok(())
@@ -172,29 +165,13 @@ impl FileSystems {
     /// All from `path` on that is on `device` and may have changed `since` then.
     fn sync_tree(&self, path: &Path, device: u64, since: i64) -> Result<(), String> {
         let found = path.symlink_metadata().ok().filter(|it| it.dev() == device);
-        let Some(found) = found.filter(|_| self.policy.access(path) == Access::Write) else { return Ok(()) };
+        let Some(found) = found.filter(|_| self.0.access(path) == Access::Write) else { return Ok(()) };
         if found.ctime() + CLOCK_SKEW >= since {
             named(path, sync_path(path))?;
         }
         let entries = found.is_dir().then(|| path.read_dir()).into_iter().flatten().flatten().flatten();
         entries.map(|entry| entry.path()).try_for_each(|path| self.sync_tree(&path, device, since))
     }
-}
-
-/// The devices of the disks that the job may write to, and that refuse a sync before it has begun. Nothing of it is on them.
-/// File servers are not asked, since one that is away would hold up every job.
-pub(super) fn failed_disks(policy: &Policy) -> HashSet<u64> {
-    let device = |path: &Path| Some(path.metadata().ok()?.dev());
-    // The job's own folders are on these, and an earlier launcher has used them.
-    let is_granted = |found: &u64| policy.writable().any(|path| device(path) == Some(*found));
-    let mounts = mount_points(b"/dev/").into_iter().filter(|path| is_writable(policy, path));
-    let below = mounts.filter(|path| policy.writable().all(|granted| granted != path));
-    let failed = below.filter(|path| open(path).ok().flatten().is_some_and(|it| sync_file(it).is_err()));
-    failed.filter_map(|path| device(&path)).filter(|found| !is_granted(found)).collect()
-}
-
-fn is_writable(policy: &Policy, path: &Path) -> bool {
-    policy.access(path) == Access::Write && !is_the_launchers(path)
 }
 
 /// Whether the error is of storage that may come back. A program would give up at it.
@@ -238,8 +215,8 @@ fn open(path: &Path) -> Result<Option<File>, Errno> {
     (kind.is_file() || kind.is_dir()).then(open).transpose()
 }
 
-/// Of the file systems whose source begins so, but for those that a look would mount.
-fn mount_points(source: &[u8]) -> Vec<PathBuf> {
+/// But for those that a look would mount.
+fn mount_points() -> Vec<PathBuf> {
     let table = std::fs::read("/proc/self/mounts").unwrap_or_default();
     let mounts = table.split(|byte| *byte == b'\n').map(|line| Vec::from_iter(line.split(|byte| *byte == b' ')));
     let unescape = |text: &[u8]| {
@@ -251,6 +228,5 @@ fn mount_points(source: &[u8]) -> Vec<PathBuf> {
         }
         OsString::from_vec(bytes).into()
     };
-    let mounts = mounts.filter(|fields| fields.len() > 2 && fields[0].starts_with(source) && fields[2] != b"autofs");
-    mounts.map(|fields| unescape(fields[1])).collect()
+    mounts.filter(|fields| fields.len() > 2 && fields[2] != b"autofs").map(|fields| unescape(fields[1])).collect()
 }

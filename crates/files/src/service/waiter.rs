@@ -95,6 +95,11 @@ impl Record {
         fs::remove_file(&self.0).ok();
     }
 
+    /// Makes its fate unknown, as a power cut would, by spoiling the boot's id.
+    pub fn void(&self) {
+        self.open().and_then(|file| file.write_all_at(b"?", 1)).ok();
+    }
+
     pub fn open(&self) -> io::Result<File> {
         File::options().read(true).write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(&self.0)
     }
