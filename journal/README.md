@@ -134,6 +134,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [S111: a spare took too few hints](s111-spare-takes-too-few.md)
 - [S380, S381: a paused job came to rely on a log that one disk had](s380-waiting-rank-with-one-replica.md)
 - [S590: a job that syncs was lost to faults amid a slow restart](s590-job-lost-amid-a-slow-restart.md)
+- [S810: the copies of members that had restarted took the room for hints](s810-hints-of-restarted-members-take-the-room.md)
+- [S811: a job that syncs, on disks without room for own copies, may halt although every machine is back](s811-syncing-job-without-room-halts.md)
 
 **The launcher and the archive lost output**
 

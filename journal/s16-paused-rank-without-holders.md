@@ -46,3 +46,6 @@ The waiver is not safe as it was built. A holder's account has what its own rank
 That was found by reading, and no run showed it. The waiver would have to hold only in a rescue from piggybacks, and those do not travel in a job that syncs. So this attempt failed, but it does not show that no fix is possible.
 
 **Attacked** as it stands, without those attempts, by reading the changes between the kinds of room, and with 17,000 fresh seeds, a seventh of them with small disks. Nothing was found.
+
+**Attacked again** with 1,100 seeds on small disks that take a second copyset away during the wait, with old, damaged and full disks aimed at the borrowed copies; 550 came to one. None gave a wrong answer.
+Two halted needlessly, also without that room ([S811](s811-syncing-job-without-room-halts.md)). The records do not say that a copy is borrowed, so after a restart it may be offered. It then claims no settled log, like an old disk.

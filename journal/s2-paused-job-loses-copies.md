@@ -48,15 +48,11 @@ A hint lacks the determinants that were not yet settled, so a job that is rescue
 
 **Attacked** with 4,000 drawn seeds, over which were laid an outage of the coordinators, three losses, pauses or restarts in one copyset, newcomers, and power cuts during the handoff. 1,889 came to a hint, and none of those broke a promise.
 
-**After a restart** a member cannot join again, and handed nothing on. Now, after 8 s without a majority, it asks the members what they have, and 3 s later hands on each rank that none of them has.
-It does so only if the cluster log, as far as it knows that, has its disk as a member's and accounts for all of its records. It writes nothing and lists no rank, so nobody counts on a disk that has yet to be reviewed.
-The hint is cut and judged like any other, and says where to fetch from. That costs one field in the frame, and room for hints of ranks that three restarted disks may still have.
+**What is left.** Only members hand copies on. A machine that has yet to join has no address that others know, and one that has restarted has a disk that no current log has reviewed.
+So once no running member has a rank, its copies are not replaced any more (`recovery/newcomers-pass-no-hints-on.sh`, `recovery/restarted-members-pass-no-copies-on.sh`).
 
-`machines_that_have_restarted_hand_their_copies_on` completes in 20 of 20 timings, and in none without this. The like on twelve real machines ended with the right bytes, where the build before waited for good (one run each).
-Of 400 seeds that add old disks, power cuts, pauses and more losses, 300 complete where 153 did. Neither those nor 600 drawn seeds with such an outage laid over them broke a promise.
-
-**What is left.** A newcomer hands nothing on, since it has no address that others know. So once no member has a rank, its copies are not replaced any more (`recovery/newcomers-pass-no-hints-on.sh`).
-A member that has restarted reaches only those that have not, since the others have new ids, and it takes no hint. So nothing is handed on after a power cut of the whole pool. No fix for that has been tried.
+**Tried and undone:** letting a member that has restarted hand on each rank that no running member has. It only read its disk, and listed no rank, since that disk had yet to be reviewed.
+The second script's faults then lost no job, in the simulator or on twelve real machines. But those hints took the room of others, and lost jobs that had survived ([S810](s810-hints-of-restarted-members-take-the-room.md)).
 
 **Tried and undone:** letting newcomers hand copies on as members do. All 8 timings of that script still lost the job, since a newcomer hears only from the members that it has called.
 Members could introduce newcomers to each other, but not those that start after the last member is gone. Such a machine knows the addresses in its `--join` and in the cluster log, which cannot be written.

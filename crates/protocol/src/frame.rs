@@ -11,7 +11,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
-use crate::pool::{Decree, Ending, MachineSpec};
+use crate::pool::{Decree, Ending};
 use crate::provenance::Provenance;
 use crate::slack::Slacks;
 use crate::write_numbers::Writes;
@@ -393,6 +393,4 @@ pub struct Hint {
     pub settled: Stamp,
     pub relied_on: Stamp,
     pub provenance: Provenance,
-    /// The sender, if it has yet to join again, so that the cluster log does not say where to fetch from.
-    pub restarted: Option<MachineSpec>,
 }

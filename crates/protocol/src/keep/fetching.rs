@@ -8,7 +8,6 @@ use crate::host::Storage;
 use crate::ids::*;
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
-use crate::pool::MachineSpec;
 
 /// A parcel that is wanted, and waits for room.
 pub(super) struct Deferred {
@@ -72,15 +71,6 @@ impl Keep {
             storage.store(parcel, source);
         }
         if is_pressed {
-            storage.press(parcel);
-        }
-    }
-
-    /// From a machine whose address the pool does not have. Such a parcel is not deferred, since its hint comes again.
-    pub(super) fn store_from_unjoined(&mut self, storage: &mut dyn Storage, parcel: Parcel, source: &MachineSpec) {
-        if !self.stored.contains(&parcel) && !self.is_coming(parcel) && !self.has_obsolete_parcel(parcel.rank) {
-            self.storing.insert(parcel);
-            storage.store(parcel, source);
             storage.press(parcel);
         }
     }

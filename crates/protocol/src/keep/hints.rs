@@ -4,9 +4,6 @@
 //! hears of no other copy of a rank hands its own to such a machine. That keeps it as a *hint*, which is treated like an own copy
 //! (`own_copies.rs`): the pool counts it only once the rank is stranded. It is deleted when a later checkpoint is saved, or
 //! when another machine has outcomes of the rank that were relied on and that it lacks.
-//!
-//! A member that has restarted cannot join either. It only reads its disk: it asks the others what they have, and hands on what
-//! none of them has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +13,7 @@ use crate::frame::{Hint, JobFrame};
 use crate::host::{Checkpoints, JobHost};
 use crate::ids::*;
 use crate::marks::mark;
-use crate::pool::{COPIES, MachineSpec, Protect};
+use crate::pool::{COPIES, Protect};
 use crate::provenance::Provenance;
 use crate::quota::{GENERATIONS, RESERVE};
 
@@ -71,32 +68,15 @@ impl Keep {
 
     /// What a member does without news of a majority. It hands nothing off until it `has_paused` for that.
     pub fn advance_handoff(&mut self, context: &mut Context, host: &mut dyn JobHost, has_paused: bool) {
-        if self.tell_stock(context, host) && has_paused {
-            self.hand_off(context, None);
-        }
-    }
-
-    /// What a machine does that has restarted as `spec`. The `context` is of the member that had its disk.
-    pub fn advance_restarted(&mut self, context: &mut Context, spec: &MachineSpec, has_waited: bool) {
-        if !self.is_due_to_tell(context) {
+        if !self.tell_stock(context, host) || !has_paused {
             return;
         }
-        // It lists no rank, so that no member counts on a disk that has yet to be reviewed.
-        for peer in self.peers(context, &self.ranks_in_stock(context)) {
-            context.send(peer, JobFrame::Stock { ranks: Vec::new(), room: 0 });
-        }
-        if has_waited {
-            self.hand_off(context, Some(spec));
-        }
-    }
-
-    fn hand_off(&mut self, context: &mut Context, restarted: Option<&MachineSpec>) {
         self.handoff.stocks.retain(|_, stock| context.now < stock.heard_at + SILENCE);
         for rank in self.ranks_in_stock(context) {
             let copies = 1 + self.handoff.stocks.values().filter(|stock| stock.ranks.contains(&rank)).count();
             let Some(hint) = (copies < COPIES).then(|| self.hint_of(context, rank)).flatten() else { continue };
             let Some(taker) = self.handoff.next_taker(context, rank) else { continue };
-            context.send(taker, JobFrame::Hint(Box::new(Hint { restarted: restarted.cloned(), ..hint })));
+            context.send(taker, JobFrame::Hint(Box::new(hint)));
         }
     }
 
@@ -112,49 +92,32 @@ impl Keep {
             && self.own_copies.values().map(|it| it.is_hint).min() == Some(true)
     }
 
-    fn is_due_to_tell(&mut self, context: &Context) -> bool {
+    /// True if that was due.
+    fn tell_stock(&mut self, context: &mut Context, host: &mut dyn JobHost) -> bool {
         if context.now < self.handoff.tell_at || context.job.spec.protect == Protect::None {
             return false;
         }
         self.handoff.tell_at = context.now + TELL_EVERY;
-        true
-    }
-
-    /// Whom a machine with these `ranks` tells.
-    fn peers(&self, context: &Context, ranks: &[Rank]) -> BTreeSet<MachineId> {
-        let (live, me) = (&context.members.live, context.me);
-        let mut peers: BTreeSet<_> = live.range(me..).chain(live).map(|(id, _)| *id).take(NEIGHBOURS).collect();
-        for post in ranks.iter().map(|rank| context.post(*rank)) {
-            peers.extend(post.disks_with_copy(context.members).into_iter().chain(post.host()));
-        }
-        peers.extend(self.own_copies.values().filter_map(|copy| copy.handed_by));
-        for (id, stock) in &self.handoff.stocks {
-            // The first may have a stale hint, and the second may have restarted.
-            let shares_rank = stock.ranks.iter().any(|rank| ranks.contains(rank));
-            peers.extend((shares_rank || stock.room == 0 && !live.contains_key(id)).then_some(*id));
-        }
-        peers.remove(&me);
-        peers
-    }
-
-    /// True if that was due.
-    fn tell_stock(&mut self, context: &mut Context, host: &mut dyn JobHost) -> bool {
-        if !self.is_due_to_tell(context) {
-            return false;
-        }
         let is_broken =
             |copy: &OwnCopy| copy.is_hint && !copy.parcels().all(|it| self.stored.contains(&it) || self.is_coming(it));
         for rank in Vec::from_iter(self.own_copies.iter().filter(|(_, it)| is_broken(it)).map(|(rank, _)| *rank)) {
             self.reshaped |= self.own_copies.remove(&rank).is_some();
         }
-        let ranks = self.ranks_in_stock(context);
-        let peers = self.peers(context, &ranks);
+        let (live, me, ranks) = (&context.members.live, context.me, self.ranks_in_stock(context));
+        let mut peers: BTreeSet<_> = live.range(me..).chain(live).map(|(id, _)| *id).take(NEIGHBOURS).collect();
+        for post in ranks.iter().map(|rank| context.post(*rank)) {
+            peers.extend(post.disks_with_copy(context.members).into_iter().chain(post.host()));
+        }
+        peers.extend(self.own_copies.values().filter_map(|copy| copy.handed_by));
+        // Some of those may have a stale hint.
+        let shares_rank = |stock: &Stock| stock.ranks.iter().any(|rank| ranks.contains(rank));
+        peers.extend(self.handoff.stocks.iter().filter(|(_, stock)| shares_rank(stock)).map(|(id, _)| *id));
         let ranks = Vec::from_iter(ranks.into_iter().map(|rank| {
             let estate = self.estates.get(&rank).unwrap_or_else(|| &self.own_copies[&rank].estate);
             (rank, estate.relied_on.min(estate.settled))
         }));
         let room = self.room_for_hints(context, host);
-        for peer in peers {
+        for peer in peers.into_iter().filter(|peer| *peer != me) {
             context.send(peer, JobFrame::Stock { ranks: ranks.clone(), room });
         }
         true
@@ -200,8 +163,7 @@ impl Keep {
             estate.checkpoints.provisional.clone().filter(|(_, it)| it != manifest && self.has_parcels(it));
         let (checkpoints, provenance) =
             (Checkpoints { usable: manifest.clone(), provisional }, Provenance::of(context.job)?);
-        let hint = Hint { rank, checkpoints, journal, settled, relied_on, provenance, restarted: None };
-        hint.journal.covers(manifest.journal).then_some(hint)
+        journal.covers(manifest.journal).then_some(Hint { rank, checkpoints, journal, settled, relied_on, provenance })
     }
 
     pub fn handle_stock(&mut self, now: Millis, from: MachineId, ranks: Vec<(Rank, Stamp)>, room: u32) {
@@ -217,7 +179,7 @@ impl Keep {
     }
 
     pub fn handle_hint(&mut self, context: &Context, host: &mut dyn JobHost, from: MachineId, hint: Hint) {
-        let Hint { rank, checkpoints, journal, settled, relied_on, provenance, restarted } = hint;
+        let Hint { rank, checkpoints, journal, settled, relied_on, provenance } = hint;
         let may_write = context.members.is_live(context.me) || self.handoff.began_empty;
         if !may_write
             || Provenance::of(context.job) != Some(provenance)
@@ -233,11 +195,6 @@ impl Keep {
         let parcels = Vec::from_iter(estate.parcels());
         self.own_copies.insert(rank, OwnCopy::hint(estate, from));
         (self.provenance, self.reshaped) = (Some(provenance), true);
-        for parcel in parcels {
-            match &restarted {
-                Some(source) => self.store_from_unjoined(host, parcel, source),
-                None => self.store(context, host, parcel, from, true),
-            }
-        }
+        parcels.into_iter().for_each(|parcel| self.store(context, host, parcel, from, true));
     }
 }

@@ -57,11 +57,6 @@ impl Keep {
         self.provenances().all(|provenance| provenance.is_of(job))
     }
 
-    /// Whether there are records, and all come from the history of the running `job`.
-    pub fn is_all_from(&self, job: &Job) -> bool {
-        self.provenance.is_some() && self.provenances().chain(self.provenance).all(|it| it.leads_to(job))
-    }
-
     /// Whether there are checkpoints whose records are damaged or unreadable.
     pub fn has_lost_records(&self) -> bool {
         self.provenance.is_none() && self.estates.is_empty() && !self.stored.is_empty()

@@ -141,14 +141,14 @@ fn members_replace_lost_copies_without_a_majority() {
     assert!(campaign.marks.contains_key("decree OwnCopies"));
 }
 
-/// All three machines with a rank restart, so no running member has it. Then they are destroyed.
+/// Bug S810. The ranks of the three that restart still have three disks, so they must not take the room for hints.
 #[test]
-fn machines_that_have_restarted_hand_their_copies_on() {
+fn machines_that_have_restarted_leave_room_for_the_copies_of_others() {
     completes(|seed| {
-        let victims = [HostOf(8), HolderOf(8, 0), HolderOf(8, 1)];
-        let restarts = Burst(victims.map(|victim| Restart(victim, DiskFate::Same, 1_000)).into());
-        let scenario = without_majority(seed, 9).with(At(14_000), restarts);
-        let victims = victims.into_iter().zip((35_000..).step_by(15_000));
+        let restarts = [HostOf(8), HolderOf(8, 0), HolderOf(8, 1)].map(|it| Restart(it, DiskFate::Same, 1_000));
+        // The seed decides the copysets, and in this one ranks 0 and 8 share none.
+        let scenario = without_majority(0, 9).with(At(14_000 + 37 * seed), Burst(restarts.into()));
+        let victims = [HostOf(0), HolderOf(0, 0), HolderOf(0, 1)].into_iter().zip((35_000..).step_by(15_000));
         victims.fold(scenario, |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)))
     });
 }
