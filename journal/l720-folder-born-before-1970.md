@@ -7,3 +7,5 @@
 **Fix.** Such a time counts as unknown (`files/src/service/reopening.rs`), so `attach` takes that folder from its path. It costs nothing.
 
 **Test.** `tests/bugs/power/folder-born-before-1970.py`.
+
+**Attacked.** By reading: the file service encodes no other `SystemTime`, and its other times of birth are signed. The script passes on a busy host.

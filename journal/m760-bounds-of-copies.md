@@ -18,3 +18,6 @@ In any program, an empty type that was placed by `hindexed` or a structure had b
 - Open MPI rounds after each block, so that misaligned blocks in falling order grow by more than their alignment. It misplaces a stride of -1 byte.
 
 Open MPI also packs a few types of complex numbers unlike MPICH and Holdfast. Like both libraries, and unlike the standard, Holdfast counts an empty member in the bounds of a structure that has data.
+
+**Attacked.** Of 20,000 other random types, with empty parts, pairs and complex numbers, the fix brought 364 to MPICH's bounds and took none from them. For Open MPI it brought 967 and took 257.
+Those are 256 empty types to which Open MPI gives bounds, as in an `hvector`, and one structure with such a member, which now has the standard's. An empty type serves as a file's view and in a message as before.

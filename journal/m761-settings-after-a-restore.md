@@ -11,3 +11,7 @@ Its `umask`, name, floating-point modes and flags, signal stack, mask and pendin
 
 **Left to the machine.** Priority, scheduling policy, the real binding to cores, timer slack, hard limits, and limits on time, processes and queues. The agent changes a rank's priority itself,
 and a saved priority or hard limit that is below the new machine's could never be raised again.
+So that part is open, and `tests/bugs/process/priority-lost-in-restore.py` is expected to fail.
+
+**Attacked.** After two restores a subreaper collected its orphan, and used `popen` and `system`, as under stock MPICH, and its checkpoints went on. No other rank became one.
+A rank that moved to a machine with a hard limit of 4 KiB on locked memory was restored, and got that limit.

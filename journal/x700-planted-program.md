@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/security/planted-program-runs-outside.py`.
 
 **Cost.** None. A system that has no `cp` there still uses the `PATH`.
+
+**Attacked.** By reading: what else a local pool or a launcher starts has an absolute path, and the shell that removes a pool's folder has a fixed `PATH`. The script passes on a busy host.
