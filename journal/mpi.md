@@ -170,5 +170,7 @@ Of `dtpack`, which compares timings, no earlier result was kept. `mt_pt2pt_msgra
 Tests with very large messages write tens of GB of checkpoints and logs, and filled the disk once; they passed all the same. Give the pools a file system of their own.
 
 At f451c6c, the tests that had taken at most 3 s were run again, with the same results.
+At 69fb4f8a the same 1,378 were run once more, and none differed: 1,351 pass. So do the 219 tests of datatypes and MPI-IO that had passed within 20 s, mpi4py's `test_io` (195 s, from 642),
+and the 16 forms of `writeall` and `writeatall` outside `f90` (113 to 156 s, four at once). Those of `f90`, and `writeord`, `writesh` and `iwritesh`, were not run.
 
 `make demo` passes at afc5812. `make soak` passes at dafdccf, in 24 minutes: an agent has 33 MiB after 5,000 jobs and 38 after 10,000.
