@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/process/timed-command-slows-replay.py`.
 
 **Cost.** A start has a record, and so a hint, only within 64 calls of a change of file or thread.
+
+**Attacked** with pools of threads whose commands hold the time. None crawled, but their replays stop, as with older builds. For `popen` the notice of each start names its command, and is compared.

@@ -11,3 +11,5 @@
 **Cost.** A replay gives its hints up after 10 s behind a long child of the thread that uses MPI.
 
 **What remains.** The same hang, if another thread without MPI has started the server. That looks like a pool's long task, behind which the hints must hold.
+
+**Attacked** with a pool that has one slow task among quick ones, and with threads that take commands from a queue, which held. A `multiprocessing.Pool` that renews its workers can hang for another reason ([M770](m770-renewed-workers.md)).

@@ -13,3 +13,6 @@
 **What failed.** A `pclose` without a hint: threads took each other's places there, and then waited for each other's starts.
 
 **What remains.** A dynamic schedule, which gives the thread that uses MPI other commands in a replay; and a child of that thread's that had been alone, and is skipped while another thread still has a pipe to its own. Such a replay may stop the job, or hang as in [M9](m9-threads-and-files.md).
+
+**Attacked** with `system` in a pool, beside a writing thread, and with one command under both schedules, which held. No program was found that had replayed before and no longer did.
+Threads that call `popen` under a lock, for writing, or with two streams open still stop many replays, as with older builds.

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from subprocess import PIPE, Popen
@@ -343,6 +344,18 @@ def hold():
     write("holding", "")
     while os.path.exists("hold"):
         time.sleep(0.02)
+
+
+def linger_at_first():
+    if not os.path.exists("holding"):
+        threading.Thread(target=time.sleep, args=(30,), daemon=False).start()
+
+
+def renewed_workers():
+    with multiprocessing.get_context("fork").Pool(1, maxtasksperchild=1) as pool:
+        pool.apply(linger_at_first)
+        time.sleep(0.5)
+    yield "done"
 
 
 def forkserver():
