@@ -365,6 +365,7 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [M710: a replay crawled where a thread's command held the time](m710-timed-command.md)
 - [M711: a child that lived all along made a replay of threads hang](m711-server-beside-threads.md)
 - [M770: a pool that renews its workers makes a replay hang](m770-renewed-workers.md)
+- [M771: the order in which a child's pipes ended stopped a replay of Python](m771-order-of-pipes.md)
 - [H1: a job halted if a copyset lost power just as it turned to syncing](h1-turn-to-syncing.md)
 - [H2: a job halted with all three disks back, just after a rank had got a new process](h2-stable-starts.md)
 - [H3: the launcher of a halted job left just as the halt ended](h3-launcher-leaves-early.md)

@@ -6,6 +6,7 @@ use std::mem::transmute;
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::{loaded, python_time};
 
@@ -128,12 +129,19 @@ pub(crate) fn is_found() -> bool {
     INTERPRETER.get().is_some()
 }
 
+static WAITS_VARY: AtomicBool = AtomicBool::new(false);
+
+/// For a program that may hear of its children by `epoll`. Timing then decides when it takes locks, as it does with threads.
+pub(crate) fn let_waits_vary() {
+    WAITS_VARY.store(true, Relaxed);
+}
+
 /// Whether a reading from `caller` is the interpreter's own, for a wait: for its global lock or any other, or for a queue.
 /// How often that happens depends on scheduling, and the program never sees the result, so it must not be recorded.
 #[inline]
 pub(crate) fn reads_for_itself(caller: usize, clock: libc::clockid_t) -> bool {
-    let is_for_wait =
-        || clock == libc::CLOCK_MONOTONIC && holdfast_rank::has_started_threads() && python_time::is_unasked();
+    let may_vary = || holdfast_rank::has_started_threads() || WAITS_VARY.load(Relaxed);
+    let is_for_wait = || clock == libc::CLOCK_MONOTONIC && may_vary() && python_time::is_unasked();
     INTERPRETER
         .get()
         .is_some_and(|python| python.code.contains(&caller) && ((python.holds_lock)() == 0 || is_for_wait()))

@@ -119,6 +119,19 @@ def other_channels():
         yield subprocess.run(["echo", "handled"], stdout=log).returncode, log.seek(0), log.read()
 
 
+def pipes_end_in_either_order():
+    child = Popen(["sh", "-c", "if test -e holding; then exec >&-; else exec 2>&-; fi; sleep 0.2"], stdout=PIPE, stderr=PIPE)
+    with selectors.EpollSelector() as pipes:
+        for pipe in (child.stdout, child.stderr):
+            pipes.register(pipe, selectors.EVENT_READ)
+        while pipes.get_map():
+            for key, _ in pipes.select():
+                pipes.unregister(key.fileobj)
+    # This closes stdout, unless that has ended last, and `key` keeps it.
+    child = child.wait()
+    yield child, resource.getrusage(resource.RUSAGE_CHILDREN).ru_maxrss > 0
+
+
 def task(number):
     write("log", "a worker's\n")
     write("ran", "task\n", "a")

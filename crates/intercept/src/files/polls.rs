@@ -3,7 +3,7 @@
 use libc::{POLLIN, POLLRDNORM, c_int, fd_set, nfds_t, pollfd, sigset_t, timespec, timeval};
 use std::time::Duration;
 
-use super::children::{is_transcribed, note_other_channel, observe_call};
+use super::children::{has_started, is_transcribed, note_other_channel, observe_call};
 use super::descriptors::is_ours;
 use super::order::{enter_for_input, enter_out_of_turn};
 use crate::clocks::{from_timespec, to_timespec};
@@ -167,6 +167,9 @@ interpose! {
     fn epoll_ctl(set: c_int, operation: c_int, descriptor: c_int, event: *mut libc::epoll_event) -> c_int = |real| {
         if is_transcribed(descriptor) {
             note_other_channel();
+        }
+        if holdfast_rank::recording() && crate::python::is_found() && has_started() {
+            crate::python::let_waits_vary();
         }
         real(set, operation, descriptor, event)
     };
