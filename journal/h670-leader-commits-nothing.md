@@ -17,3 +17,6 @@ proposals then go to the other seats, and so reach the leader's, which finds the
 
 **Attacked** with syncs of 0.9 to 8 s, in pools of one and three: on all seats, the leader, the followers, now and then, and in etcd's database alone. The rule never applied, since reads lapse first.
 With large packets dropped by all of three or five seats for a minute, leaders were restarted up to three times and the job paused, but no seat was wiped, and it went on after the repair.
+
+**The script was flaky.** nft 1.0.6 merges `tcp sport != P tcp dport != P` into one comparison, so the rule also dropped the agent's large packets, and a job that needed those paused, as under
+[H5](h5-machines-that-cannot-receive.md). With twelve at once on four cores, 8 of 12 stood still. With a rule for each port, none did.

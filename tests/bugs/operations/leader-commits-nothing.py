@@ -10,7 +10,8 @@ sys.dont_write_bytecode = True
 from rig import PORT, expected, main, need, sh
 
 # Only etcd's packets, so that it does not matter where the job is placed.
-LARGE = f"oifname eth0 tcp sport != {PORT} tcp dport != {PORT} meta length > 1000"
+# Some versions of nft merge two `!=` on adjacent ports into one comparison, which spares nothing.
+LARGE = f"tcp sport {PORT} accept; tcp dport {PORT} accept; oifname eth0 meta l4proto tcp meta length > 1000"
 RULES = "table ip rig { chain output { type filter hook postrouting priority 0; %s drop; }; }" % LARGE
 
 
