@@ -9,3 +9,6 @@
 **Test.** `tests/bugs/process/filters-use-up-descriptors.py`.
 
 **Cost.** None. The limit is the launcher's, so it holds for all ranks together.
+
+**Attacked** under that limit with four rounds of 140 filters that reopen `/dev/stdout`, close their output and fail, or write more than a pipe holds, and with one that leaves a process in the background.
+The lines of output, the sums of the statuses and the late file were MPICH's.
