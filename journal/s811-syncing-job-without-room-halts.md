@@ -3,6 +3,12 @@
 **How it shows.** In the simulator, a job that syncs its determinants waits for one copyset, which has lost power. Meanwhile both holders of another rank lose power, and its machine stands still until it is given up.
 That machine takes a [last checkpoint](s11-last-checkpoint.md). All return with sound disks, but the rescue falls short, and the job halts for `--go-back`.
 
-**Cause.** Not found. Of 16 timings 11 fail, with or without the borrowed room of [S16](s16-paused-rank-without-holders.md). None does with room for own copies, in a job that does not sync, or if the machine restarts instead.
+**Cause.** A last checkpoint claims as relied on all that it depends on, which no roll call may have settled. A rescue takes the highest claim of any disk for a completed roll call (`Rescue::relied_on` in `pool/rescue.rs`),
+even that of a last checkpoint which it leaves out, since a holder is back. So every synced log looks old, and none is trusted.
 
-**Test.** `recovery/syncing-job-without-room-halts-though-all-are-back.sh`, which is expected to fail. No fix has been tried.
+**Test.** `recovery/syncing-job-without-room-halts-though-all-are-back.sh`, which is expected to fail: 11 of its 16 timings do.
+
+**Tried:** a rescue ignores the claim of a last checkpoint that it leaves out. All 16 timings then pass. Of 600 seeds that add old and empty disks and a power cut during the rescue, 89 halted needlessly before, and none does with it.
+None gave a wrong answer. That change is not in this version.
+
+One that is needed must still count, or a rollback after a failed verification could cut the logs below what it depends on. That was found by reading.
