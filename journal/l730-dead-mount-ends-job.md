@@ -1,6 +1,6 @@
 # L730: a disk that has failed before a job begins stops that job
 
-**How it shows.** A file system that answers `EIO` is mounted below `/tmp`. A job that never uses it ends with code 1 after its first command on a local pool.
+**How it shows.** A file system that answers `EIO` is mounted below `/tmp`. A job that never uses it ends with code 1 after its first command on a local pool, or at its end if a rank has [started a child](l820-childs-files-not-synced.md).
 On a named pool its launcher leaves with 75, and no set is archived. The message names the mount.
 
 **Cause.** Nobody knows which files a command has written, so [every writable file system is synced](l8-holes-in-syncing.md), and any error counts.

@@ -12,4 +12,4 @@
 A filter that was still open when its launcher was killed ([M24](m24-filters-run-late.md)) is ended with the job.
 
 **Attacked** with `sort`, `gzip`, `head` and filters that fail or die by a signal, under lost ranks, `attach`, `restart`, `cancel` and Ctrl-C. Files and the commands' statuses were MPICH's, and a cancelled job left no process.
-Where a command has ended with 0 before its last input, `pclose` gives that 0; glibc's gives -1 if `SIGPIPE` is ignored. That does not depend on the waiter.
+Where a command has ended with 0 before its last input, `pclose` gives that 0; glibc's gives -1 if `SIGPIPE` is ignored. That does not depend on the waiter ([M822](m822-pclose-hides-lost-input.md)).

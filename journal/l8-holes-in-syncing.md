@@ -15,4 +15,4 @@ Each showed as wrong bytes or a lost job, after a real cut and a plain `attach`.
 searched for what has changed, which takes long if they are large (`command-files-not-synced.py`).
 
 **Attacked** by reading each request that changes anything: a file that is closed and then linked, removed, renamed, exchanged or moved with its folder before the sync, one made through a symbolic link,
-the fence's copy, and a sync that fails. Each reaches the right file and folder. What a rank's child writes is synced only by the program's own [`sync`](l71-syncfs-misses-other-files.md).
+the fence's copy, and a sync that fails. Each reaches the right file and folder. What a rank's child writes is synced by the program's own [`sync`](l71-syncfs-misses-other-files.md), and [at the job's end](l820-childs-files-not-synced.md).

@@ -10,7 +10,7 @@
 
 **Cost.** `attach` also refuses where the command has written nothing to the disk that failed.
 
-**Limit.** The launcher must see the failure, and be able to write the record. A disk that fails and is mounted again while the job has no launcher leaves no error to find.
+**Limit.** The launcher must see the failure, and be able to write the record. A disk that fails and is mounted again while the job has no launcher leaves no error to find ([L821](l821-disk-fails-without-a-launcher.md)).
 
 **Attacked** with a filter, with `--archive`, with a sync for another rank's command, and with a launcher that was killed before the disk failed. Each time `attach` refused, and `--force` made the file right.
-A child of `popen(…, "r")` is not covered: [nothing syncs its writes](l8-holes-in-syncing.md), so the job ended with 0, and the file on the failed disk was empty.
+A child of `popen(…, "r")` was not covered: nothing synced its writes, so the job ended with 0, and the file on the failed disk was empty. That is [L820](l820-childs-files-not-synced.md).

@@ -254,6 +254,11 @@ impl FileService {
         self.files.sync().inspect_err(|_| self.void_records())
     }
 
+    /// Has the next sync cover what ranks' children have written, which nobody knows.
+    pub fn suspect_children(&mut self) {
+        self.files.unsynced.is_anywhere |= self.files.unlogged.has_children;
+    }
+
     /// All that the job or its commands may write to.
     pub fn file_systems(&self) -> FileSystems {
         self.files.file_systems()

@@ -45,6 +45,7 @@ impl Session {
                 ))
             });
             let flaw = self.files.flaw().filter(|_| ending.code == 0);
+            self.files.suspect_children();
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
             match self.make_durable() {
                 Ok(()) => self.end(flaw.map_or(ending, Ending::failure)),

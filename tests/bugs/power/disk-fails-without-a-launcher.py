@@ -1,0 +1,27 @@
+#!/usr/bin/env -S python3 -B
+# Bug L821. Expected to fail.
+"""A disk loses a command's write, and is mounted again, while the job has no launcher. `attach` must not end with 0 without that write."""
+import powercut as pc
+
+SOURCE = """#include <mpi.h>
+#include <stdlib.h>
+int main(int count, char **words) { MPI_Init(0, 0); int failed = system(words[1]); MPI_Finalize(); return !!failed; }
+"""
+
+
+def test(lab):
+    (source := lab.folder / "commander.c").write_text(SOURCE)
+    lab.disks.append(disk := pc.Disk(lab.folder / "tmp", "other", "32M"))
+    note = disk.path / "note"
+    lab.start_pool(1, disks=False)
+    first = lab.run("-n", "1", lab.compile(str(source)), f"echo kept > {note}; until [ -e go ]; do sleep 0.05; done")
+    pc.wait_for("the command's write", lambda: pc.read(note))
+    first.process.kill(), first.process.wait()
+    disk.shut_down()
+    disk.remount()
+    (lab.job / "go").touch()
+    code = lab.launch("attach").wait(60)
+    return code != 0 or pc.read(note) == b"kept\n", f"the code is {code}, and the file has {pc.read(note)}"
+
+
+pc.main(test)
