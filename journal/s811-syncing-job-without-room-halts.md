@@ -6,9 +6,11 @@ That machine takes a [last checkpoint](s11-last-checkpoint.md). All return with 
 **Cause.** A last checkpoint claims as relied on all that it depends on, which no roll call may have settled. A rescue takes the highest claim of any disk for a completed roll call (`Rescue::relied_on` in `pool/rescue.rs`),
 even that of a last checkpoint which it leaves out, since a holder is back. So every synced log looks old, and none is trusted.
 
-**Test.** `recovery/syncing-job-without-room-halts-though-all-are-back.sh`, which is expected to fail: 11 of its 16 timings do.
+**Test.** `recovery/syncing-job-without-room-halts-though-all-are-back.sh`. Without the fix 11 of its 16 timings fail.
 
-**Tried:** a rescue ignores the claim of a last checkpoint that it leaves out. All 16 timings then pass. Of 600 seeds that add old and empty disks and a power cut during the rescue, 89 halted needlessly before, and none does with it.
-None gave a wrong answer. That change is not in this version.
+**Fix.** A rescue ignores the claim of a last checkpoint that it leaves out. Of 600 seeds that add old and empty disks and a power cut during the rescue, 89 halted needlessly before, and none does with it.
+None gave a wrong answer.
 
 One that is needed must still count, or a rollback after a failed verification could cut the logs below what it depends on. That was found by reading.
+
+**Cost.** None.

@@ -56,9 +56,17 @@ impl Rescue {
         }
     }
 
-    /// The most that any machine knows to have been relied on.
-    fn relied_on(&self) -> Stamp {
-        self.accounts.values().map(|account| account.relied_on).fold(self.inventories.relied_on(), Stamp::max)
+    /// The most that any machine knows to have been relied on. A last checkpoint claims all that it depends on, which no
+    /// roll call may have settled. So one that is not needed must not make the other disks look old.
+    fn relied_on(&self, job: &Job, members: &Members) -> Stamp {
+        let is_left_out = |witness, rank| {
+            let lacks_it = |offers: Offers| offers[0].1.iter().all(|(other, _)| *other != witness);
+            job.post(rank).is_some_and(|post| post.has_last_checkpoint_on(witness, members))
+                && job.offers(&self.inventories, &[rank], members).is_some_and(lacks_it)
+        };
+        let claims = self.inventories.claims().filter(|(witness, claim)| !is_left_out(*witness, claim.rank));
+        let accounts = self.accounts.values().map(|account| account.relied_on);
+        claims.map(|(_, claim)| claim.relied_on).chain(accounts).fold(job.relied_on, Stamp::max)
     }
 
     /// Where the journals start that a rank's own machine has in memory or on its disk, and that lack nothing.
@@ -71,7 +79,6 @@ impl Rescue {
     /// How far all the logs are whole that have not been found to be old, by their disks' own word.
     fn sound_below(&self, relied_on: Stamp) -> Stamp {
         let synced = self.accounts.values().flat_map(|account| &account.synced_logs).map(|log| log.settled);
-        let relied_on = relied_on.max(self.relied_on());
         let current = synced.chain(self.inventories.settled()).filter(|settled| *settled >= relied_on);
         current.min().unwrap_or(relied_on)
     }
@@ -259,7 +266,7 @@ impl Job {
 
     /// The synced logs on such disks, unless they lack a roll call that is known to have been completed.
     fn whole_logs(&self, rescue: &Rescue, members: &Members) -> BTreeMap<(MachineId, Rank), Offset> {
-        let relied_on = rescue.relied_on().max(self.relied_on);
+        let relied_on = rescue.relied_on(self, members);
         let logs = rescue.accounts.iter().flat_map(|(witness, it)| it.synced_logs.iter().map(|log| (*witness, log)));
         let current = logs.filter(|(witness, log)| {
             let host = self.post(log.rank).and_then(Post::last_host);
@@ -351,7 +358,8 @@ impl Job {
                     }
                     if below == whole(began) && (self.syncs() || !rescue.whole_logs.is_empty()) {
                         let ranks = offers.iter().map(|(rank, _)| *rank).collect();
-                        self.await_verification(ranks, rescue.sound_below(self.relied_on), view);
+                        let sound_below = rescue.sound_below(rescue.relied_on(self, members));
+                        self.await_verification(ranks, sound_below, view);
                     }
                     self.restart_from(offers, below..first_stamp(began), members, view);
                     changes.push(Change::Revived { job: id, below });
@@ -381,7 +389,7 @@ impl Job {
         let returners = post.holders.iter().filter_map(|holder| post.returned_as(holder, members));
         let in_memory: Vec<_> = post.sources(members).chain(returners).collect();
         // The host's disk may lack a log because it is old, but then the replicas' disks show that the rank has run.
-        let need = rescue.relied_on().max(self.relied_on).max(self.inherited_below);
+        let need = rescue.relied_on(self, members).max(self.inherited_below);
         let furthest = claims.iter().map(|(_, claim)| claim.tip.polled).max();
         let is_on_disk = |claim: &Claim| {
             let is_inherited = claim.tip.depends <= self.inherited_below && Some(claim.tip.polled) == furthest;

@@ -35,9 +35,8 @@ impl Revival {
         Revival { began, heard: BTreeMap::new(), cause, borrowing: Vec::new(), whole_logs: Vec::new() }
     }
 
-    /// The most that any disk knows to have been relied on.
-    pub fn relied_on(&self) -> Stamp {
-        self.heard.values().flatten().map(|claim| claim.relied_on).max().unwrap_or(0)
+    pub fn claims(&self) -> impl Iterator<Item = (MachineId, &Claim)> {
+        self.heard.iter().flat_map(|(witness, claims)| claims.iter().map(|claim| (*witness, claim)))
     }
 
     /// How far each copy is settled.
