@@ -35,3 +35,15 @@ The pairs of `main` have the ratios 0.94, 1.02 and 1.17, so they neither show no
 | --- | --- | --- | --- |
 | `fine` | 35.11 s (34.25 to 61.50) | 35.68 s (35.60 to 38.98) | 1.02 |
 | `main` on four machines | 41.04 s (40.64 to 46.74) | 44.00 s (42.00 to 47.75) | 1.07 |
+
+## At 0045eee6
+
+The same commands, in three alternating runs without a warm-up, on 32 cores. Both medians lie within the range of dcc7773. The pairs have the ratios 0.97, 1.04 and 1.09 for `fine`, and 0.96, 1.12 and 0.99 for `main`,
+so they neither show nor exclude a cost of some percent. The median of `fine` has been higher by 2% to 4% in each of these four tables. Later fixes were not measured.
+
+| Profile | dcc7773, median (range) | 0045eee6 | Ratio |
+| --- | --- | --- | --- |
+| `fine` | 37.42 s (37.28 to 39.41) | 38.60 s (38.34 to 40.77) | 1.03 |
+| `main` on four machines | 43.20 s (39.96 to 43.83) | 43.26 s (41.67 to 44.76) | 1.00 |
+
+In `fine`, dcc7773 saved 8 or 9 checkpoints of each rank, and 0045eee6 saved 8. In `main` both saved two. No run had a false alarm.
