@@ -306,6 +306,23 @@ It named that disk and left with 75, as [operating.md](../docs/operating.md#anot
 
 **527915.** The check demanded a pause within 90 s of blocking stdout. But the ranks had printed only 13 MB of a budget of 64 MiB, and were still going on, so `running` was true. With a budget of 1 MiB the job paused, four times in four.
 
+## fe780b50
+
+These are all the runs that were made, eighteen at a time on twelve cores of a busy host. Every seed was fresh. **No promise broke. One run failed by the check's fault.**
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole: 804567, 840839, 702149, 359910 | Held. 51 of 51 forgeries were noticed. |
+| Random 562678, aimed 784702, archives 305206, zones 218034, without outcomes 851198, halts 521507, consented 826753, disks 326991 and 308269, ledgers 909706 and 915303, feigned loans 425144 | Held |
+| The seven programs, against stock MPICH: 638320 and 707012 | All 13 jobs had the same bytes in stdout and in their own files. One left a folder more; see below. |
+| `power/random-cuts.py`: 47206, 140116, 213930, 237327, 488102, 646079, 661372, 713129, 732659, 739055, 818028, 928549 | Held: 216 real power cuts in 36 jobs, and one more after each end |
+
+**638320.** The launcher was killed while the job's commands ran. `restart` could not tell who had last changed one of their files, so it kept a copy in `.holdfast-undo-*.removed-*` and named it,
+as [archive.md](../docs/archive.md) says. The check compares whole directories, and took that folder for a difference. There was no other. The check was left as it is, so this can recur.
+
+**Two changed scripts** were checked by somebody who did not change them. Since 7446d8e6, `operations/leader-commits-nothing.py` still fails on two builds without the fix of
+[H670](h670-leader-commits-nothing.md), with no line in 90 s, and passes at this commit. `power/dead-mount-ends-job.py` changed only in its header.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
