@@ -4,6 +4,8 @@
 
 **Cause.** The command's record counts for the whole boot. [A failed sync voids it](l800-failed-sync-loses-command.md), but a new mount has no error to report.
 
+**A sibling,** by reading and without a script: a failed sync for an archived set only makes a warning. The kernel reports such an error once, so the sync after a command may then miss it.
+
 **Test.** `tests/bugs/power/disk-fails-without-a-launcher.py`, expected to fail.
 
 **Open. No fix has been built.** Mounts' ids cannot go into the record, since they differ between mount namespaces, and any new mount would make `attach` refuse. What may work is for the command's waiter
