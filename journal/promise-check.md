@@ -323,6 +323,11 @@ as [archive.md](../docs/archive.md) says. The check compares whole directories, 
 **Two changed scripts** were checked by somebody who did not change them. Since 7446d8e6, `operations/leader-commits-nothing.py` still fails on two builds without the fix of
 [H670](h670-leader-commits-nothing.md), with no line in 90 s, and passes at this commit. `power/dead-mount-ends-job.py` changed only in its header.
 
+## 5a27aae8
+
+A shorter check, after the fixes of L820 and S811, with fresh seeds. **All held.** Random 408392, archives 57802, halts 4417, consented 638773, disks 168333, ledgers 756274. The seven programs: 401245 and 506996 (9 jobs).
+`power/random-cuts.py`: 60470, 241742, 502852, 513087, 600238, 717702, 758879, 915021 (96 real power cuts in 16 jobs). `make promise-check` and the other six runs were not repeated.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
