@@ -14,3 +14,6 @@ None gave a wrong answer.
 One that is needed must still count, or a rollback after a failed verification could cut the logs below what it depends on. That was found by reading.
 
 **Cost.** None.
+
+**Attacked** with over 1,100 seeds that mix a last checkpoint with old, empty and damaged disks, and a power cut after the rescue. None gave a wrong answer. In 19, with two to four harmed disks, the job is lost though the
+checker expects it to go on, just as without the fix. Of 147 that were run both ways, two differ: they waited until the user gave up, and now halt and complete after `--go-back`.
