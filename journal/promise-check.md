@@ -328,6 +328,16 @@ as [archive.md](../docs/archive.md) says. The check compares whole directories, 
 A shorter check, after the fixes of L820 and S811, with fresh seeds. **All held.** Random 408392, archives 57802, halts 4417, consented 638773, disks 168333, ledgers 756274. The seven programs: 401245 and 506996 (9 jobs).
 `power/random-cuts.py`: 60470, 241742, 502852, 513087, 600238, 717702, 758879, 915021 (96 real power cuts in 16 jobs). `make promise-check` and the other six runs were not repeated.
 
+## 194e2e54
+
+The same code as at 5a27aae8. Eighteen runs at once on a busy host, each made once, with fresh seeds. **No promise broke. One run failed by the check's fault.**
+Held: `make promise-check`, whole (698128, 420690, 933411, 485250), random 178816, aimed 273409, archives 757809, zones 884913, without outcomes 730234, halts 723080, consented 803279,
+disks 884902 and 749009, ledgers 23219 and 401727, feigned loans 5742. The seven programs: 571756 and 979780; all 13 jobs had the same bytes as under stock MPICH. `power/random-cuts.py` was not repeated.
+
+**979780** failed as 638320 did: after a killed launcher, `restart` kept and named a copy of a file that `sed -i` had changed, and that folder was the only difference.
+
+The case `lowered`, which `process/process_state.c` has gained since ceb6635, was read by somebody who did not write it. It adds a function and a branch for its own name; the other cases are as strict as before.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
