@@ -13,7 +13,10 @@ use crate::wire::Request;
 impl OpenFiles {
     /// Has the undo log note what `request` will change. Fails if that may work later: otherwise the log is given up.
     pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
-        self.unlogged.has_children |= matches!(request, Request::BeforeChild);
+        if matches!(request, Request::BeforeChild) {
+            self.unlogged.has_children = true;
+            self.record_children();
+        }
         let mut logged = self.try_to_log(rank, request);
         if logged.as_ref().is_err_and(|error| error.to_string() == UNKNOWN_NAME) {
             self.find_lost_names(self.opened_by(rank, request).map(|it| it.id));

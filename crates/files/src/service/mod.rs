@@ -256,7 +256,7 @@ impl FileService {
 
     /// Has the next sync cover what ranks' children have written, which nobody knows.
     pub fn suspect_children(&mut self) {
-        self.files.unsynced.is_anywhere |= self.files.unlogged.has_children;
+        self.files.unsynced.is_anywhere |= self.files.has_had_children();
     }
 
     /// All that the job or its commands may write to.

@@ -28,6 +28,8 @@ const PATHS_MAX: usize = 4096;
 const FUSE: fs::FsWord = 0x65735546;
 /// By so many seconds a file server's clock may be behind.
 const CLOCK_SKEW: i64 = 600;
+/// An empty file among the job's records, once a rank has started a child.
+const CHILDREN_FILE: &str = "children";
 
 #[derive(Default)]
 pub(super) struct Unsynced {
@@ -130,6 +132,20 @@ impl OpenFiles {
         self.unsynced.searched_at = if is_anywhere { now } else { searched_at };
         self.unsynced.failure = failure.or(synced.err());
         self.unsynced.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// Tells later launchers that a rank has started a child. If this fails, the next start tries again.
+    pub fn record_children(&self) {
+        let create = |records: &PathBuf| {
+            let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+            fs::open(records.join(CHILDREN_FILE), flags, Mode::RUSR | Mode::WUSR).ok()
+        };
+        self.records.as_ref().and_then(create);
+    }
+
+    /// Whether a rank has started a child, under this launcher or an earlier one.
+    pub fn has_had_children(&self) -> bool {
+        self.unlogged.has_children || self.records.as_ref().is_some_and(|records| records.join(CHILDREN_FILE).exists())
     }
 
     /// All that the job may write to.
