@@ -28,4 +28,30 @@ A delay only raises *k*, and is paid in every epoch of A. Threads are the same c
 The proof does not cover wildcards and locks. There a search that waits until *every* possible sender is stuck would be exact. It has not been built, and would not close this bug.
 
 The standard leaves the order of different origins open, and on stock MPICH that program's first origin also drew ticket 1 when the second was punctual, and 0 when it was late. So the answer is a legal one.
-It stays a known issue because P31 promises more than MPI does.
+It was a known issue because P31 promises more than MPI does.
+
+## Checked by somebody who wrote neither the code nor the proof
+
+**It is a limit,** and is now in [the promises](../docs/promises.md#limits). The proof stands for polls and threads: no count of tests and no delay tells A from every B(*n*).
+Putting origin 1 first in all programs fails on A with the two origins swapped. Wildcards and locks rest on the runs of stock MPICH alone, since an exact search might do better there.
+
+The runs had three ranks on four busy cores, with `mpiexec.mpich` (4.0.2, ch4:ucx) and with f0bf633c on three local machines. This is the first origin's ticket in `start-epoch-poll.c`:
+
+| The second origin is | Stock MPICH, three runs | Holdfast, one run |
+| --- | --- | --- |
+| punctual | 1, 1, 1 | 1 |
+| 2 s late | 0, 0, 0 | 0 |
+
+For stock, `cell` was made `static _Alignas(64)`. With it on the stack, stock printed 2 and 1, and no order gives a 2. That build seems to mistake the base of an unaligned window; this was not pursued.
+
+Those two rows have different inputs. So a second program had no sleeps: in each of 100 epochs both origins drew a ticket, and origin 0 first did one of the things below. This is how often it was served first, in three identical runs:
+
+| Before it fetches, origin 0 | Stock MPICH | Holdfast |
+| --- | --- | --- |
+| does nothing | 66, 83, 61 | 100, 100, 100 |
+| tests a receive from origin 1 once | 12, 90, 68 | 100, 100, 100 |
+| starts a thread that receives from origin 1 | 75, 58, 36 | 100, 100, 100 |
+| receives from the target with a wildcard | 58, 97, 71 | 100, 99, 100 |
+| locks and unlocks another window | 0, 0, 43 | 100, 48, 38 |
+
+So stock varies in each case that the limit names, and in the plain one too.

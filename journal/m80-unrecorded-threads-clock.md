@@ -26,3 +26,36 @@ The attempt above showed that. So *t* is given. Only running a rank's threads on
 in programs that are right today.
 
 **Test.** `tests/bugs/process/unrecorded-thread-goes-back.py` is expected to fail.
+
+## Checked by somebody who wrote neither the code nor the proof
+
+**It is no limit, and stays a known issue.** The three cases are complete for that program, once a replay begins before the race: no rule for clocks lets every such job finish rightly.
+But that proves only that some jobs must *stop*. It does not prove that any must give a wrong answer.
+
+- Case 3 is a stop before anything wrong is published. [M81](m81-raised-time-is-sent.md) has the same three cases, and takes that one.
+- The proof needs a race that adds a wait for the clock. The bug's script has none: its helper is only late, and the proof says nothing of it.
+- "Any rule that stops the first stops the second" holds for two programs that both wait so. It does not hold for a thread that only looks at the time, such as a progress bar's, which can be clamped.
+- The proof assumes that *t* is published while the last checkpoint is older than the race. Saving a checkpoint before each message or line of a rank with such threads would avoid the choice too,
+  without running them in turn. That costs far too much, and was not run.
+
+**The runs.** Four rules were put in a wrapper around `clock_gettime` in a test program, on the unchanged f0bf633c, with two ranks on three local machines. Rank 1 started a helper, read *t* and printed it,
+and was killed once that was published. A file that the replay read without libc stood in for the determinant log. Each cell is one run.
+
+- *Floor:* no thread is given less than any thread has had.
+- *Clamp:* in a replay the helper is given at most the first thread's next recorded reading. It is let go after a second of that.
+- *Record:* the helper is first given the readings that it had (here its first and its last).
+
+| The helper | Today | Floor | Clamp and floor | Record, clamp and floor |
+| --- | --- | --- | --- | --- |
+| is 600 ms late in the replay, as in the script | **went back, code 0** | stopped | right | right |
+| spins on the clock until the first thread, 550 ms late, is done; no times are compared | right | stopped | right | right |
+| is late, and waits on the clock for 100 ms in both runs | **went back, code 0** | stopped | stopped | right |
+| waits for *s* + 1 in the replay only, as in the proof | **went back, code 0** | stopped | stopped | stopped |
+
+Each stop was the replay check's, with code 1 and the rank's number. So the floor alone ends the wrong answer. The clamp spares the spinning worker that undid the first attempt, and with the record only the proof's own program stops.
+
+**What the runs do not show** is the cost in the library. The record's was high in the first attempt. The objection to a clamp holds too: an interval may seem to be 0, as between the readings that a replay adds today,
+and a deadline that is worked out from a clamped time comes early unless the wait is moved by as much. And a second is too crude a rule for letting go: a spinning helper should stay clamped for as long as a recorded thread is at work.
+
+**Which programs may meet it.** In one process, a shared clock (any but a thread's own processor time) is read for the program both by a thread that is not recorded at that moment, and by one that is.
+`MPI_Wtime` counts. The library sees both without a fault, so `holdfast check` could name the rank, the clock and the caller. Whether the program compares the times cannot be seen, and a helper that reads no clock in the trial is missed.
