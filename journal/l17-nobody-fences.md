@@ -37,3 +37,6 @@ A launcher that exits in the handler writes no `finished` event, and leaves its 
 With syncs of 3.1 s, five runs began 3, 4, 6, 6 and 6 sets, where one without a lease began 6. Waiting for the renewal after each commit gave 5, 6, 6, 6 and 6, which was too little to keep it.
 
 The longer wait of `cancel` was attacked by reading only. It is a fixed time, once for all jobs named, so it cannot hang.
+
+**Direct writes are now off by default.** What is left cannot be closed on plain POSIX storage, so a rank gets no descriptor of a job's file unless the user sets `HOLDFAST_DIRECT_WRITES`.
+Bulk output is back at the launcher's [0.4 to 0.7 GB/s](direct-writes.md). `tests/bugs/process/direct-writes-are-off.py` holds the default; the tests above turn direct writes on.

@@ -1,5 +1,6 @@
 //! The options that describe a job, for every verb that runs one.
 
+use std::ffi::OsStr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -80,9 +81,20 @@ enum Protection {
     Global,
 }
 
+/// Ranks take any other value for `off`, so a misspelling would only show as a slow job.
+fn check_direct_writes(program: &Program) -> Result<()> {
+    const VARIABLE: &str = "HOLDFAST_DIRECT_WRITES";
+    for value in program.apps.iter().filter_map(|app| program.environment_of(app).remove(OsStr::new(VARIABLE))) {
+        let is_known = matches!(value.to_str(), Some("" | "off" | "local" | "shared"));
+        ensure!(is_known, "{VARIABLE} is `{}`; set it to off, local or shared", value.display());
+    }
+    Ok(())
+}
+
 impl JobOptions {
     pub fn program(&self) -> Result<Program> {
         let program = program::describe(&self.programs, &self.confinement)?;
+        check_direct_writes(&program)?;
         let grants = confinement::grants_of(&program, self.confinement.grants()?)?;
         Ok(Program { log_budget: self.log_budget, log_disk: self.log_disk, grants, ..program })
     }

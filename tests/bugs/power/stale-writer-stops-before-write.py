@@ -1,6 +1,8 @@
 #!/usr/bin/env -S python3 -B
 # Bug L17. Expected to fail.
-"""As stale-writer-never-fenced.py, but the rank stands still after its look at the clock, as it enters a direct write."""
+"""As stale-writer-never-fenced.py, but the rank stands still after its look at the clock, as it enters a direct write.
+
+That takes HOLDFAST_DIRECT_WRITES, which is off by default for this reason."""
 import os
 import signal
 import subprocess

@@ -215,6 +215,7 @@ fn a_launcher_elsewhere_takes_what_the_job_may_write_from_its_user_and_not_from_
 #[test]
 fn a_rank_that_is_replaced_in_the_middle_of_a_direct_write_changes_nothing_when_it_wakes() {
     let mut job = Snapshots::new();
+    job.pool.site.desk_environment.insert("HOLDFAST_DIRECT_WRITES", "local".into());
     let mut launcher = job.run(&job.pool.site.desk, "", LARGE);
     launcher.until_all_saved(RANKS);
     let rank = launcher.history().placement()[&2].clone();

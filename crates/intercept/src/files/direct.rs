@@ -73,11 +73,15 @@ fn open(grant: &Grant) -> Option<File> {
     rustix::io::fcntl_dupfd_cloexec(file, DESCRIPTORS_FROM).ok().map(File::from)
 }
 
+/// Off unless it is `local` or `shared`. Direct writes go at the speed of each rank's own `pwrite`, where the launcher carries
+/// 0.4 to 0.7 GB/s in all. They are off because a rank that stands still as it begins one can make it after its job's end,
+/// if nobody has fenced the file. Turn them on for large output whose names no later run uses. See
+/// journal/direct-writes.md and journal/l17-nobody-fences.md.
 const VARIABLE: &str = "HOLDFAST_DIRECT_WRITES";
 
 pub(super) fn is_wanted() -> bool {
     static IS_WANTED: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    *IS_WANTED.get_or_init(|| std::env::var_os(VARIABLE).is_none_or(|value| value != "off"))
+    *IS_WANTED.get_or_init(|| std::env::var_os(VARIABLE).is_some_and(|value| value == "local" || value == "shared"))
 }
 
 /// Also runs before a snapshot, which must hold no descriptor of a job's file.
