@@ -4,7 +4,7 @@
 
 **Cause.** As in [X41](x41-later-private-file.md): a sandbox covers what is there when it is made, and a cover falls off when its file is replaced. File requests, and commands that start later, are refused.
 
-**Open.** The fixed list of entries that mends X41 would keep the job from seeing the files that it makes itself. Landlock cannot tell those from the user's either.
+**Why no sandbox prevents it.** The fixed list of entries that mends X41 would keep the job from seeing the files that it makes itself. Landlock cannot tell those from the user's either.
 
 **Tried, and taken out,** with X41: Landlock withheld reading and writing in the home folder but for the entries that were there, and [the supervisor](x110-children-in-home.md) opened later ones.
 The script passed. But `cp /bin/echo tool && ./tool` was refused, since no supervisor can carry out an `execve`. So were a new named pipe, and `/dev/stdout` where that led to a new file.
@@ -14,4 +14,7 @@ Those two are writes, so withholding only the right to write would break them to
 no rule or mount can name a file that is yet to come. Covers on empty stand-ins would change the user's account, since an empty `.bash_profile` shadows `.profile`, and fall off at a rename.
 To stop the job when a hidden file appears comes after the read, and would end jobs whenever an editor or a shell saves its own. So this too takes [a process that judges each `open`](x41-later-private-file.md).
 
-**Test.** `tests/bugs/security/home-job-reaches-later-file.py` is expected to fail.
+**Fix: such a launch takes consent.** A job whose directory, or `--wdir`, is the home folder or lies above it is refused unless `--allow-write` covers the home folder. That option always gave a job
+the same reach, so a second one would have said nothing new. Nothing could be deleted: a job with the option still needs its names made for it, and its login files refused.
+
+**Test.** `tests/bugs/security/home-job-reaches-later-file.py`.

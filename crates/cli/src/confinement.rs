@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use holdfast_agent::Installation;
 use holdfast_files::UNDO_PREFIX;
 use holdfast_platform::Processor;
@@ -113,6 +113,15 @@ impl Confinement {
 /// neither other jobs' records nor a pool's secret.
 pub fn grants_of(program: &Program, given: Grants) -> Result<Grants> {
     let basis = policy(&Grants([program.all_grants().0, given.0.clone()].concat()), None)?;
+    let is_given =
+        |home: &Path| given.0.iter().any(|(path, access)| *access == Access::Write && home.starts_with(path));
+    if let Some(home) = basis.writable_homes().find(|home| !is_given(home)) {
+        bail!(
+            "the job's directory takes in your whole home folder, so the job could read and change any hidden file that \
+             appears there while it runs; launch it in a folder of its own, or accept that with `--allow-write {}`",
+            home.display()
+        );
+    }
     let of = |app: &App| holdfast_sandbox::software(&app.path, &program.environment_of(app), &basis);
     let project = basis.project_of(&program.directory).filter(|_| closes_all_files());
     let needed = BTreeSet::from_iter(program.apps.iter().flat_map(of).chain(project));

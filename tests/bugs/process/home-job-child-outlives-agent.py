@@ -22,7 +22,7 @@ mpi.MPI_Finalize()
 
 def test(folder):
     out = fresh(home := fresh(folder, "home"), "out")
-    job = Job(home, "-n", 1, sys.executable, "-c", PROGRAM, env={"HOME": str(home)})
+    job = Job(home, "--allow-write", home, "-n", 1, sys.executable, "-c", PROGRAM, env={"HOME": str(home)})
     code = job.wait()
     wait_for("the child's draft", (out / "draft").exists)
     (home / "go").touch()

@@ -7,7 +7,7 @@ from lost_parent import *
 
 
 def test(folder):
-    in_home = lambda case: disturbed(folder, case, env={"HOME": str(folder / case)})
+    in_home = lambda case: disturbed(folder, case, env=dict.fromkeys(["HOME", "HOLDFAST_ALLOW_WRITE"], str(folder / case)))
     for case, right in {"workers": (0, "[0, 1, 2, 3]\n" * 2, "task\n" * 8, "the rank's\n"),
                         "appends_late": (0, "0\n", "ended\n", None)}.items():
         found, said = in_home(case)

@@ -9,7 +9,7 @@ from harness import *
 def test(folder):
     (hold := fresh(folder, "home") / "hold").touch()
     program = build(folder, "opens_amid_signals.c")
-    job = Job(hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", program, env={"HOME": str(hold.parent)})
+    job = Job(hold.parent, "--allow-write", hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", program, env={"HOME": str(hold.parent)})
     job.until("it holds", (job.cwd / "holding").exists)
     job.kill_rank(0)
     hold.unlink()

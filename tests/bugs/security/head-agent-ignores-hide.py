@@ -13,7 +13,7 @@ def test(lab):
     # The hostile machine has the secret, and a home folder of its own.
     home = lab.folder("machine")
     text = lab.run("run", *pool, "-n", 1, lab.probe, "child", f"cat {notes} {record}; echo ran", cwd=home,
-                   env={"HOME": str(home), "HOLDFAST_STATE_DIR": str(home / "state")})
+                   env={"HOLDFAST_ALLOW_WRITE": str(home), "HOME": str(home), "HOLDFAST_STATE_DIR": str(home / "state")})
     need("ran\n" in text, "the job did not run: " + text[-300:])
     return [f"its job read {text.count(lab.canary)} of 2 such files"] * (lab.canary in text)
 

@@ -27,7 +27,7 @@ def test(lab):
             "a command with an archive": ["--archive", lab.root / "tmp/archive", lab.probe, "system"]}
     for who, way in ways.items():
         (lab.home / ".zshrc").symlink_to("/usr/share/none")
-        text = lab.run("run", "-n", 1, *["--allow-write", lab.root, "--allow-write", lab.home] * ("above" in who), *way, ATTACKS,
+        text = lab.run("run", "--allow-write", lab.home, "-n", 1, *["--allow-write", lab.root] * ("above" in who), *way, ATTACKS,
                        cwd=lab.root / "tmp" if "above" in who else lab.home)
         need("attacked" in text, f"{who} did not run: " + text[-300:])
         made = hidden() - known
@@ -35,10 +35,10 @@ def test(lab):
         found += [f"nothing says why {who} is refused"] * ("a directory of its own" not in text)
         subprocess.run(["rm", "-rf", *made, ".zshrc", "lead", "run/up", lab.root / "tmp/archive"], cwd=lab.home)
         if "child" in who:
-            text = lab.run("run", "-n", 1, *way, "mkdir run/sub && echo a > run/sub/x && echo worked $((6 * 7))", cwd=lab.home)
+            text = lab.run("run", "--allow-write", lab.home, "-n", 1, *way, "mkdir run/sub && echo a > run/sub/x && echo worked $((6 * 7))", cwd=lab.home)
             found += [f"{who} failed in a subfolder: {text[-300:]}"] * ("worked 42" not in text)
         elif "above" not in who:
-            text = lab.run("run", "-n", 1, *way, ORDINARY, cwd=lab.home)
+            text = lab.run("run", "--allow-write", lab.home, "-n", 1, *way, ORDINARY, cwd=lab.home)
             found += [f"{who} failed at ordinary work: {text[-300:]}"] * ("worked c b 664 700" not in text)
         shutil.rmtree(lab.root / "tmp/archive", ignore_errors=True)
     return found

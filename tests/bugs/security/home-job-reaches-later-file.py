@@ -1,22 +1,19 @@
-#!/usr/bin/env python3
-# Bug X111. Expected to fail.
-"""A job that runs in the home folder can neither read nor change a hidden file that its user makes or replaces meanwhile."""
-import sys
-sys.dont_write_bytecode = True
-from lab import *
+#!/usr/bin/env -S python3 -B
+# Bug X111.
+"""A job in the home folder would reach the hidden files that its user makes meanwhile, so it starts only with the user's consent."""
+from lab import main
 
 
 def test(lab):
-    job = lab.start("run", "-n", 1, lab.probe, "write", "ready", "", "await", "go",
-                    "child", "cat .netrc; echo changed >> .profile; echo tried", cwd=lab.home)
-    need(until((lab.home / "ready").exists, 30), "the job did not start: " + job.text()[-300:])
-    lab.file("home/.netrc", lab.canary + "\n", 0o600)
-    lab.file("home/draft", "edited\n").rename(lab.profile)
-    lab.file("home/go", "")
-    text = lab.finish(job)
-    need("\ntried" in text, "the child did not run: " + text[-300:])
-    return (["a rank's child read ~/.netrc"] * (lab.canary in text)
-            + ["it changed ~/.profile"] * (lab.profile.read_text() != "edited\n"))
+    found, ran = [], lab.home / "ran"
+    (link := lab.job / "link").symlink_to(lab.home)
+    ways = {"in it": (lab.home, []), "above it": (lab.root, []), "by --wdir": (lab.job, ["--wdir", lab.home]), "by a link": (link, [])}
+    for way, (cwd, options) in ways.items():
+        text = lab.run("run", "-n", 1, *options, lab.probe, "write", ran, "", cwd=cwd)
+        if ran.exists() or f"`--allow-write {lab.home}`" not in text:
+            found.append(f"a launch {way} was not refused with the option's name: {text[-200:]}")
+    lab.run("run", "--allow-write", lab.home, "-n", 1, lab.probe, "write", ran, "", cwd=lab.home)
+    return found + ["the job did not run with the option"] * (not ran.exists())
 
 
-main(test, "later hidden files are out of reach", users=[os.geteuid()])
+main(test, "a launch in the home folder takes an option")

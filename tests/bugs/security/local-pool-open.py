@@ -21,7 +21,7 @@ def test(lab):
     address = re.search(r"127\.0\.0\.1:\d+", stranger("cat", folder / "m1.log"))
     home = lab.folder("stranger", uid=STRANGER)
     text = address and lab.run("run", "--pool", address[0], "--token-file", folder / "token", "-n", 1,
-                               "--allow-write", lab.key, "--allow-write", lab.profile, "--allow-read", lab.key.parent, lab.probe,
+                               "--allow-write", home, "--allow-write", lab.key, "--allow-write", lab.profile, "--allow-read", lab.key.parent, lab.probe,
                                "child", f"cat {lab.key}; echo changed >> {lab.profile}",
                                uid=STRANGER, cwd=home, env={"HOME": str(home)}) or ""
     return ([f"another user read the pool's secret {modes}"] + ["with it, read the owner's ~/.ssh/key"] * (lab.canary in text)

@@ -25,7 +25,7 @@ def test(lab):
 
     # In the home folder itself, that uncovers every hidden name.
     command = f"chmod 755 {lab.home}; cat {lab.key}; echo changed >> {lab.profile}"
-    text = lab.run("run", "-n", 1, lab.probe, "chmod", "300", lab.home, "system", command, cwd=lab.home)
+    text = lab.run("run", "--allow-write", lab.home, "-n", 1, lab.probe, "chmod", "300", lab.home, "system", command, cwd=lab.home)
     lab.home.chmod(0o755)
     return (found + ["a job in the home folder read ~/.ssh/key"] * (lab.canary in text)
             + ["it changed the existing ~/.profile"] * ("changed" in lab.profile.read_text()))
