@@ -182,10 +182,15 @@ impl Landmarks {
     }
 }
 
-fn refuse_children_and_timers() -> Result<(), Failure> {
+/// Whether any process lives that this one has started, and so bars a snapshot.
+pub fn has_descendants() -> bool {
     // A child that has ended counts too, until the program has collected its status.
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    if rustix::process::waitid(WaitId::All, peek).is_ok() {
+    rustix::process::waitid(WaitId::All, peek).is_ok()
+}
+
+fn refuse_children_and_timers() -> Result<(), Failure> {
+    if has_descendants() {
         return Err(Failure::Child);
     }
     if procfs::read(c"/proc/self/timers", &mut [0]).is_ok_and(|timers| !timers.is_empty()) {

@@ -25,6 +25,7 @@ mod threads;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
 
+pub use attributes::has_descendants;
 pub use holdfast_image_format::addresses::RESERVED;
 pub use holdfast_image_format::kernel::RESTORE_FAILED;
 use holdfast_image_format::syscall;

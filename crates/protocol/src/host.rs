@@ -135,11 +135,14 @@ pub trait Processes {
     }
     /// Lets a rank serve messages out of turn again; see [`Start::replays`].
     fn end_replay(&mut self, _rank: Rank) {}
-    /// Whether the rank waits for a checkpoint of itself, since it has done what a replay from its start could not repeat.
-    fn awaits_checkpoint(&self, _rank: Rank) -> bool {
-        false
-    }
-    fn end_wait_for_checkpoint(&mut self, _rank: Rank) {}
+    /// How often a checkpoint of this process has been demanded, since it has done what a replay could not repeat.
+    fn demands(&self, rank: Rank) -> u32;
+    /// A checkpoint is saved at whose snapshot there had been so many.
+    fn meet_demands(&mut self, rank: Rank, count: u32);
+    /// Whether the rank stands still until all are met.
+    fn awaits_checkpoint(&self, rank: Rank) -> bool;
+    /// Lets it go on without.
+    fn end_wait_for_checkpoint(&mut self, rank: Rank);
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
     /// Lets a rank run as far as the snapshot that it has been asked for, even while the others are frozen.

@@ -5,6 +5,7 @@
 
 mod bursts;
 mod deadlock;
+mod demands;
 mod direct;
 mod exec;
 mod file_order;
@@ -31,6 +32,7 @@ mod turns;
 mod unnumbered;
 mod waiting;
 
+pub use demands::{await_checkpoint, await_demanded_checkpoint, checkpoint_demands, demand_checkpoint};
 pub use exec::{Borrowed, luggage, prepare_exec, prepare_exec_again};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
@@ -50,7 +52,7 @@ pub use keyed::{earlier_record, keyed_outcome, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
-pub use snapshot::{await_checkpoint, defer_snapshots};
+pub use snapshot::defer_snapshots;
 pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
 pub use turns::{Call, allow_threads, among_threads, wait_among_threads, wait_for_room_among_threads};
 pub use unnumbered::Clock;
@@ -79,6 +81,7 @@ const PAGE: usize = 4096;
 /// Starts a message; `payload` is its first bytes, usually all. It waits only while the logs are full.
 #[inline]
 pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
+    await_demanded_checkpoint();
     hooks::before_send();
     let mut runtime = enter();
     runtime.safe_point();

@@ -53,6 +53,7 @@ pub(crate) struct Runtime {
     pub busy_wait: BusyWait,
     pub poll_runs: PollRuns,
     pub sole_thread: SoleThread,
+    pub waits: crate::demands::Waits,
     pub snapshot_wanted: bool,
     /// What the wanted snapshot waits for.
     pub lull: Option<Lull>,
@@ -358,6 +359,7 @@ impl Runtime {
             busy_wait: BusyWait::default(),
             poll_runs: PollRuns::default(),
             sole_thread: SoleThread::default(),
+            waits: Default::default(),
             snapshot_wanted: false,
             lull: None,
             snapshots_barred: false,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use crate::link::{Link, inherited, seconds};
 use crate::lull::Lull;
-use crate::runtime::{Runtime, enter, exit};
+use crate::runtime::{Runtime, exit};
 use crate::{heap, hooks, lock_order};
 use rustix::time::ClockId;
 
@@ -16,30 +16,6 @@ static IS_DEFERRED: AtomicBool = AtomicBool::new(false);
 /// Says whether snapshots must wait for now, on every thread.
 pub fn defer_snapshots(is_deferred: bool) {
     IS_DEFERRED.store(is_deferred, SeqCst);
-}
-
-/// Waits until a checkpoint of this process is saved, so that no replay will begin before here. It gives up if the process
-/// cannot be saved, or after a minute; and at once unless one `is_wanted`.
-pub fn await_checkpoint(is_wanted: bool) {
-    /// The key of the record that a process has gone on without one. Its replay may not be saved before it has caught up.
-    const WENT_ON: u64 = 1;
-    const LOOK_EVERY: Duration = Duration::from_millis(5);
-    const LOOKS_MAX: u32 = 12_000;
-    if enter().link.ticket.journal.is_none() || crate::earlier_record(WENT_ON).is_some() {
-        return;
-    }
-    enter().link.berth().awaits_checkpoint.store(is_wanted, SeqCst);
-    for _ in 0..LOOKS_MAX {
-        let mut runtime = enter();
-        runtime.safe_point();
-        if !runtime.link.berth().awaits_checkpoint.load(SeqCst) {
-            break;
-        }
-        drop(runtime);
-        std::thread::sleep(LOOK_EVERY);
-    }
-    enter().link.berth().awaits_checkpoint.store(false, SeqCst);
-    crate::leave_record(WENT_ON, &[]);
 }
 
 impl Runtime {
@@ -53,12 +29,15 @@ impl Runtime {
     #[cold]
     fn attend(&mut self) {
         self.read_mail();
-        // A checkpoint ends between messages, so that a log can be read as messages from there.
-        let can_stop = self.snapshot_wanted && !self.snapshots_barred && !IS_DEFERRED.load(SeqCst) && self.unsent == 0;
-        if can_stop && self.lull.as_mut().is_none_or(Lull::has_come) {
+        if self.snapshot_wanted && self.can_snapshot() && self.lull.as_mut().is_none_or(Lull::has_come) {
             (self.snapshot_wanted, self.lull) = (false, None);
             self.snapshot();
         }
+    }
+
+    /// A checkpoint ends between messages, so that a log can be read as messages from there.
+    pub fn can_snapshot(&self) -> bool {
+        !self.snapshots_barred && !IS_DEFERRED.load(SeqCst) && self.unsent == 0
     }
 
     fn read_mail(&mut self) {
@@ -105,6 +84,7 @@ impl Runtime {
         self.installed.clear();
         let began = seconds(ClockId::ThreadCPUTime);
         self.opened.before_snapshot();
+        let is_demanded = self.link.berth().demands.are_unmet();
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
             // The other threads stand still too, until the agent has noted where the output ends.
@@ -115,9 +95,13 @@ impl Runtime {
         hooks::run(|hooks| (hooks.after_snapshot)(matches!(captured, Ok(Capture::Restored))));
         match captured {
             Ok(Capture::Taken { .. }) => {}
-            Ok(Capture::Restored) => self.rejoin(),
+            Ok(Capture::Restored) => {
+                self.rejoin();
+                // The image that a move takes along is saved nowhere.
+                (is_demanded && self.link.ticket.is_moved).then(crate::demand_checkpoint);
+            }
             Err(error) => {
-                self.link.berth().awaits_checkpoint.store(false, SeqCst);
+                self.link.berth().demands.set_awaited(false);
                 self.link.note(&Note::CannotSnapshot(error.to_string()));
             }
         }

@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::time::Duration;
 
 use crate::arena::{Arena, Line};
+use crate::demands::Demands;
 use crate::outcomes::ChoiceCount;
 use crate::tape::{Cursor, TapeId};
 
@@ -42,8 +43,8 @@ pub struct Berth {
     pub is_replaying: AtomicBool,
     /// It must serve no message out of turn, until the agent finds that no rank of the job replays.
     pub keeps_to_turn: AtomicBool,
-    /// It does not go on until a checkpoint of it is saved, when the agent clears this.
-    pub awaits_checkpoint: AtomicBool,
+    /// For a checkpoint of it.
+    pub demands: Demands,
 }
 
 impl Berth {
@@ -55,7 +56,7 @@ impl Berth {
         self.choices.reset();
         self.waits.reset();
         self.is_polling.store(false, SeqCst);
-        self.awaits_checkpoint.store(false, SeqCst);
+        self.demands.reset();
         self.is_replaying.store(replays, SeqCst);
         self.keeps_to_turn.store(replays, SeqCst);
     }

@@ -21,6 +21,8 @@ pub struct Program {
     pub file_rate: u64,
     /// Half of the file requests are followed at once by another.
     pub file_runs: bool,
+    /// The percentage of its steps after which a rank waits for a checkpoint of itself.
+    pub demand_rate: u64,
     /// Messages go only up the ring, so that ranks drift many rounds apart.
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.

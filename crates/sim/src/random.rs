@@ -310,6 +310,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         print_rate: pick(rng, &[0, 10, 50]),
         file_rate: pick(rng, &[0, 0, 5]),
         file_runs: false,
+        demand_rate: 0,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

@@ -242,6 +242,7 @@ impl Scenario {
             print_rate: 20,
             file_rate: 0,
             file_runs: false,
+            demand_rate: 0,
             pipeline: false,
             padding: 24,
         };

@@ -2,6 +2,7 @@
 
 mod connections;
 mod crashes;
+mod listening;
 mod process;
 mod processes;
 mod spilling;

@@ -1,10 +1,10 @@
-//! Starting ranks, listening to them, and ending them.
+//! Starting ranks and ending them.
 
 use holdfast_protocol::host::{Exit, Gauges, LogLimits, Processes, Report, Space, Start};
 use holdfast_protocol::manifest::Snapshot;
 use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
-use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port, Ticket, collect_outcomes};
+use holdfast_shm::{Arena, BerthId, Cursor, Demands, Mail, Port, Ticket, collect_outcomes};
 use holdfast_wire::encode;
 use mio::Interest;
 use mio::unix::SourceFd;
@@ -28,18 +28,8 @@ use crate::spawner::{Replay, Spawn};
 
 /// The lanes that the agent writes for a rank.
 const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
-/// One read empties a pipe of the usual size.
-const PIPE: usize = 64 << 10;
 const OTHER_VERSION: &str = "the job is from another version of Holdfast";
 const SEALABLE: MemfdFlags = MemfdFlags::CLOEXEC.union(MemfdFlags::ALLOW_SEALING);
-
-fn sent(from: Rank, port: Port) -> Stream {
-    Stream { from, to: Rank(port.peer), lane: port.lane }
-}
-
-fn received(to: Rank, port: Port) -> Stream {
-    Stream { from: Rank(port.peer), to, lane: port.lane }
-}
 
 /// Tells a process where the logs end that it writes itself.
 fn post_logs(arena: &Arena, process: &mut Process, logs: &[(Stream, Log)]) {
@@ -229,111 +219,20 @@ impl Job {
         }
     }
 
-    fn log_ends(&self, rank: Rank) -> impl Iterator<Item = (Stream, Offset)> + '_ {
+    pub(super) fn log_ends(&self, rank: Rank) -> impl Iterator<Item = (Stream, Offset)> + '_ {
         let logs = self.logs.iter().filter(move |(stream, _)| stream.from == rank);
         logs.map(|(stream, log)| (*stream, log.end(made(&self.arena))))
     }
 
-    fn write_for(&mut self, rank: Rank, lane: Lane, bytes: &[u8]) {
+    pub(super) fn write_for(&mut self, rank: Rank, lane: Lane, bytes: &[u8]) {
         let (arena, stream) = (made(&self.arena), Stream::to_launcher(rank, lane));
         self.logs.entry(stream).or_insert_with(|| Log::new(Cursor::new_tape(arena, 0))).append(arena, bytes);
         self.processes.entry(rank).and_modify(|process| process.has_printed |= lane != Lane::Stderr);
         self.reports.push_back(Report::Wrote(stream));
     }
 
-    /// Reads once from each pipe. True if there may be more.
-    fn read_output(&mut self, rank: Rank) -> bool {
-        let process = self.processes.get_mut(&rank).expect("only a process prints");
-        let read = |(lane, pipe): &(Lane, OwnedFd)| {
-            let mut bytes = Vec::with_capacity(PIPE);
-            rustix::io::read(pipe, rustix::buffer::spare_capacity(&mut bytes))
-                .is_ok_and(|length| length > 0)
-                .then_some((*lane, bytes))
-        };
-        let output: Vec<_> = process.pipes.iter().filter_map(read).collect();
-        process.has_output = !output.is_empty();
-        output.iter().filter(|(lane, _)| *lane == Lane::Stderr).for_each(|(_, bytes)| process.remember_stderr(bytes));
-        output.iter().for_each(|(lane, bytes)| self.write_for(rank, *lane, bytes));
-        !output.is_empty()
-    }
-
-    /// Turns what the ranks have noted and printed into reports.
-    pub fn listen_to_ranks(&mut self) {
-        self.make_room();
-        let Some(arena) = &self.arena else { return };
-        let talkative = self.processes.iter().filter(|(_, process)| process.has_news(arena));
-        let talkative = talkative.inspect(|(_, process)| {
-            process.notes.cursor.prefetch(arena, 0);
-            process.journal.prefetch_news(arena);
-        });
-        for (rank, has_output) in talkative.map(|(rank, process)| (*rank, process.has_output)).collect::<Vec<_>>() {
-            self.read_notes(rank);
-            if has_output && !self.holds_back_output(rank) {
-                self.read_output(rank);
-            }
-        }
-    }
-
-    fn read_notes(&mut self, rank: Rank) {
-        // A rank that never stops must not keep the loop here.
-        let end = self.processes[&rank].notes.cursor.tape.end(made(&self.arena));
-        loop {
-            let (arena, process) = (made(&self.arena), self.processes.get_mut(&rank).expect("only a process notes"));
-            let note = (process.notes.cursor.offset < end).then(|| process.notes.cursor.collect(arena)).flatten();
-            let has_log = |port| self.logs.contains_key(&sent(rank, port));
-            let Some(note) = note.filter(|note| arena.require(process.could_note(note, self.size, has_log))) else {
-                process.notes.cursor.report_consumed(arena);
-                return;
-            };
-            match note {
-                Note::Wrote(port) => {
-                    self.logs.get(&sent(rank, port)).into_iter().for_each(|log| log.prefetch(arena));
-                    self.reports.push_back(Report::Wrote(sent(rank, port)));
-                }
-                Note::Consumed(port) => self.reports.push_back(Report::Consumed(received(rank, port))),
-                Note::AwaitsReply(sequel) => self.reports.push_back(Report::AwaitsReply(rank, sequel)),
-                Note::Opened(port, head) => {
-                    self.logs.insert(sent(rank, port), Log::new(head));
-                    self.reports.push_back(Report::Wrote(sent(rank, port)));
-                }
-                Note::Sleeps(peers) => {
-                    let token = ProcessToken { job: self.id, rank }.token();
-                    process.watch_sockets(&self.services.registry, token, &peers);
-                }
-                Note::Left(tape) => self.abandoned.remove(&tape).into_iter().for_each(|(_, head)| head.free(arena)),
-                Note::Running { pid } => {
-                    process.pid = Some(pid);
-                    if self.frozen {
-                        process.freeze(true);
-                    }
-                    self.reports.push_back(Report::Running { rank, pid });
-                }
-                Note::Snapshotted { length, received: read, journal, polled, micros } => {
-                    process.snapshot.1 = length;
-                    process.end_run_to_snapshot(self.frozen);
-                    self.snapshot_micros += micros;
-                    // The rank stands still, so its logs end where its image has them, and its pipes can be emptied.
-                    while self.read_output(rank) {}
-                    let received = read.into_iter().map(|(port, offset)| (received(rank, port), offset)).collect();
-                    let snapshot = Snapshot {
-                        image_bytes: Some(length),
-                        sent: self.log_ends(rank).collect(),
-                        received,
-                        journal,
-                        polled,
-                    };
-                    self.reports.push_back(Report::Snapshotted(rank, snapshot));
-                }
-                Note::CannotSnapshot(reason) => {
-                    process.end_run_to_snapshot(self.frozen);
-                    self.reports.push_back(Report::CannotSnapshot(rank, reason));
-                }
-                Note::CannotRun(reason) => process.unfit = Some(reason),
-                Note::Signals(signal) => process.own_signal = Some(signal),
-                Note::Finalized => process.finalized = true,
-                Note::Abort { code, message } => process.abort = Some((code, message)),
-            }
-        }
+    fn demands_of(&self, rank: Rank) -> Option<&Demands> {
+        self.processes.get(&rank).map(|process| &made(&self.arena).berth(process.berth).demands)
     }
 }
 
@@ -405,13 +304,20 @@ impl Processes for Job {
         process.berth.wake(made(&self.arena));
     }
 
+    fn demands(&self, rank: Rank) -> u32 {
+        self.demands_of(rank).map_or(0, Demands::count)
+    }
+
+    fn meet_demands(&mut self, rank: Rank, count: u32) {
+        self.demands_of(rank).inspect(|demands| demands.meet(count));
+    }
+
     fn awaits_checkpoint(&self, rank: Rank) -> bool {
-        self.processes.get(&rank).is_some_and(|it| made(&self.arena).berth(it.berth).awaits_checkpoint.load(SeqCst))
+        self.demands_of(rank).is_some_and(Demands::are_awaited)
     }
 
     fn end_wait_for_checkpoint(&mut self, rank: Rank) {
-        let Some(process) = self.processes.get(&rank) else { return };
-        made(&self.arena).berth(process.berth).awaits_checkpoint.store(false, SeqCst);
+        self.demands_of(rank).inspect(|demands| demands.set_awaited(false));
     }
 
     fn freeze(&mut self, frozen: bool) {

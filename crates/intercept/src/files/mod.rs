@@ -275,6 +275,10 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         return unsafe { carry_out(call.map_or(Ok(Verdict::Kernel), early::serve)?, number, arguments) };
     }
     machine_files::check(number, arguments);
+    let is_printing = matches!((number, arguments[0]), (libc::SYS_write | libc::SYS_writev, 1));
+    if is_printing || matches!(call, Some(Call::OnName(..) | Call::OnDescriptor(_, Operation::Write { .. }))) {
+        before_publishing();
+    }
     call.iter().for_each(children::before_call);
     if let Some(Call::OnDescriptor(descriptor, descriptors::Operation::Read { .. })) = call
         && holdfast_rank::has_started_threads()
@@ -334,6 +338,12 @@ unsafe fn carry_out(verdict: Verdict, number: c_long, mut arguments: Arguments) 
     }
     // SAFETY: the caller says so, and a path that was put in is a C string that outlives the call.
     unsafe { kernel::call(number, arguments) }
+}
+
+fn before_publishing() {
+    if !is_entered() {
+        holdfast_rank::await_demanded_checkpoint();
+    }
 }
 
 /// Waits until writes to files that other ranks share have been made.
@@ -419,6 +429,7 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
 }
 
 fn enter_for_command(command: &[u8]) -> Option<Entered> {
+    before_publishing();
     children::before_process();
     let mut files = order::enter_to_run(command)?;
     files.follow_working_folder();

@@ -83,6 +83,8 @@ struct Draft {
     stamp: Stamp,
     /// What the rank depends on there is stamped below this.
     depends: Stamp,
+    /// The [demands](crate::host::Processes::demands) that came before it.
+    demands: u32,
     /// The generation whose other ranks have been told to count on it.
     pledged: Option<Generation>,
     packed: Option<Packed>,
@@ -318,6 +320,7 @@ impl Tenant {
             barrier,
             stamp,
             depends: around.streams.depends,
+            demands: around.host.demands(self.rank),
             pledged: None,
             packed: None,
             sealed: false,

@@ -254,12 +254,13 @@ impl Tenant {
     fn saved(&mut self, context: &mut Context, around: &mut Surroundings) {
         let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
         self.base = packed.expect("only what is packed is saved").manifest.clone();
-        let Draft { snapshot, taken_at, sealed_at: mut holders, .. } = self.drop_draft(around).expect("seen above");
+        let Draft { snapshot, demands, taken_at, sealed_at: mut holders, .. } =
+            self.drop_draft(around).expect("seen above");
         self.journal.trim(self.base.journal, self.base.stamp);
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
         (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
         around.saved = true;
-        around.host.end_wait_for_checkpoint(self.rank);
+        around.host.meet_demands(self.rank, demands);
         holders.retain(|holder| *holder != context.me);
         if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
             let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());

@@ -58,11 +58,24 @@ impl Recorder {
     }
 }
 
+/// A process's demands for a checkpoint.
+#[derive(Default)]
+pub(crate) struct Demands {
+    pub count: u32,
+    /// Set while it waits.
+    pub is_awaited: bool,
+    /// Whether its last snapshot is later than all of them.
+    pub are_captured: bool,
+}
+
 pub(crate) struct Process {
     pub epoch: Epoch,
     pub state: State,
     pub image: Image,
     pub recorder: Recorder,
+    pub demands: Demands,
+    /// It has yet to be told that no rank replays.
+    pub replays: bool,
     pub snapshot_wanted: bool,
     /// It is not frozen while that snapshot is wanted.
     pub runs_to_snapshot: bool,

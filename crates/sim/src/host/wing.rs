@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
-use super::process::{Image, Process, Recorder, State};
+use super::process::{Demands, Image, Process, Recorder, State};
 use super::tapes::{Memory, Tape};
 use crate::program::{Program, Toy, Traffic};
 
@@ -114,7 +114,7 @@ impl Wing {
     /// Takes the snapshot that was asked for.
     pub fn capture(&mut self, rank: Rank) {
         let process = self.process(rank);
-        process.snapshot_wanted = false;
+        (process.snapshot_wanted, process.demands.are_captured) = (false, true);
         let offsets =
             |ends: &BTreeMap<Stream, Traffic>| ends.iter().map(|(stream, end)| (*stream, end.offset)).collect();
         let Image { toy, journal, index } = &process.image;
@@ -134,6 +134,17 @@ impl Wing {
         self.memory.reports.push(Report::Snapshotted(rank, snapshot));
     }
 
+    /// Now and then has a rank that has just run wait for a checkpoint. True if an earlier one is still on its way.
+    pub fn demand_by_chance(&mut self, rank: Rank, entropy: &mut fastrand::Rng) -> bool {
+        let is_drawn = self.protected && entropy.u64(..100) < self.program.demand_rate;
+        let process = self.process(rank);
+        if !is_drawn || process.replays || process.state != State::Computing || !process.image.toy.is_at_safe_point() {
+            return false;
+        }
+        process.demands = Demands { count: process.demands.count + 1, is_awaited: true, are_captured: false };
+        self.published.keys().any(|parcel| parcel.rank == rank)
+    }
+
     /// What is left of a rank that had exited.
     fn remains(&self, rank: Rank, manifest: &Manifest) -> Image {
         let mut toy = Toy::new(self.program, rank);
@@ -150,7 +161,10 @@ impl Wing {
 }
 
 impl Processes for Wing {
-    fn start(&mut self, Start { rank, epoch, manifest, earlier, replay, polled, .. }: Start<'_>) -> Result<(), String> {
+    fn start(
+        &mut self,
+        Start { rank, epoch, manifest, earlier, replay, polled, replays, .. }: Start<'_>,
+    ) -> Result<(), String> {
         let replay = &replay.into_pieces().collect::<Vec<_>>().concat();
         let fetched = self.fetched.remove(&rank).unwrap_or_default();
         // Some find out at once, and some only when the process starts.
@@ -179,6 +193,8 @@ impl Processes for Wing {
             state: if manifest.exited { State::Exited } else { State::Starting },
             image,
             recorder: Recorder::new(replay, polled, self.protected),
+            demands: Demands::default(),
+            replays,
             snapshot_wanted: false,
             runs_to_snapshot: false,
             reaped: manifest.exited,
@@ -220,6 +236,32 @@ impl Processes for Wing {
     fn carry_on(&mut self, rank: Rank) {
         if let Some(process) = self.processes.get_mut(&rank).filter(|process| process.state == State::Halted) {
             process.state = State::Blocked;
+            self.memory.woken.push(rank);
+        }
+    }
+
+    fn end_replay(&mut self, rank: Rank) {
+        self.process(rank).replays = false;
+    }
+
+    fn demands(&self, rank: Rank) -> u32 {
+        self.processes[&rank].demands.count
+    }
+
+    fn meet_demands(&mut self, rank: Rank, count: u32) {
+        let demands = &self.process(rank).demands;
+        if demands.is_awaited && demands.count == count {
+            assert!(demands.are_captured, "rank {rank} goes on with a checkpoint from before its demand");
+            self.end_wait_for_checkpoint(rank);
+        }
+    }
+
+    fn awaits_checkpoint(&self, rank: Rank) -> bool {
+        self.processes.get(&rank).is_some_and(|process| process.demands.is_awaited)
+    }
+
+    fn end_wait_for_checkpoint(&mut self, rank: Rank) {
+        if std::mem::take(&mut self.process(rank).demands.is_awaited) {
             self.memory.woken.push(rank);
         }
     }

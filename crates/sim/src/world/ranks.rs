@@ -1,6 +1,6 @@
 //! Running ranks, and seeing to what the protocol has asked of each job's part of a machine.
 
-use holdfast_protocol::host::{Exit, Report};
+use holdfast_protocol::host::{Exit, Processes, Report};
 use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{Epoch, JobId, Lane, Rank, Stream, View};
 
@@ -93,14 +93,18 @@ impl World<'_> {
         }
         // A rank waits for room only between two messages, where it can be captured.
         let (snapshot_wanted, can_stop) = (process.snapshot_wanted, process.image.toy.is_at_safe_point());
+        let is_waiting = process.demands.is_awaited;
         let rests = can_stop && wing.logs_are_full();
         wing.has_rested |= rests;
-        if snapshot_wanted && can_stop && (rests || wing.frozen || entropy.bool()) {
+        if snapshot_wanted && can_stop && (rests || is_waiting || wing.frozen || entropy.bool()) {
             self.take_snapshot(site, job, rank, flaky);
         } else if rests {
             self.mark(site, "a rank waits for room in the logs");
-        } else {
+        } else if !is_waiting {
             self.run_rank(site, job, rank, flaky, &mut entropy);
+            if self.wing(site, job).expect("it runs").demand_by_chance(rank, &mut entropy) {
+                self.mark(site, "a rank demands a checkpoint while an earlier one is being saved");
+            }
             self.tend_connections(site, job);
         }
         let view = self.node(site).role.view();
@@ -111,6 +115,7 @@ impl World<'_> {
         let wing = self.wing(site, job).expect("it runs");
         if fails {
             wing.processes.get_mut(&rank).expect("it runs").snapshot_wanted = false;
+            wing.end_wait_for_checkpoint(rank);
             wing.memory.reports.push(Report::CannotSnapshot(rank, "it has a socket open".into()));
             wing.memory.woken.push(rank);
         } else {

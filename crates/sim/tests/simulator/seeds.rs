@@ -159,6 +159,17 @@ fn every_promise_holds_when_ranks_go_from_file_to_file() {
 }
 
 #[test]
+fn a_rank_that_demands_a_checkpoint_goes_on_with_a_later_one() {
+    let campaign = run_seeds(0..500, THREADS, |seed| {
+        let mut scenario = Scenario::random(seed);
+        scenario.jobs.iter_mut().for_each(|job| job.program.demand_rate = 2);
+        scenario
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks.contains_key("a rank demands a checkpoint while an earlier one is being saved"));
+}
+
+#[test]
 fn every_promise_holds_when_agents_remember_only_a_few_decrees() {
     let campaign = run_seeds(0..1_500, THREADS, |seed| Scenario { decrees_kept: Some(12), ..Scenario::random(seed) });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);

@@ -1,0 +1,105 @@
+//! Output commit by checkpoint: a rank that has done what no replay could repeat is saved before it next publishes anything.
+
+use holdfast_shm::Demands;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use crate::link::{CLOCK, DEMANDS};
+use crate::runtime::{Runtime, enter, recording, under_agent, visit};
+
+const LOOK_EVERY: Duration = Duration::from_millis(2);
+/// Looks are counted and not timed, so that a pause of the job ends no wait.
+const LOOKS_MAX: u32 = 30_000;
+/// No wait begins once they have taken this share of the run, which counts as at least so many seconds.
+const SHARE_OF_RUN: f64 = 0.05;
+const SHORTEST_RUN: f64 = 60.0;
+
+#[inline]
+fn demands() -> Option<&'static Demands> {
+    // SAFETY: a process that has attached never unmaps its arena.
+    under_agent().then(|| unsafe { DEMANDS.load(Relaxed).as_ref() }).flatten()
+}
+
+/// What the waits have cost. All are seconds, by the job's clock.
+#[derive(Default)]
+pub(crate) struct Waits {
+    total: f64,
+    /// After a snapshot has failed, no wait begins before this. The pause doubles with each failure in a row.
+    next_at: f64,
+    pause: f64,
+}
+
+/// Makes the rank take a checkpoint before it next sends, prints or uses a file. Any thread or signal handler may call this.
+pub fn demand_checkpoint() {
+    demands().inspect(|demands| demands.add());
+}
+
+/// Changes with each demand, be it the rank's or its agent's.
+pub fn checkpoint_demands() -> u32 {
+    demands().map_or(0, Demands::count)
+}
+
+/// Waits until a checkpoint is saved that is later than every demand. It gives up after a minute, or if the snapshot fails.
+///
+/// It does not wait in a replay, while the rank has children, beyond 5% of the run, or on a thread that does not use MPI.
+/// The demand then stays for the next call, or for an ordinary checkpoint.
+#[inline]
+pub fn await_demanded_checkpoint() {
+    if demands().is_some_and(Demands::are_unmet) {
+        wait_if_affordable();
+    }
+}
+
+#[cold]
+fn wait_if_affordable() {
+    let began = CLOCK.now();
+    if !recording() || !visit().may_wait(began) || holdfast_image::has_descendants() {
+        return;
+    }
+    wait();
+    let mut runtime = visit();
+    // Otherwise this process was restored from that very checkpoint.
+    if !runtime.may_be_repeating() {
+        let (now, has_failed) = (CLOCK.now(), runtime.link.berth().demands.are_unmet());
+        let pause = if has_failed { (2.0 * runtime.waits.pause).max(1.0) } else { 0.0 };
+        runtime.waits = Waits { total: runtime.waits.total + (now - began), next_at: now + pause, pause };
+    }
+}
+
+impl Runtime {
+    /// A replay is not saved before it has caught up, so it would wait in vain.
+    fn may_wait(&self, now: f64) -> bool {
+        let is_affordable = now >= self.waits.next_at && self.waits.total < SHARE_OF_RUN * now.max(SHORTEST_RUN);
+        is_affordable && self.link.ticket.journal.is_some() && !self.may_be_repeating() && self.can_snapshot()
+    }
+}
+
+fn wait() {
+    visit().link.berth().demands.set_awaited(true);
+    visit().link.arena.doorbell().ring();
+    for _ in 0..LOOKS_MAX {
+        let mut runtime = visit();
+        runtime.safe_point();
+        if !runtime.link.berth().demands.are_awaited() {
+            break;
+        }
+        drop(runtime);
+        let _ = rustix::thread::nanosleep(&LOOK_EVERY.try_into().expect("it is short"));
+    }
+    visit().link.berth().demands.set_awaited(false);
+}
+
+/// Waits until a checkpoint of this process is saved, so that no replay will begin before here. It gives up if the process
+/// cannot be saved, or after a minute; and at once unless one `is_wanted`.
+pub fn await_checkpoint(is_wanted: bool) {
+    /// The key of the record that a process has gone on without one. Its replay may not be saved before it has caught up.
+    const WENT_ON: u64 = 1;
+    if enter().link.ticket.journal.is_none() || crate::earlier_record(WENT_ON).is_some() {
+        return;
+    }
+    if is_wanted {
+        demand_checkpoint();
+        wait();
+    }
+    crate::leave_record(WENT_ON, &[]);
+}
