@@ -19,7 +19,7 @@ use crate::buffer::Buffer;
 use crate::deadlock::{self, Waits};
 use crate::error::Result;
 use crate::handles::Global;
-use crate::header::{Context as MessageContext, Pattern, Traffic};
+use crate::header::{Context as MessageContext, Header, Pattern, Traffic};
 use crate::matching::{Matcher, Need, Receipt, Ticket};
 
 static MATCHER: Global<RefCell<Matcher>> = Global::new(RefCell::new(Matcher::new()));
@@ -46,8 +46,11 @@ struct Task {
     awaited: Ticket,
     /// What it sends, unless that is like what it receives.
     answers: Option<Pattern>,
-    future: Pin<Box<dyn Future<Output = Result>>>,
+    future: Steps,
 }
+
+/// What a task does. It may end with a header, from which its status is made.
+type Steps = Pin<Box<dyn Future<Output = Result<Option<Header>>>>>;
 
 pub fn is_done(ticket: Ticket) -> bool {
     MATCHER.borrow().receipt(ticket).is_some()
@@ -91,15 +94,23 @@ pub fn spawn(future: impl Future<Output = Result> + 'static) -> Ticket {
 }
 
 pub fn spawn_answering(answers: Option<Pattern>, future: impl Future<Output = Result> + 'static) -> Ticket {
+    spawn_with_status(answers, async { future.await.map(|()| None) })
+}
+
+pub fn spawn_with_status(
+    answers: Option<Pattern>,
+    future: impl Future<Output = Result<Option<Header>>> + 'static,
+) -> Ticket {
     let ticket = matcher().begin();
     drive(ticket, answers, Box::pin(future));
     advance();
     ticket
 }
 
-fn drive(ticket: Ticket, answers: Option<Pattern>, mut future: Pin<Box<dyn Future<Output = Result>>>) {
+fn drive(ticket: Ticket, answers: Option<Pattern>, mut future: Steps) {
     match resume(future.as_mut()) {
-        Ok(result) => matcher().complete(ticket, Receipt { error: result.err(), ..Receipt::default() }),
+        Ok(Ok(header)) => matcher().complete(ticket, Receipt { header, ..Receipt::default() }),
+        Ok(Err(error)) => matcher().complete(ticket, Receipt { error: Some(error), ..Receipt::default() }),
         Err(awaited) => TASKS.borrow_mut().push(Task { ticket, awaited, answers, future }),
     }
 }

@@ -59,7 +59,7 @@ impl<T: Object> Argument for Rc<T> {
 }
 
 /// An `MPI_File`.
-pub struct Opened(Rc<File>);
+pub struct Opened(pub Rc<File>);
 
 impl Argument for Opened {
     type Raw = usize;

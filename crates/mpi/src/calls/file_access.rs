@@ -1,19 +1,37 @@
-//! Reads and writes. Each is over when its call returns, also a non-blocking one or the first half of a split one.
+//! Reads and writes. But for a non-blocking collective, each is over when the call that starts it returns.
 
 use holdfast_mpi_bindings::call;
 
 use super::arguments::{Address, Count, Opened, Out, Statuses};
 use crate::abi::{self, Status};
+use crate::buffer::Buffer;
 use crate::error::{Result, ensure, error};
 use crate::file::{Direction, Place};
+use crate::header::{Header, Traffic};
+use crate::progress;
 use crate::request::{self, Work};
 
 fn status_of(bytes: usize) -> Status {
     Status::new(abi::ANY_SOURCE, abi::ANY_TAG, bytes)
 }
 
-/// The blocking and non-blocking calls, or the blocking call and both halves, of one direction and place. A non-blocking
-/// collective may not wait for other ranks, so it is an independent access.
+/// The non-blocking form of each of a file's ways to access it.
+mod start {
+    use super::*;
+
+    pub fn access(file: &Opened, direction: Direction, place: Place, data: Buffer) -> Result<Work> {
+        file.access(direction, place, &data).map(status_of).map(Work::Over)
+    }
+
+    pub fn access_together(file: &Opened, direction: Direction, place: Place, data: Buffer) -> Result<Work> {
+        let (context, own) = (file.comm.context(Traffic::Collective), file.comm.local.peer(file.comm.rank));
+        let moved = file.0.clone().start_together(direction, place, data)?;
+        let receipt = async move { Ok(Some(Header::new(context, own, 0, moved.await?))) };
+        Ok(Work::Ticket(progress::spawn_with_status(None, receipt)))
+    }
+}
+
+/// The blocking and non-blocking calls, or the blocking call and both halves, of one direction and place.
 macro_rules! accesses {
     ($($direction:ident, |$($offset:ident)?| $place:expr, $access:ident: $blocking:ident $(, later $immediate:ident)?
         $(, split $begin:ident $end:ident)?;)*) => {$(
@@ -30,18 +48,18 @@ macro_rules! accesses {
                 Ok(())
             }
 
-            accesses!(@later $direction, |$($offset)?| $place; $($immediate)?);
+            accesses!(@later $direction, |$($offset)?| $place; $($immediate $access)?);
             accesses!(@split $direction, |$($offset)?| $place; $($begin $end)?);
         }
     )*};
     (@$form:ident $direction:ident, |$($offset:ident)?| $place:expr;) => {};
-    (@later $direction:ident, |$($offset:ident)?| $place:expr; $name:ident) => {
+    (@later $direction:ident, |$($offset:ident)?| $place:expr; $name:ident $access:ident) => {
         #[call($name)]
         fn immediate<C: Count>(
             file: Opened, $($offset: i64,)? buffer: Address, count: C, datatype: i32, request: Out<i32>,
         ) -> Result {
-            let bytes = file.access(Direction::$direction, $place, &buffer.items(count, datatype)?)?;
-            request.set(request::of(file.comm.clone(), Work::Over(status_of(bytes))))
+            let work = start::$access(&file, Direction::$direction, $place, buffer.items(count, datatype)?)?;
+            request.set(request::of(file.comm.clone(), work))
         }
     };
     (@split $direction:ident, |$($offset:ident)?| $place:expr; $begin:ident $end:ident) => {

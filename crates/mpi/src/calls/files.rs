@@ -83,7 +83,7 @@ fn adopt_hints(file: &File, info: Nullable<Info>) {
 #[call(File_set_info)]
 fn set_info(file: Opened, info: Nullable<Info>) -> Result {
     adopt_hints(&file, info);
-    Ok(())
+    file.barrier()
 }
 
 #[local(File_get_info)]
@@ -100,9 +100,10 @@ fn set_view(
     representation: Text,
     info: Nullable<Info>,
 ) -> Result {
+    // As in ROMIO. Programs count on accesses through the new view following all those through the old one.
+    file.barrier()?;
     let displacement = if displacement == DISPLACEMENT_CURRENT {
         ensure!(file.mode & mode::SEQUENTIAL != 0, Arg, "MPI_DISPLACEMENT_CURRENT is for sequential files");
-        file.barrier()?;
         file.current_view().locate(file.shared_position()?).0
     } else {
         u64::try_from(displacement).map_err(|_| error!(Arg, "the displacement {displacement} is negative"))?

@@ -3,9 +3,11 @@
 use std::fs;
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
+use std::rc::Rc;
 
 use super::{File, View, exchange, failure, mode};
 use crate::buffer::Buffer;
+use crate::collective::{Round, spread};
 use crate::datatype::external;
 use crate::error::{Result, ensure};
 
@@ -35,15 +37,46 @@ impl File {
         Ok(())
     }
 
-    /// As [`File::access`], by all ranks. Programs count on its following all that any rank did to the file before,
-    /// as in MPICH, although the standard asks them to sync.
+    /// As [`File::access`], by all ranks. It follows all that any rank did to the file before, and precedes all that any
+    /// does afterwards. The standard promises neither, but ROMIO's two-phase accesses give both, and HDF5 counts on that.
     pub fn access_together(&self, direction: Direction, place: Place, data: &Buffer) -> Result<usize> {
         self.barrier()?;
-        self.access(direction, place, data)
+        let moved = self.access(direction, place, data);
+        self.barrier().and(moved)
     }
 
     /// Gives how many bytes of the buffer were read or written.
     pub fn access(&self, direction: Direction, place: Place, data: &Buffer) -> Result<usize> {
+        let (moved, end) = self.transfer(direction, &self.extent(direction, place, data)?, data)?;
+        if let Place::Individual = place {
+            self.position.set(end);
+        }
+        Ok(moved)
+    }
+
+    /// Starts [`File::access_together`]. The future gives what that gives.
+    pub fn start_together(
+        self: Rc<Self>,
+        direction: Direction,
+        place: Place,
+        data: Buffer,
+    ) -> Result<impl Future<Output = Result<usize>>> {
+        let extent = self.extent(direction, place, &data)?;
+        if let Place::Individual = place {
+            self.position.set(extent.position + extent.bytes);
+        }
+        let round = Round::next(&self.comm).overlapping(&self.comm);
+        let between_barriers = async move |round: &Round| {
+            spread::barrier(round).await;
+            let moved = self.transfer(direction, &extent, &data);
+            spread::barrier(round).await;
+            moved.map(|(moved, _)| moved)
+        };
+        Ok(async move { round.run(between_barriers).await? })
+    }
+
+    /// Checks an access and finds its place, which may move the shared pointer.
+    fn extent(&self, direction: Direction, place: Place, data: &Buffer) -> Result<Extent> {
         self.require(direction)?;
         let view = self.current_view();
         let bytes =
@@ -65,19 +98,28 @@ impl File {
                 first + all[..self.comm.rank].iter().sum::<u64>()
             }
         };
+        Ok(Extent { view, position, bytes })
+    }
+
+    /// Gives how many bytes of the buffer were read or written, and the position after them.
+    fn transfer(&self, direction: Direction, extent: &Extent, data: &Buffer) -> Result<(usize, u64)> {
+        let &Extent { ref view, position, bytes } = extent;
         if bytes == 0 || view.is_empty() {
-            return Ok(0);
+            return Ok((0, position));
         }
-        let (moved, end) = self.atomically(|| {
-            let mut cursor = Cursor { file: &self.descriptor, view: &view, position, result: Ok(()) };
+        self.atomically(|| {
+            let mut cursor = Cursor { file: &self.descriptor, view, position, result: Ok(()) };
             let moved = if direction == Direction::Read { cursor.read(data, bytes) } else { cursor.write(data, bytes) };
             cursor.result.map(|()| (moved, cursor.position)).map_err(failure(&self.path))
-        })?;
-        if let Place::Individual = place {
-            self.position.set(end);
-        }
-        Ok(moved)
+        })
     }
+}
+
+/// The part of a view that an access covers.
+struct Extent {
+    view: Rc<View>,
+    position: u64,
+    bytes: u64,
 }
 
 /// A position in a view. After a failure it does nothing more.

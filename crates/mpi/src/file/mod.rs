@@ -1,7 +1,7 @@
 //! MPI-IO, as the plain file calls that a program could make itself.
 //!
 //! The launcher carries those out exactly once and remembers its answers, so this knows nothing of faults either. It also
-//! orders them by the ranks' messages, so a collective access needs only a barrier.
+//! orders them by the ranks' messages, so a collective access needs only barriers.
 
 mod access;
 mod shared;
