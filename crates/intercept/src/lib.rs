@@ -11,6 +11,7 @@ mod children;
 mod clocks;
 mod early_files;
 mod files;
+mod handlers;
 mod hardware;
 mod identity;
 mod interruptions;

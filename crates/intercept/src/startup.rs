@@ -57,6 +57,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         after_blocking: python::take_lock,
         shares_work: openmp::is_in_team,
         watch_locks: crate::thread_locks::install,
+        is_in_file_call: files::is_entered,
     });
     let early = std::env::var_os("HOLDFAST_ATTACH").is_none_or(|when| when != "init");
     let is_python = python::find();

@@ -13,6 +13,10 @@ use crate::{clocks, files, from_program, hardware, identity, pipes, random, wait
 #[inline]
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
     files::children::prepare_if_child();
+    if holdfast_rank::signals::is_nested() {
+        // SAFETY: the caller says so.
+        unsafe { files::nested::before_call(number, arguments) };
+    }
     // SAFETY: the caller says so.
     let result = unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) };
     files::children::note_result(number, arguments, result);

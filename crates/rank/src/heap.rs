@@ -4,7 +4,10 @@ use dlmalloc::{Allocator, Dlmalloc};
 use rustix::mm::{MapFlags, ProtFlags};
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::{Cell, UnsafeCell};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crate::runtime::this_thread;
+use crate::signals;
 
 /// Above the arena, in the range that the runtime keeps for itself.
 const START: usize = 0x2800_0000_0000;
@@ -52,7 +55,8 @@ unsafe impl Allocator for Pages {
 }
 
 struct Locked {
-    busy: AtomicBool,
+    /// The thread that holds it, or 0.
+    busy: AtomicUsize,
     heap: UnsafeCell<Dlmalloc<Pages>>,
 }
 
@@ -60,7 +64,7 @@ struct Locked {
 unsafe impl Sync for Locked {}
 
 static HEAP: Locked = Locked {
-    busy: AtomicBool::new(false),
+    busy: AtomicUsize::new(0),
     heap: UnsafeCell::new(Dlmalloc::new_with_allocator(Pages { end: Cell::new(START) })),
 };
 
@@ -68,7 +72,7 @@ static HEAP: Locked = Locked {
 pub(crate) struct Guard(());
 
 pub(crate) fn lock() -> Guard {
-    while HEAP.busy.swap(true, Ordering::Acquire) {
+    while HEAP.busy.compare_exchange(0, this_thread(), Ordering::Acquire, Ordering::Relaxed).is_err() {
         rustix::thread::sched_yield();
     }
     Guard(())
@@ -76,8 +80,13 @@ pub(crate) fn lock() -> Guard {
 
 impl Drop for Guard {
     fn drop(&mut self) {
-        HEAP.busy.store(false, Ordering::Release);
+        HEAP.busy.store(0, Ordering::Release);
+        signals::deliver();
     }
+}
+
+pub(crate) fn is_held_here() -> bool {
+    HEAP.busy.load(Ordering::Relaxed) == this_thread()
 }
 
 fn with_heap<T>(act: impl FnOnce(&mut Dlmalloc<Pages>) -> T) -> T {

@@ -33,6 +33,8 @@ pub struct Hooks {
     pub shares_work: fn() -> bool,
     /// Runs once several threads may use MPI, to have the program's locks taken by [`take_lock`](crate::take_lock).
     pub watch_locks: fn(),
+    /// Whether the calling thread is in the middle of a file call. It runs in signal handlers.
+    pub is_in_file_call: fn() -> bool,
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();

@@ -24,6 +24,7 @@ mod readings;
 mod rerun;
 mod runtime;
 mod sealing;
+pub mod signals;
 mod snapshot;
 mod sole_thread;
 mod streams;

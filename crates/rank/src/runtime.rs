@@ -24,7 +24,7 @@ use crate::sole_thread::SoleThread;
 use crate::streams::Ports;
 use crate::turns::{self, Call};
 use crate::unnumbered::Unnumbered;
-use crate::{exec, hooks, unnumbered};
+use crate::{exec, hooks, signals, unnumbered};
 
 /// This process's place in its job.
 #[derive(Clone, Copy, Debug)]
@@ -58,6 +58,7 @@ pub(crate) struct Runtime {
     /// What the wanted snapshot waits for.
     pub lull: Option<Lull>,
     pub snapshots_barred: bool,
+    pub has_abandoned_call: bool,
     pub halted: bool,
     pub finalized: bool,
     /// Bytes that the message being sent still lacks.
@@ -89,7 +90,7 @@ static SHARED: Shared = Shared {
 };
 
 #[inline]
-fn this_thread() -> usize {
+pub(crate) fn this_thread() -> usize {
     // SAFETY: it has no preconditions.
     unsafe { libc::pthread_self() as usize }
 }
@@ -256,6 +257,9 @@ fn try_to_get_in() -> bool {
 
 #[cold]
 fn wait_to_get_in() {
+    if is_held_here() {
+        signals::take_over();
+    }
     SHARED.visitors.fetch_add(1, SeqCst);
     while !try_to_get_in() {
         if let futex @ 1.. = SHARED.futex.load(Relaxed) {
@@ -267,10 +271,23 @@ fn wait_to_get_in() {
     SHARED.visitors.fetch_sub(1, SeqCst);
 }
 
-/// Whether some thread waits to get in.
+/// Whether some thread waits to get in, or a signal handler of the caller's.
 #[inline]
 pub(crate) fn is_visited() -> bool {
-    SHARED.visitors.load(SeqCst) > 0
+    SHARED.visitors.load(SeqCst) > 0 || signals::is_waiting()
+}
+
+pub(crate) fn is_held_here() -> bool {
+    SHARED.busy.load(Relaxed) == this_thread()
+}
+
+/// Lets go for a call of this thread's that will never go on.
+pub(crate) fn abandon_call() {
+    if is_held_here() {
+        // SAFETY: this thread holds `busy`, and the interrupted call never uses its reference again.
+        unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached").has_abandoned_call = true;
+        SHARED.busy.store(0, Release);
+    }
 }
 
 /// Whether some thread is inside.
@@ -280,7 +297,7 @@ pub(crate) fn is_busy() -> bool {
 
 /// Keeps a thread that has just left the runtime from getting back in ahead of those that wait.
 pub(crate) fn let_visitors_in() {
-    while is_visited() && !is_busy() {
+    while SHARED.visitors.load(SeqCst) > 0 && !is_busy() {
         rustix::thread::sched_yield();
     }
 }
@@ -322,6 +339,7 @@ impl Drop for Entered {
     #[inline]
     fn drop(&mut self) {
         SHARED.busy.store(0, Release);
+        signals::deliver();
     }
 }
 
@@ -363,6 +381,7 @@ impl Runtime {
             snapshot_wanted: false,
             lull: None,
             snapshots_barred: false,
+            has_abandoned_call: false,
             halted: false,
             finalized: false,
             unsent: 0,

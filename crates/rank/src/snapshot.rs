@@ -37,7 +37,7 @@ impl Runtime {
 
     /// A checkpoint ends between messages, so that a log can be read as messages from there.
     pub fn can_snapshot(&self) -> bool {
-        !self.snapshots_barred && !IS_DEFERRED.load(SeqCst) && self.unsent == 0
+        !self.snapshots_barred && !IS_DEFERRED.load(SeqCst) && self.unsent == 0 && !self.has_abandoned_call
     }
 
     fn read_mail(&mut self) {

@@ -19,7 +19,7 @@ use rustix::thread::futex;
 
 use crate::journal::Turn;
 use crate::runtime::{self, Entered, under_agent, visit};
-use crate::{deadlock, hooks, lock_order};
+use crate::{deadlock, hooks, lock_order, signals};
 
 /// A watch ends after this long, in case its thread has missed a wake-up.
 const WATCH: Duration = Duration::from_millis(100);
@@ -82,6 +82,11 @@ pub(crate) fn is_recorded() -> Option<bool> {
 pub fn among_threads() -> bool {
     // Without an agent the library may have been loaded too late to see threads start.
     ALLOWED.load(Relaxed) && (holdfast_image::has_started_threads() || !under_agent())
+}
+
+/// Whether the caller is in the library without a turn, where it may have let go of the lock.
+pub(crate) fn lacks_turn() -> bool {
+    among_threads() && THREAD.with(|thread| thread.is_in_call.get() && !thread.has_turn.get())
 }
 
 /// Sole use of the library. Calls nest, since the library calls the program back.
@@ -220,6 +225,18 @@ impl Thread {
         if self.released.get() != 0 {
             hooks::run(|hooks| (hooks.after_blocking)(self.released.take()));
         }
+        signals::deliver();
+    }
+
+    /// Steps out of the call for deferred handlers, whose own calls then take turns as another thread's would.
+    fn make_way_for_handlers(&self) {
+        let released = self.released.take();
+        self.unlock();
+        self.is_in_call.set(false);
+        signals::deliver();
+        self.is_in_call.set(true);
+        self.released.set(released);
+        self.lock();
     }
 
     fn lock(&self) {
@@ -253,6 +270,9 @@ impl Thread {
     fn take_turn(&self, done: &dyn Fn() -> bool, wanted: &dyn Fn(Port) -> bool) {
         let me = holdfast_image::thread_name();
         loop {
+            if signals::is_waiting() {
+                self.make_way_for_handlers();
+            }
             let is_done = done();
             if !under_agent() && is_done {
                 break;

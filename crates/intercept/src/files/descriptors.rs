@@ -4,6 +4,7 @@ mod rebinding;
 
 use holdfast_files::wire::script::Cue;
 use holdfast_files::wire::{Answer, Entry, Handle, Request, Target, Timestamp};
+use holdfast_rank::signals::endless_wait;
 use libc::c_int;
 use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -438,13 +439,13 @@ impl Files {
             }
             Backing::Input(waiting) => {
                 if waiting.is_empty() && !into.is_empty() {
-                    *waiting = self.request_bytes(&Request::Input)?.into();
+                    *waiting = endless_wait(|| self.request_bytes(&Request::Input))?.into();
                 }
                 waiting.read(into).or(Err(Errno::IO))
             }
             Backing::Pipe(descriptor, waiting) => {
                 if waiting.is_empty() && !into.is_empty() {
-                    *waiting = self.transfer(Cue::Read { descriptor: *descriptor })?.into();
+                    *waiting = endless_wait(|| self.transfer(Cue::Read { descriptor: *descriptor }))?.into();
                 }
                 waiting.read(into).or(Err(Errno::IO))
             }

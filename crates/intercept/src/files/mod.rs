@@ -18,6 +18,7 @@ pub(crate) mod machine_files;
 mod mapping;
 mod masks;
 mod names;
+pub(crate) mod nested;
 mod order;
 mod outputs;
 mod places;
@@ -163,7 +164,7 @@ fn this_thread() -> usize {
 }
 
 /// Whether this thread is in the middle of a file call.
-fn is_entered() -> bool {
+pub(crate) fn is_entered() -> bool {
     SHARED.user.load(Relaxed) == this_thread()
 }
 
@@ -209,6 +210,7 @@ impl Drop for Entered {
             None => {}
         }
         SHARED.user.store(0, Release);
+        holdfast_rank::signals::deliver();
     }
 }
 
@@ -422,7 +424,8 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
     let command = &files.under_mask(command);
     let Files { client, folder, environment, .. } = &mut *files;
-    let answer = client.request(&Request::Run { command, folder, variables: environment.changes() });
+    let request = Request::Run { command, folder, variables: environment.changes() };
+    let answer = holdfast_rank::signals::endless_wait(|| client.request(&request));
     files.refresh_mappings(true, true);
     drop(files);
     Some(answer.map(print_output))

@@ -1,0 +1,204 @@
+//! A signal handler is the program's own code, wherever it interrupts.
+//!
+//! A handler could use neither the job's files nor MPI while its own thread holds one of the library's locks. So a signal
+//! that comes then is *deferred*: it stays blocked and pending until the thread has let go, and waits let go for it.
+//!
+//! A fault cannot wait, and its handler runs *nested* in the library's call. If it then needs the runtime, it takes that
+//! over, and the call must never go on. `journal/signal-handlers.md` has the alternatives.
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_long};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+
+use libc::{siginfo_t, ucontext_t};
+
+use crate::{heap, hooks, runtime, turns};
+
+/// The kernel sends these for what the thread itself has just done, and libc sends the last.
+const FAULTS: [c_int; 7] =
+    [libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL, libc::SIGTRAP, libc::SIGSYS, libc::SIGABRT];
+/// A signal is deferred for so many seconds in an [`endless_wait`].
+const PATIENCE: f64 = 2.0;
+
+/// The program's handler of each signal, by its number. The kernel has the [`trampoline`] in its place.
+static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
+/// How many threads have deferred a signal. This and the next spare the usual path a look at the thread's state, for which
+/// the loader may call `malloc`.
+static DEFERRING: AtomicUsize = AtomicUsize::new(0);
+static HAS_NESTED: AtomicBool = AtomicBool::new(false);
+
+thread_local! {
+    /// One bit for each signal.
+    static DEFERRED: Cell<u64> = const { Cell::new(0) };
+    static DEFERRED_AT: Cell<f64> = const { Cell::new(0.0) };
+    static IS_IN_ENDLESS_WAIT: Cell<bool> = const { Cell::new(false) };
+    static IS_OVERDUE: Cell<bool> = const { Cell::new(false) };
+    /// The signal whose handler is nested, and has not taken over.
+    static NESTED: Cell<Option<c_int>> = const { Cell::new(None) };
+}
+
+/// Has `set` give the kernel what stands for `handler`, and turns the handler that it replaces back into the program's.
+pub fn set_handler(signal: c_int, handler: usize, set: impl FnOnce(usize) -> usize) -> usize {
+    let ours = trampoline as *const () as usize;
+    let Some(slot) = HANDLERS.get(signal as usize) else { return set(handler) };
+    // The small values are SIG_DFL, SIG_IGN and SIG_HOLD.
+    let is_function = !matches!(handler, 0..=2 | libc::SIG_ERR) && handler != ours;
+    let former = if is_function { slot.swap(handler, Relaxed) } else { slot.load(Relaxed) };
+    let replaced = set(if is_function { ours } else { handler });
+    if replaced == ours { former } else { replaced }
+}
+
+/// Jumps to the handler that [`route`] gives, so that no frame of ours is in the way of an exception or a backtrace.
+#[unsafe(naked)]
+extern "C" fn trampoline() {
+    std::arch::naked_asm!(
+        ".cfi_startproc",
+        "push rdi; push rsi; push rdx; .cfi_adjust_cfa_offset 24",
+        "call {route}",
+        "pop rdx; pop rsi; pop rdi; .cfi_adjust_cfa_offset -24",
+        "mov r11, rax; xor eax, eax",
+        "jmp r11",
+        ".cfi_endproc",
+        route = sym route,
+    )
+}
+
+extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut ucontext_t) -> usize {
+    extern "C" fn nothing() {}
+    if !is_inside() || NESTED.get().is_some() {
+        HANDLERS[signal as usize].load(Relaxed)
+    } else if FAULTS.contains(&signal) || IS_OVERDUE.get() {
+        run_nested as *const () as usize
+    } else {
+        defer(signal, details, interrupted);
+        nothing as *const () as usize
+    }
+}
+
+fn is_inside() -> bool {
+    heap::is_held_here()
+        || runtime::under_agent() && (runtime::is_held_here() || turns::lacks_turn() || is_in_file_call())
+}
+
+fn is_in_file_call() -> bool {
+    let mut is_in_call = false;
+    hooks::run(|hooks| is_in_call = (hooks.is_in_file_call)());
+    is_in_call
+}
+
+/// # Safety
+/// The arguments must be valid for the call.
+unsafe fn kernel(number: c_long, [a, b, c, d]: [usize; 4]) {
+    // SAFETY: the caller says so. libc's `syscall` would lead back into the library.
+    let _ = unsafe { holdfast_image_format::syscall!(number, a, b, c, d) };
+}
+
+fn mask(how: c_int, signals: u64) {
+    // SAFETY: the set is eight bytes long.
+    unsafe { kernel(libc::SYS_rt_sigprocmask, [how as usize, &raw const signals as usize, 0, 8]) }
+}
+
+fn defer(signal: c_int, details: *mut siginfo_t, interrupted: &mut ucontext_t) {
+    let (bit, number) = (1 << (signal - 1), signal as usize);
+    // The kernel puts the mask back from the context. Until then no other handler may come between these steps.
+    mask(libc::SIG_BLOCK, !0);
+    let process = rustix::process::getpid().as_raw_pid() as usize;
+    let thread = rustix::thread::gettid().as_raw_pid() as usize;
+    // The kernel's `struct sigaction`, which begins with the handler and the flags.
+    let mut action = [0_usize; 4];
+    // SAFETY: the action has the kernel's size, and the details and the mask are those that the kernel has just given.
+    unsafe {
+        libc::sigaddset(&raw mut interrupted.uc_sigmask, signal);
+        kernel(libc::SYS_rt_sigaction, [number, 0, action.as_mut_ptr() as usize, 8]);
+        if action[1] as c_int & libc::SA_RESETHAND != 0 {
+            action[0] = trampoline as *const () as usize;
+            kernel(libc::SYS_rt_sigaction, [number, action.as_ptr() as usize, 0, 8]);
+        }
+        let has_details = action[1] as c_int & libc::SA_SIGINFO != 0;
+        let send = if has_details { libc::SYS_rt_tgsigqueueinfo } else { libc::SYS_tgkill };
+        kernel(send, [process, thread, number, details as usize]);
+    }
+    if DEFERRED.replace(DEFERRED.get() | bit) == 0 {
+        DEFERRED_AT.set(crate::machine_time());
+        DEFERRING.fetch_add(1, Relaxed);
+    }
+}
+
+/// Whether a wait should let go of the runtime, so that a handler can run.
+#[inline]
+pub(crate) fn is_waiting() -> bool {
+    DEFERRING.load(Relaxed) != 0 && DEFERRED.get() != 0 && !is_in_file_call()
+}
+
+/// Runs the handlers of deferred signals, if the caller has just let go of the last of the library's locks.
+#[inline]
+pub fn deliver() {
+    std::sync::atomic::compiler_fence(std::sync::atomic::Ordering::SeqCst);
+    if DEFERRING.load(Relaxed) != 0 {
+        deliver_unless_inside();
+    }
+}
+
+#[cold]
+fn deliver_unless_inside() {
+    if !is_inside() {
+        unblock();
+    }
+}
+
+fn unblock() {
+    if let signals @ 1.. = DEFERRED.take() {
+        DEFERRING.fetch_sub(1, Relaxed);
+        mask(libc::SIG_UNBLOCK, signals);
+    }
+}
+
+/// Runs a request that the launcher answers only when a command ends or input comes. A program may limit that by a signal.
+pub fn endless_wait<T>(request: impl FnOnce() -> T) -> T {
+    IS_IN_ENDLESS_WAIT.set(true);
+    let answer = request();
+    IS_IN_ENDLESS_WAIT.set(false);
+    answer
+}
+
+/// While the launcher is awaited: runs nested the handlers that an [`endless_wait`] has kept waiting for too long.
+pub(crate) fn deliver_overdue() {
+    if IS_IN_ENDLESS_WAIT.get() && DEFERRED.get() != 0 && crate::machine_time() > DEFERRED_AT.get() + PATIENCE {
+        IS_OVERDUE.set(true);
+        unblock();
+        IS_OVERDUE.set(false);
+    }
+}
+
+extern "C" fn run_nested(signal: c_int, details: *mut siginfo_t, interrupted: *mut ucontext_t) {
+    type Handler = extern "C" fn(c_int, *mut siginfo_t, *mut ucontext_t);
+    // SAFETY: the program has given this function as a handler, and the kernel would call it just so.
+    let handler = unsafe { std::mem::transmute::<usize, Handler>(HANDLERS[signal as usize].load(Relaxed)) };
+    HAS_NESTED.store(true, Relaxed);
+    NESTED.set(Some(signal));
+    handler(signal, details, interrupted);
+    if NESTED.take().is_none() {
+        let cause = "has used MPI or the job's files, and returned into the MPI call that raised it";
+        crate::abort(1, &format!("a handler of signal {signal} {cause}; end the rank in that handler, or use neither"));
+    }
+}
+
+/// Whether the caller is a handler that has interrupted the library, and has yet to [`take_over`].
+#[inline]
+pub fn is_nested() -> bool {
+    HAS_NESTED.load(Relaxed) && NESTED.get().is_some()
+}
+
+/// Gives a nested handler the runtime for good. The rank is not saved from now on, since a message may be half written.
+pub fn take_over() {
+    if NESTED.take().is_some() {
+        runtime::abandon_call();
+    }
+}
+
+/// Ends the job for a nested handler that wants the job's files in the middle of a file call.
+pub fn refuse_file_call() -> ! {
+    let message = "a signal handler uses the job's files in the middle of another file call, a read of stdin or \
+                   `system()`; set a flag in the handler, and write afterwards";
+    runtime::visit().abort(1, message)
+}
