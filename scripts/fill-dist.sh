@@ -50,7 +50,7 @@ link libmpi_abi.so.1 lib/libmpi_abi.so
 link libmpi.so.40 lib/libmpi_cxx.so.40
 
 # The usual MPI commands, and MPICH's headers and Fortran modules for the compilers among them.
-put scripts/commands/mpiexec bin/mpiexec
+portable "$built/mpiexec" bin/mpiexec
 link mpiexec bin/mpirun
 for name in mpicc mpicxx mpic++ mpifort mpif90 mpif77; do put scripts/commands/mpicc "bin/$name"; done
 for header in "/usr/include/$(gcc -print-multiarch)"/mpich/*; do put "$header" "include/${header##*/}"; done

@@ -30,7 +30,8 @@ while read -r link; do
 done < <(find "$home" -type l)
 stub "$prefix/lib/libmpi.so.12" holdfast/lib libmpich.so.12
 
-for command in holdfast mpiexec mpirun mpicc mpicxx mpifort mpif90; do
+cp "$home/bin/mpiexec" "$home/bin/mpirun" "$prefix/bin"
+for command in holdfast mpicc mpicxx mpifort mpif90; do
   printf '#!/bin/sh\nexec "$(dirname "$(readlink -f "$0")")/../lib/holdfast/bin/%s" "$@"\n' $command >"$prefix/bin/$command"
   chmod +x "$prefix/bin/$command"
 done

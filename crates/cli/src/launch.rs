@@ -17,7 +17,7 @@ use holdfast_protocol::pool::{Ending, Pool, Protect};
 use holdfast_protocol::{Annals, Lane, MachineId, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::Program;
-use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM, SIGUSR2};
+use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGUSR2};
 use signal_hook::iterator::Signals;
 
 use crate::archiving;
@@ -296,15 +296,22 @@ pub fn exit_code(code: i32) -> ExitCode {
 
 /// A local pool ends with its terminal, by default or not at all as `nohup` has it. Any other job goes on.
 fn signals_to_heed(owns_pool: bool) -> Vec<i32> {
-    if owns_pool { vec![SIGINT, SIGTERM, SIGUSR2] } else { vec![SIGINT, SIGTERM, SIGHUP, MAKE_WAY.as_raw()] }
+    if owns_pool {
+        vec![SIGINT, SIGALRM, SIGTERM, SIGUSR2]
+    } else {
+        vec![SIGINT, SIGALRM, SIGTERM, SIGHUP, MAKE_WAY.as_raw()]
+    }
 }
 
 /// Any other signal only ends the launcher. SIGTERM is what it gets when its computer shuts down.
+/// `mpiexec` sets an alarm for its time limit.
 fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'static [i32] {
     match task {
         // No other launcher could take such a job over.
-        Task::Submit(spec) | Task::Restart(spec, _) if owns_pool || spec.protect == Protect::None => &[SIGINT, SIGTERM],
-        Task::Submit(_) if !is_detached => &[SIGINT],
+        Task::Submit(spec) | Task::Restart(spec, _) if owns_pool || spec.protect == Protect::None => {
+            &[SIGINT, SIGALRM, SIGTERM]
+        }
+        Task::Submit(_) if !is_detached => &[SIGINT, SIGALRM],
         _ => &[],
     }
 }
@@ -325,7 +332,12 @@ fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bo
         let session = session.clone();
         std::thread::spawn(move || {
             if cancelled {
-                session.end(cancellation(signal, if signal == SIGINT { "Ctrl-C" } else { "SIGTERM to its launcher" }));
+                let by = match signal {
+                    SIGINT => "Ctrl-C",
+                    SIGALRM => "its time limit",
+                    _ => "SIGTERM to its launcher",
+                };
+                session.end(cancellation(signal, by));
                 std::thread::sleep(CANCEL_TIME);
             }
             if !owns_pool {

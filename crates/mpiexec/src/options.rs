@@ -1,0 +1,196 @@
+//! The options and variables of MPICH's and Open MPI's launchers. Each is honoured, refused, or has no effect on results.
+
+use std::collections::VecDeque;
+use std::ffi::{OsStr, OsString};
+use std::os::unix::ffi::OsStrExt;
+
+use anyhow::{Context, Result, bail, ensure};
+
+use crate::config_file;
+
+/// Without `-n`, other launchers count the hosts that one of these names.
+const HOST_LISTS: &str = "HYDRA_HOST_FILE OMPI_MCA_orte_default_hostfile PRTE_MCA_prte_default_hostfile SLURM_NODELIST \
+                          PBS_NODEFILE LSB_MCPU_HOSTS LOADL_HOSTFILE PE_HOSTFILE COBALT_NODEFILE";
+
+type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
+
+pub enum Asked {
+    Help,
+    Version,
+    Job(Job),
+}
+
+#[derive(Default)]
+pub struct Job {
+    /// The options of `holdfast run`, and the programs that follow them.
+    pub options: Vec<String>,
+    pub programs: Vec<OsString>,
+    pub variables: Vec<(OsString, OsString)>,
+    /// The time limit.
+    pub seconds: Option<u32>,
+}
+
+/// The options before one program.
+#[derive(Default)]
+struct Section {
+    ranks: Option<OsString>,
+    /// An option from which another launcher would count the ranks.
+    counting: Option<String>,
+    options: Vec<OsString>,
+}
+
+pub fn parse(mut words: VecDeque<OsString>, environment: Environment) -> Result<Asked> {
+    let variable = |name: &str| environment(name).filter(|value| !value.is_empty());
+    let mut job = Job::from_environment(&variable)?;
+    loop {
+        let mut section = Section::default();
+        while let Some(word) = words.pop_front_if(|word| word.as_bytes().starts_with(b"-")) {
+            let split = assignment(&word).filter(|_| word.as_bytes().starts_with(b"--"));
+            let option = split.as_ref().map_or(&word, |(option, _)| option).to_string_lossy().into_owned();
+            split.into_iter().for_each(|(_, value)| words.push_front(value));
+            match option.trim_start_matches('-') {
+                "" => break,
+                "h" | "help" => return Ok(Asked::Help),
+                "V" | "version" | "info" => return Ok(Asked::Version),
+                _ => job.take(&option, &mut words, &mut section)?,
+            }
+        }
+        ensure!(words.front().is_some_and(|word| word != ":"), "no program was named; see mpiexec --help");
+        let ranks = section.ranks.or(variable("SLURM_NTASKS").map(Into::into));
+        let listed = HOST_LISTS.split_whitespace().find(|name| variable(name).is_some());
+        if let Some(counting) = section.counting.as_deref().or(listed).filter(|_| ranks.is_none()) {
+            bail!("{counting} does not set the number of ranks here; add -n RANKS");
+        }
+        job.programs.extend(["-n".into(), ranks.unwrap_or("1".into())].into_iter().chain(section.options));
+        job.programs.push("--".into());
+        job.programs.extend(std::iter::from_fn(|| words.pop_front()).take_while(|word| word != ":"));
+        if words.is_empty() {
+            break;
+        }
+        job.programs.push(":".into());
+    }
+    let is_detached = job.has_option(["-d", "--detach"]);
+    ensure!(job.seconds.is_none() || !is_detached, "--timeout and MPIEXEC_TIMEOUT cannot limit a job under --detach");
+    Ok(Asked::Job(job))
+}
+
+fn assignment(word: &OsStr) -> Option<(OsString, OsString)> {
+    let (name, value) = word.as_bytes().split_at(word.as_bytes().iter().position(|byte| *byte == b'=')?);
+    Some((OsStr::from_bytes(name).into(), OsStr::from_bytes(&value[1..]).into()))
+}
+
+/// Other launchers take a number that is not positive for no limit.
+fn seconds(name: &str, text: &str) -> Result<Option<u32>> {
+    let seconds: i32 =
+        text.trim().parse().ok().with_context(|| format!("{name} must be whole seconds, not {text:?}"))?;
+    Ok(u32::try_from(seconds).ok().filter(|seconds| *seconds > 0))
+}
+
+impl Job {
+    fn from_environment(variable: Environment) -> Result<Job> {
+        let advice = "unset it, and give its options on the command line or by -configfile";
+        ensure!(variable("HYDRA_CONFIG_FILE").is_none(), "HYDRA_CONFIG_FILE is not supported; {advice}");
+        let passes_all = variable("HYDRA_ENV").is_none_or(|which| which == "all");
+        ensure!(passes_all, "HYDRA_ENV can only be `all`; to pass fewer variables, start mpiexec with `env -i`");
+        let options = variable("HOLDFAST_RUN_OPTIONS").unwrap_or_default();
+        Ok(Job {
+            options: options.split_whitespace().map(Into::into).collect(),
+            seconds: variable("MPIEXEC_TIMEOUT").map_or(Ok(None), |text| seconds("MPIEXEC_TIMEOUT", &text))?,
+            ..Job::default()
+        })
+    }
+
+    fn has_option(&self, names: [&str; 2]) -> bool {
+        self.options.iter().any(|option| names.contains(&option.as_str()))
+    }
+
+    /// Applies an option, whose values it takes from `words`.
+    fn take(&mut self, option: &str, words: &mut VecDeque<OsString>, section: &mut Section) -> Result<()> {
+        let mut value = || words.pop_front().with_context(|| format!("{option} needs a value"));
+        let is_one_of = |names: &str| names.split_whitespace().any(|name| name == option.trim_start_matches('-'));
+        match option.trim_start_matches('-') {
+            "n" | "np" | "c" => section.ranks = Some(value()?),
+            "wdir" | "wd" => section.options.extend(["--wdir".into(), value()?]),
+            kind @ ("env" | "genv" | "x") => {
+                let first = value()?;
+                let (name, text) = match assignment(&first) {
+                    Some(both) => both,
+                    // That passes a variable on, as all are.
+                    None if kind == "x" => return Ok(()),
+                    None => (first, value()?),
+                };
+                match kind {
+                    "genv" => self.variables.push((name, text)),
+                    _ => section.options.extend(["--env".into(), [name, text].join(OsStr::new("="))]),
+                }
+            }
+            "mca" | "gmca" | "omca" | "prtemca" | "pmixmca" => {
+                let (name, list) = (value()?, value()?);
+                let items = list.as_bytes().split(|byte| *byte == b';').filter(|_| name == "mca_base_env_list");
+                self.variables.extend(items.map(OsStr::from_bytes).filter_map(assignment));
+            }
+            "configfile" | "app" => {
+                let path = value()?;
+                let text = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+                let inserted = config_file::words(&text);
+                ensure!(!inserted.windows(2).any(|it| it[0] == option && it[1] == path), "{path:?} includes itself");
+                inserted.into_iter().rev().for_each(|word| words.push_front(word));
+            }
+            "timeout" => self.seconds = seconds(option, &value()?.to_string_lossy())?,
+            "q" | "quiet" if self.has_option(["-q", "--quiet"]) => {}
+            "q" | "quiet" => self.options.push("--quiet".into()),
+            "l" | "prepend-rank" | "tag-output" | "timestamp-output" => {
+                eprintln!("mpiexec: {option} is ignored; on a pool, `holdfast logs --rank` shows one rank's lines");
+            }
+            "outfile-pattern" | "errfile-pattern" | "output-filename" | "output" | "merge-stderr-to-stdout" => {
+                bail!(
+                    "{option} is not supported; redirect the output, or each rank's in a script that uses $HOLDFAST_RANK"
+                )
+            }
+            "pernode" => section.counting = Some(option.into()),
+            _ if is_one_of(PLACING) => section.counting = value().map(|_| Some(option.into()))?,
+            _ if is_one_of(IGNORED_WITH_VALUE) => drop(value()?),
+            _ => ensure!(is_one_of(IGNORED), "{option} is not supported; leave it out, or see mpiexec --help"),
+        }
+        Ok(())
+    }
+}
+
+/// These say where ranks go, and without `-n` also how many there are.
+const PLACING: &str = "ppn perhost npernode npersocket N f H host hosts hostfile machinefile default-hostfile map-by \
+                       rankfile rf";
+/// These bind ranks, or tune a launcher or a network that is not used.
+const IGNORED_WITH_VALUE: &str = "bind-to binding rank-by membind cpu-set cpu-list cpus-per-proc cpus-per-rank launcher \
+                                  launcher-exec bootstrap bootstrap-exec rmk iface demux prefix tune am envlist genvlist";
+const IGNORED: &str = "oversubscribe nooversubscribe allow-run-as-root use-hwthread-cpus bind-to-none bind-to-core \
+                       byslot bynode bycore nolocal noprefix genvall envall v verbose report-bindings display-map \
+                       display-allocation print-all-exitcodes disable-x";
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn job(line: &str, (name, value): (&str, &str)) -> Result<Job> {
+        let asked = parse(line.split(' ').map(Into::into).collect(), &|it| (it == name).then(|| value.into()))?;
+        let Asked::Job(job) = asked else { bail!("it is no job") };
+        Ok(job)
+    }
+
+    #[test]
+    fn each_program_keeps_its_own_options() {
+        let job = job("--np=2 -env A b -genv C=d -x E --mca mca_base_env_list F=g;H a -n : -wd w b", ("", "")).unwrap();
+        assert_eq!(job.programs.join(OsStr::new(" ")), "-n 2 --env A=b -- a -n : -n 1 --wdir w -- b");
+        assert_eq!(job.variables, [("C".into(), "d".into()), ("F".into(), "g".into())]);
+    }
+
+    #[test]
+    fn a_variable_that_would_change_the_job_is_honoured_or_named() {
+        for name in HOST_LISTS.split_whitespace().chain(["HYDRA_CONFIG_FILE", "HYDRA_ENV", "MPIEXEC_TIMEOUT"]) {
+            assert!(job("a", (name, "none")).is_err_and(|refusal| refusal.to_string().contains(name)), "{name}");
+        }
+        assert!(job("-n 3 a", ("HYDRA_HOST_FILE", "hosts")).is_ok());
+        assert_eq!(job("a", ("MPIEXEC_TIMEOUT", "9")).unwrap().seconds, Some(9));
+        assert_eq!(job("a", ("MPIEXEC_TIMEOUT", "-1")).unwrap().seconds, None);
+        assert!(job("--timeout 9 a", ("HOLDFAST_RUN_OPTIONS", "--detach")).is_err());
+    }
+}
