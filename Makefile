@@ -39,8 +39,7 @@ portability-check: wheel build/python/ready
 	  scripts/in-system.sh $${system%:*} /src/scripts/check-system.sh || exit; done
 
 # The fleets' files, by their ecosystems' own tools.
-deploy-check:
-	/usr/bin/python3 -m venv build/linters
+deploy-check: build/linters/ready
 	build/linters/bin/pip install --quiet cfn-lint kubernetes-validate
 	build/linters/bin/cfn-lint deploy/aws/fleet.yaml
 	build/linters/bin/python -c 'import yaml, kubernetes_validate as k; \
@@ -149,9 +148,15 @@ WAVES = 2000 3600 --together 200 --gap 6000
 simulate-scale: | packages
 	cargo run --profile simulate -p holdfast-sim -- waves $(WAVES)
 
-lint: | packages
+lint: build/linters/ready | packages
+	scripts/lint-scripts.sh build/linters/bin
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --features holdfast-testbed/site -- -D warnings
+
+build/linters/ready: Makefile | packages
+	/usr/bin/python3 -m venv $(@D)
+	$(@D)/bin/pip install --quiet ruff==0.17.9 mypy==2.5.0
+	@touch $@
 
 demo: dist
 	@scripts/demo.sh
