@@ -26,7 +26,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The MPI library](mpi.md)
 - [One-sided communication](one-sided.md)
 - [MPI_THREAD_MULTIPLE](threads.md)
-- [MPI-IO](mpi-io.md)
+- [MPI-IO](mpi-io.md), and [the order of its collective calls](collective-file-order.md)
+- [Signal handlers](signal-handlers.md)
 - [Programs that poll, read clocks and use wildcards](polling.md)
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)
@@ -45,7 +46,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The path of a message when nothing fails](message-path.md)
 - [The direct path between ranks](direct-path.md)
 - [What idle time is good for](idle-time.md)
-- [The launcher and the command](launcher.md)
+- [The launcher and the command](launcher.md), and [`mpiexec`](mpiexec.md)
 - [Accounting for a job's wall time](accounting.md)
 - [Confining a job](confinement.md)
 - [A job outlives its launcher's computer](takeover.md)

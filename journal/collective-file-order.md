@@ -1,0 +1,20 @@
+# Every collective call on a file orders the ranks' accesses (W1)
+
+**Problem.** With no fault and code 0, parallel HDF5 1.14 left holes in 39 of 40 chunked datasets, and an ocean model's restart file was corrupt.
+HDF5 fills a new dataset by `MPI_File_write_at_all` between two calls of `MPI_File_set_view`, and ranks then write their data independently.
+We had a barrier only before a collective access, so a slow rank's fill landed on a fast rank's data. The standard allows that. ROMIO never does it, and programs are written for ROMIO.
+
+**Rule.** A collective access lies between two barriers, in all of its forms. Every other collective call on a file is a barrier.
+
+| Option | Verdict |
+| --- | --- |
+| A barrier in `MPI_File_set_view` alone | Mends HDF5's sequence, and leaves 17 of the 18 calls that the test shows to be overtaken |
+| A barrier after writes only | A fast rank's next write still changes what a slow rank's collective read gets |
+| Non-blocking collectives stay independent | ROMIO's complete only when all ranks have taken part. Ours are now tasks: a barrier, the access, a barrier |
+| A barrier in `MPI_File_sync` | Left out. ROMIO's usual driver has none, so a program that syncs on one rank works there, and would hang here |
+
+**Wrong guess,** twice: that what the standard promises is enough. [M10](m10-mpi-io-order.md) was the first time.
+
+**Cost.** One more barrier for each collective access, and one for each view. Neither waits for the launcher, unless the rank has writes that it has not confirmed.
+
+**Test.** `tests/bugs/mpi/collective-order.py` has a slow rank in each of 22 calls. Before the fix, 18 let the fast one overtake it.

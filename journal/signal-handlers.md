@@ -1,0 +1,24 @@
+# A signal handler is the program's own code (W3)
+
+**Problem.** The library knows its own calls to libc by the thread that holds its locks. A handler that interrupted such a thread passed for the library.
+Its write to a job's file failed with `EBADF`, a file that it opened was the machine's, so that a replay appended again, and `MPI_Abort` waited for its own thread.
+A rank spends most of its waiting with the runtime held, so a time limit's signal usually came just there.
+
+**Rule.** The kernel gets a trampoline in place of each handler. If the thread holds the runtime, the files or the private heap, or waits for its turn among threads,
+the trampoline blocks the signal in the interrupted context and sends it again. It is unblocked when the thread lets go, and waits for messages let go for it, as they do for other threads.
+The kernel keeps the signal meanwhile, so its details, mask and alternate stack need no code of ours, and a checkpoint keeps it as it does any pending signal.
+
+| Option | Verdict |
+| --- | --- |
+| Block signals around every call | Two system calls on the path of every message. Not built |
+| Let the handler enter the runtime in the middle of a call | Sound only if that call never goes on. Used for faults alone |
+| Defer whenever the thread is on the second stack | Blocking calls that are passed on to the kernel run there too, and so do the program's callbacks. A handler would never end a `read` |
+| **Defer while a lock is held** | One load of a shared word wherever a lock is let go |
+
+**What cannot wait.** A fault, such as `SIGSEGV` for a bad buffer, has its handler run at once. If that uses MPI or the job's files it takes the runtime over, and the job stops if it then returns.
+A command of `system()` and a read of stdin may never end, and programs limit them by an alarm. There a handler runs after 2 s. It may set flags and exit,
+but the rank's one request to the launcher is outstanding, so a use of the job's files stops the job by name. Making that right needs requests that can overlap.
+
+**Not done.** The moment at which a signal came is not recorded. A replay in which the handler acts elsewhere stops as not deterministic.
+
+**Tests.** `tests/bugs/mpi/handlers.py`, with and without a second thread, and under a timer of 300 µs; `handler-amid-command.py` shows the stop.
