@@ -131,6 +131,12 @@ build/witness-fortran: tests/independent/witness.f90 | packages
 	@mkdir -p build
 	mpifort.mpich -O2 -ffp-contract=off -Wall -Werror -o $@ $<
 
+# Writes the current format's files in tests/golden. CONTRIBUTING.md says when that is allowed.
+.PHONY: golden
+golden: | packages
+	HOLDFAST_WRITE_GOLDEN=1 cargo test -p holdfast-sim -p holdfast-files -p holdfast-launcher -p holdfast-cli \
+	  --lib --bin holdfast --test stored_format golden_
+
 SEEDS = 1000000
 simulate: | packages
 	cargo run --profile simulate -p holdfast-sim -- seeds $(SEEDS)

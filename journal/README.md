@@ -20,6 +20,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Sender logs on disk, and senders that wait](log-on-disk.md)
 - [Coordinators](coordinators.md)
 - [The archive](archive.md)
+- [Format numbers, and upgrades](formats.md)
 
 **Inside a rank**
 

@@ -2,11 +2,12 @@
 //! What to do is decided by [`Seating`].
 
 use holdfast_coordinators::{Backend, Event, Ledger, Seat};
+use holdfast_format::{from_stored, to_stored};
 use holdfast_net::AskError;
 use holdfast_protocol::pool::{Decree, MachineSpec};
 use holdfast_protocol::seating::{self, Finding, Seating};
 use holdfast_protocol::{Annals, Era, Lineage, Machine, MachineId, Millis, View};
-use holdfast_wire::{Response, Scout, Survey, decode, encode, random_id};
+use holdfast_wire::{Response, Scout, Survey, random_id};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -15,6 +16,7 @@ use crate::data_dir::DataDir;
 use crate::history::History;
 use crate::installation::Installation;
 use crate::mailbox::{Mailbox, News};
+use crate::migration::{self, Migration};
 use crate::{Config, Store};
 
 const STRANGER: &str = "some agents that this machine knows of are in another pool, founded by a second `holdfast init`; \
@@ -70,6 +72,7 @@ pub(crate) struct Coordination {
     seating: Seating,
     opener: Opener,
     history: History,
+    migration: Migration,
     scout: Scout,
     roster: (MachineId, Vec<MachineId>),
     complaint: String,
@@ -90,6 +93,7 @@ impl Coordination {
         installation: &Installation,
         mailbox: &Mailbox,
     ) -> Coordination {
+        data.migrated.iter().cloned().for_each(|annals| machine.load_annals(annals));
         let history = History::open(&data.path, machine);
         let (era, spec) = (machine.lineage().era(), machine.spec());
         let opener = Opener {
@@ -112,11 +116,14 @@ impl Coordination {
         if store == seating::Store::Embedded {
             machine.expect_no_founder();
         }
+        // An earlier format's log is never opened.
+        let none = Lineage::default();
         Coordination {
-            ledger: opener.open(machine.lineage()),
+            ledger: opener.open(if migration::is_pending(machine) { &none } else { machine.lineage() }),
             seating: Seating::new(store, machine, Ledger::has_seat_data(&opener.dir(era)), 0),
             opener,
             history,
+            migration: Migration::new(&data.path),
             scout: Scout::new(others, &config.secret, on_answer),
             roster: Default::default(),
             complaint: String::new(),
@@ -128,10 +135,10 @@ impl Coordination {
             return;
         }
         match event {
-            Event::Entry { index, bytes } => {
-                let decree: Decree = decode(&bytes).expect("the ledger was written by another version of Holdfast");
-                machine.handle_decrees(index, vec![decree]);
-            }
+            Event::Entry { index, bytes } => match from_stored(&bytes) {
+                Ok(decree) => machine.handle_decrees(index, vec![decree]),
+                Err(cause) => panic!("cannot read entry {index} of the cluster log: {cause}"),
+            },
             Event::Serving(serving) => {
                 tracing::info!(serving, "this machine's seat has changed");
                 if serving {
@@ -166,6 +173,7 @@ impl Coordination {
         let Ok(survey) = answer.inspect_err(|error| tracing::debug!(address, %error, "no answer")) else {
             return false;
         };
+        self.migration.handle_survey(machine, address, &survey);
         match self.seating.handle_survey(machine, survey, now) {
             Finding::Nothing => {}
             Finding::Stranger => self.complain(STRANGER.into()),
@@ -223,8 +231,9 @@ impl Coordination {
     }
 
     fn begin_era(&mut self, machine: &mut Machine, founding: Decree, now: Millis) -> Response {
+        migration::get_ahead(machine);
         let (first, recent) = machine.excerpt(0);
-        let entries = recent.iter().chain([&founding]).map(encode).collect();
+        let entries = recent.iter().chain([&founding]).map(to_stored).collect();
         machine.handle_decrees(machine.pool().view, vec![founding]);
         self.follow_era(machine, now);
         self.ledger.found_from(seat(machine.spec()), first, entries);
@@ -237,6 +246,7 @@ impl Coordination {
         }
         let era = self.seating.era();
         tracing::info!(era = era.number, "following new coordinators");
+        self.migration.keep_old_files();
         self.ledger = self.opener.open(machine.lineage());
         self.opener.remove_seats_but(era);
         self.history.restart();
@@ -245,6 +255,9 @@ impl Coordination {
 
     /// Follows the pool's state, after the protocol has run.
     pub fn tend(&mut self, machine: &mut Machine, now: Millis) {
+        if migration::is_pending(machine) {
+            return self.await_upgrade(machine, now);
+        }
         self.follow_era(machine, now);
         let duties = self.seating.tend(machine, now, random_id);
         self.ledger.follow_from(duties.known);
@@ -266,6 +279,18 @@ impl Coordination {
         }
         if duties.forget_old_seat {
             self.ledger.forget_old_seat();
+        }
+    }
+
+    fn await_upgrade(&mut self, machine: &mut Machine, now: Millis) {
+        self.scout.search(machine.pool(), machine.pool().view);
+        match self.migration.may_begin_era(machine, now) {
+            Ok(true) => {
+                let (era, founder) = (machine.lineage().era().next(random_id()), machine.spec().clone().into());
+                self.begin_era(machine, Decree::Found { era, founder }, now);
+            }
+            Ok(false) => {}
+            Err(awaited) => self.complain(awaited),
         }
     }
 

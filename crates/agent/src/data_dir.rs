@@ -10,12 +10,14 @@
 //! seats/ERA/  etcd's
 //! set-aside/  copies that the pool's history does not account for, until the operator deletes them
 //! staged/     running jobs' environments, programs and libraries
+//! *.format-1  the history and etcd's folder from before an upgrade, until the operator deletes them
 //! ```
 
+use holdfast_format::{from_stored, to_stored};
 use holdfast_protocol::host::Record;
-use holdfast_protocol::{DiskId, JobId};
+use holdfast_protocol::{Annals, DiskId, JobId};
 use holdfast_sandbox::DATA_MARK;
-use holdfast_wire::{decode, encode, random_id};
+use holdfast_wire::random_id;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::fs::{self, DirBuilder, File};
@@ -24,10 +26,13 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use crate::Error;
+use crate::record_file::sound_writes;
 
 pub(crate) struct DataDir {
     pub path: PathBuf,
     pub disk: DiskId,
+    /// The history, if the folder is an earlier release's.
+    pub migrated: Option<Annals>,
     lock: File,
     /// Sandboxes find the folder by this descriptor.
     _mark: File,
@@ -48,11 +53,12 @@ impl DataDir {
         close_to_others(path, &lock).map_err(failed)?;
         lock.try_lock().map_err(|_| Error::DataDirInUse(path.into()))?;
         let path = path.canonicalize().map_err(failed)?;
+        let migrated = crate::migration::inspect(&path)?;
         let _ = fs::remove_dir_all(path.join("scratch"));
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
         let _mark =
             File::open(path.join(DATA_MARK)).or_else(|_| File::create_new(path.join(DATA_MARK))).map_err(failed)?;
-        Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, lock, _mark })
+        Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, migrated, lock, _mark })
     }
 
     /// A machine whose folder has been emptied has none of the copies that it is counted on for, so it must leave.
@@ -162,7 +168,7 @@ pub(crate) fn records_file(job: JobId) -> PathBuf {
 
 /// One write to a file of records: its length, its checksum and itself.
 pub(crate) fn pack_records<T: Serialize>(records: &[T]) -> Vec<u8> {
-    let body = encode(&records);
+    let body = to_stored(&records);
     [&(body.len() as u64).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
 }
 
@@ -176,15 +182,8 @@ impl From<Unwritten> for holdfast_net::Bytes {
 }
 
 /// The records up to the first write that is torn or damaged.
-pub(crate) fn unpack_records<T: DeserializeOwned>(mut bytes: &[u8]) -> Vec<T> {
-    let mut next = || {
-        let (length, rest) = bytes.split_first_chunk()?;
-        let (checksum, rest) = rest.split_first_chunk()?;
-        let (body, rest) = rest.split_at_checked(u64::from_le_bytes(*length) as usize)?;
-        bytes = rest;
-        (crc32fast::hash(body) == u32::from_le_bytes(*checksum)).then(|| decode::<Vec<T>>(body))?
-    };
-    std::iter::from_fn(&mut next).flatten().collect()
+pub(crate) fn unpack_records<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
+    sound_writes(bytes).map_while(|body| from_stored::<Vec<T>>(body).ok()).flatten().collect()
 }
 
 #[cfg(test)]

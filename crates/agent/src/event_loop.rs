@@ -327,7 +327,9 @@ impl Agent {
                 let annals = answer.as_ref().ok().and_then(|it| self.host.coordination.annals_for(&self.machine, it));
                 let id = MachineId(random_id());
                 if annals.is_some_and(|annals| self.machine.handle_annals(annals, id, now, &mut self.host)) {
-                    tracing::warn!("this machine has been away for thousands of decrees, and goes on as if restarted");
+                    tracing::warn!(
+                        "this machine has been away for thousands of decrees or an upgrade, and goes on as if restarted"
+                    );
                     self.host.transport.set_identity(id);
                 }
                 if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now) {

@@ -6,7 +6,7 @@ use holdfast_protocol::host::{Host, JobHost, Network, Report};
 use holdfast_protocol::pool::{Decree, JobSpec};
 use holdfast_protocol::{JobId, MachineId};
 use holdfast_shm::Doorbell;
-use holdfast_wire::{Transport, encode};
+use holdfast_wire::Transport;
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -132,7 +132,7 @@ impl Network for RealHost {
         if let Decree::Lost(machine) = decree {
             tracing::info!(%machine, kernel_answers = !self.is_deaf(machine), "giving a machine up");
         }
-        self.coordination.ledger.append(encode(&decree));
+        self.coordination.ledger.append(holdfast_format::to_stored(&decree));
     }
 }
 

@@ -19,8 +19,10 @@ mod job;
 mod loader;
 mod log;
 mod mailbox;
+mod migration;
 mod patience;
 mod promptness;
+mod record_file;
 mod runnable;
 mod services;
 mod spawner;
@@ -108,6 +110,14 @@ pub enum Error {
     DataDirInUse(PathBuf),
     #[error("the data folder {0} has been emptied; start the agent again, and it joins as a new machine")]
     DataDirEmptied(PathBuf),
+    #[error("cannot use {0}, and its data folder is left as it is: {1}, or give another --data-dir")]
+    DataDirFormat(PathBuf, holdfast_format::Unreadable),
+    #[error(
+        "the data folder {0} is in format 1 and has job {1}, which only the release that launched it can go on with. The \
+         folder is left as it is. To upgrade, start that release's agents again, let the job end or cancel it, and then \
+         start this one. If the job has ended while this machine was away, give another --data-dir"
+    )]
+    DataDirHasOldJob(PathBuf, u32),
     #[error("the installation lacks {0}; run `make dist`, and copy the folder whole")]
     Incomplete(PathBuf),
     #[error("the agent cannot go on: {0}")]

@@ -4,9 +4,11 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 
+use holdfast_format::{Unreadable, from_stored, from_stored_since, split, to_stored};
 use holdfast_protocol::manifest::{Holding, Parcel, Seed};
 use holdfast_protocol::{MachineId, Rank, Stamp};
-use holdfast_wire::{Object, decode, encode};
+use holdfast_wire::Object;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::store::Store;
@@ -71,7 +73,7 @@ impl Set<'_> {
     ) -> io::Result<Object> {
         let (name, mut parts) = (format!("rank-{}-{:x}", holding.rank, replica.0), Vec::new());
         self.store.put(&self.key(&name), &mut |sink| {
-            parts.push(summed(sink, |sink| sink.write_all(&encode(holding)))?);
+            parts.push(summed(sink, |sink| sink.write_all(&to_stored(holding)))?);
             for parcel in holding.manifest.parcels() {
                 parts.push(summed(sink, |sink| copy(parcel, sink))?);
             }
@@ -86,18 +88,36 @@ impl Set<'_> {
         if let Some(short) = index.ranks.iter().find(|object| sizes.get(&object.name) != Some(&object.size())) {
             return Err(self.damaged(&short.name));
         }
-        let bytes = encode(index);
+        let bytes = to_stored(index);
         let bytes = [&crc32fast::hash(&bytes).to_le_bytes(), &bytes[..]].concat();
         self.store.put(&self.key(INDEX), &mut |sink| sink.write_all(&bytes))
     }
 
     /// Fails with `NotFound` if the set was never published.
     pub fn index(&self) -> io::Result<Index> {
+        self.decode(INDEX, &self.checked_index()?)
+    }
+
+    /// The set's format and its [`Index::undo_folder`]. Of a set in format 1 nothing else can be read.
+    pub fn origin(&self) -> io::Result<(u8, OsString)> {
+        type IndexOfFormat1 = (u64, Vec<(String, Vec<(u64, u32)>)>, OsString);
+        let bytes = self.checked_index()?;
+        match split(&bytes).0 {
+            1 => Ok((1, from_stored_since::<IndexOfFormat1>(1, &bytes).map_err(|_| self.damaged(INDEX))?.2)),
+            format => Ok((format, self.decode::<Index>(INDEX, &bytes)?.undo_folder)),
+        }
+    }
+
+    fn decode<T: DeserializeOwned>(&self, name: &str, bytes: &[u8]) -> io::Result<T> {
+        from_stored(bytes).map_err(|cause| if cause == Unreadable::Damaged { self.damaged(name) } else { cause.into() })
+    }
+
+    fn checked_index(&self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.store.get(&self.key(INDEX))?.read_to_end(&mut bytes)?;
         let checked =
             bytes.split_first_chunk().filter(|(sum, rest)| u32::from_le_bytes(**sum) == crc32fast::hash(rest));
-        checked.and_then(|(_, rest)| decode(rest)).ok_or_else(|| self.damaged(INDEX))
+        checked.map(|(_, rest)| rest.to_vec()).filter(|rest| !rest.is_empty()).ok_or_else(|| self.damaged(INDEX))
     }
 
     /// Reads one rank into what `create` makes.
@@ -106,7 +126,7 @@ impl Set<'_> {
         let object = index.ranks.get(rank.0 as usize).ok_or_else(|| self.damaged(INDEX))?;
         let (mut next_part, mut bytes) = (self.parts_of(object)?, Vec::new());
         next_part(&mut bytes)?;
-        let holding: Holding = decode(&bytes).ok_or_else(|| self.damaged(&object.name))?;
+        let holding: Holding = self.decode(&object.name, &bytes)?;
         let mut read = |_| create().and_then(|mut file| next_part(&mut file).map(|()| file));
         let image = holding.manifest.image.map(&mut read).transpose()?;
         let owed = holding.manifest.owed.map(&mut read).transpose()?;

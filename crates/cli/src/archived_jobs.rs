@@ -7,9 +7,10 @@ use std::fs;
 use std::path::PathBuf;
 
 use anyhow::Result;
+use holdfast_format::{from_stored_since, to_stored};
 use holdfast_launcher::UndoFolder;
 use holdfast_sandbox::Grants;
-use holdfast_wire::{Place, Program, decode, encode};
+use holdfast_wire::{Place, Program};
 use serde::{Deserialize, Serialize};
 
 use crate::{hidden_paths, job_folder};
@@ -27,7 +28,7 @@ fn folder() -> Result<PathBuf> {
 
 fn with_paths() -> impl Iterator<Item = (PathBuf, ArchivedJob)> {
     let paths = folder().into_iter().flat_map(fs::read_dir).flatten().flatten().map(|entry| entry.path());
-    paths.filter_map(|path| decode(&fs::read(&path).ok()?).map(|job| (path, job)))
+    paths.filter_map(|path| from_stored_since(1, &fs::read(&path).ok()?).ok().map(|job| (path, job)))
 }
 
 /// Those whose undo folders are still there.
@@ -46,6 +47,19 @@ pub fn record(program: &Program, grants: &Grants) {
     // The archive's id is the job's word, and must not name another's record.
     let name = format!("{:016x}", holdfast_platform::hash(job.undo_folder.as_os_str().as_encoded_bytes()));
     if let Ok(folder) = folder() {
-        job_folder::make_private(&folder).and_then(|()| fs::write(folder.join(name), encode(&job))).ok();
+        job_folder::make_private(&folder).and_then(|()| fs::write(folder.join(name), to_stored(&job))).ok();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_encodings_hold() {
+        holdfast_format::golden::check_encoding::<ArchivedJob>("archived-job");
+        holdfast_format::golden::check_encoding::<Program>("program");
+        holdfast_format::golden::check_encoding::<holdfast_wire::Request>("request");
+        holdfast_format::golden::check_encoding::<holdfast_wire::Response>("response");
     }
 }

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_archive::{Archive, MARK, is_outage, own_settings};
+use holdfast_format::{from_stored, to_stored};
 use holdfast_launcher::UndoFolder;
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_sandbox::{Access, resolved};
-use holdfast_wire::{ArchiveTerms, Place, Program, decode, encode, random_id};
+use holdfast_wire::{ArchiveTerms, Place, Program, random_id};
 use serde::de::DeserializeOwned;
 
 use crate::archived_jobs;
@@ -57,8 +58,8 @@ pub fn begin(spec: &JobSpec, program: &Program, files: &Files) -> Result<()> {
     let Some((terms, folder)) = program.archive.as_ref().zip(UndoFolder::of(program)) else { return Ok(()) };
     ensure!(spec.protect != Protect::None, "under --protect none there are no checkpoints to archive");
     let kept = folder
-        .write_twice(UndoFolder::JOB, &encode(&(spec, program)))
-        .and_then(|()| folder.write_twice(UndoFolder::FILES, &encode(files)));
+        .write_twice(UndoFolder::JOB, &to_stored(&(spec, program)))
+        .and_then(|()| folder.write_twice(UndoFolder::FILES, &to_stored(files)));
     let kept = kept.and_then(|()| folder.set_owner(spec.submitter, terms, &[]));
     let claimed =
         kept.with_context(|| format!("cannot write {}, which a restart needs", folder.0.display())).and_then(|()| {
@@ -83,12 +84,16 @@ pub fn read_files(program: &Program, submitter: MachineId) -> Result<Files> {
 }
 
 fn read<T: DeserializeOwned>(folder: &UndoFolder, name: &str) -> Result<T> {
-    let bytes = folder.read(name).map_err(|error| match error.kind() {
+    from_stored(&read_record(folder, name)?).with_context(|| format!("cannot read {}", folder.0.join(name).display()))
+}
+
+/// One of those two as it is stored, in whatever format.
+pub fn read_record(folder: &UndoFolder, name: &str) -> Result<Vec<u8>> {
+    folder.read(name).map_err(|error| match error.kind() {
         ErrorKind::NotFound => {
             let path = folder.0.display();
             anyhow!("there is no undo log {path}; the job has completed, or its directory is not where it was")
         }
         _ => error.into(),
-    })?;
-    decode(&bytes).context("another version of Holdfast has run the job; restart it with that")
+    })
 }

@@ -14,12 +14,13 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use holdfast_agent::host_name;
 use holdfast_files::sync_path;
+use holdfast_format::{from_stored_since, to_stored};
 use holdfast_launcher::fence::{FENCING_TIME, Marker, TAKEN_OVER};
 use holdfast_launcher::{DiaryPlace, Legacy, records};
 use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
 use holdfast_sandbox::{Grants, OWN_PREFIX, Policy, folder_of_jobs};
-use holdfast_wire::{Program, decode, encode};
+use holdfast_wire::{Program, decode};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
@@ -109,7 +110,7 @@ impl JobFolder {
     pub fn create(spec: &JobSpec, grants: &Grants, syncing: Syncing) -> Result<JobFolder> {
         forget_old_jobs(&root()?);
         let mut folder = JobFolder::of(spec)?;
-        let made = make_private(&folder.home).and_then(|()| fs::write(folder.home.join("grants"), encode(grants)));
+        let made = make_private(&folder.home).and_then(|()| fs::write(folder.home.join("grants"), to_stored(grants)));
         made.with_context(|| {
             format!("cannot make {}; set HOLDFAST_STATE_DIR to a writable folder", folder.home.display())
         })?;
@@ -191,7 +192,7 @@ impl JobFolder {
 
     /// What the job was granted at its launch, if this user's own records say.
     pub fn grants(&self) -> Option<Grants> {
-        decode(&fs::read(self.home.join("grants")).ok()?)
+        from_stored_since(1, &fs::read(self.home.join("grants")).ok()?).ok()
     }
 
     /// For records that this user's own do not vouch for. Fails unless they are in `directory`, and safe to use.
@@ -220,7 +221,7 @@ impl JobFolder {
 
     /// The last launcher, unless it has left in good order.
     fn last_holder(&self) -> Option<Holder> {
-        decode(&fs::read(self.path().join("lock")).ok()?)
+        from_stored_since(1, &fs::read(self.path().join("lock")).ok()?).ok()
     }
 
     /// Fails if the last launcher's computer may have lost writes that the ranks have forgotten.
@@ -281,7 +282,7 @@ impl JobFolder {
             fs::rename(fresh, folder.join("lock"))?;
         }
         // A full disk must pause the job, and not refuse it.
-        let holder = encode(&Holder { host: host_name(), boot_id: holdfast_files::boot_id() });
+        let holder = to_stored(&Holder { host: host_name(), boot_id: holdfast_files::boot_id() });
         lock.write_all(&holder).and_then(|()| lock.set_len(holder.len() as u64)).and_then(|()| lock.sync_data()).ok();
         self.lock = Some(lock);
         if !is_locked || !is_here {

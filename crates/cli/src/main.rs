@@ -7,6 +7,7 @@ mod confinement;
 mod console;
 mod contact;
 mod detach;
+mod earlier_release;
 mod health;
 mod hidden_paths;
 mod hints;

@@ -54,12 +54,11 @@ pub(crate) struct Checkpoint {
 
 impl Checkpoint {
     pub fn write(&self, folder: &UndoFolder, set: u64) -> io::Result<()> {
-        folder.write(folder.log(set).join(CHECKPOINT), &holdfast_wire::encode(self))
+        folder.write(folder.log(set).join(CHECKPOINT), &holdfast_format::to_stored(self))
     }
 
     pub fn read(folder: &UndoFolder, set: u64) -> io::Result<Checkpoint> {
-        decode(&folder.read(folder.log(set).join(CHECKPOINT))?)
-            .ok_or(io::Error::other("another version has written it"))
+        Ok(holdfast_format::from_stored(&folder.read(folder.log(set).join(CHECKPOINT))?)?)
     }
 }
 

@@ -12,8 +12,8 @@ use std::path::PathBuf;
 use std::rc::Rc;
 
 use holdfast_files::{Commit, Doubt, FileService, sync_path};
+use holdfast_format::to_stored;
 use holdfast_protocol::{Offset, Rank, Reliance, Stream};
-use holdfast_wire::encode;
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
@@ -72,7 +72,7 @@ struct Book {
 impl Book {
     fn append(&mut self, entry: &Entry) -> io::Result<()> {
         self.has_doubts |= matches!(entry, Entry::Doubt(_));
-        self.unwritten.push_back(encode(entry));
+        self.unwritten.push_back(to_stored(entry));
         self.flush()
     }
 
@@ -94,7 +94,7 @@ impl Book {
         let write = || {
             let file =
                 records::open_synced(&draft, File::options().write(true).create(true).truncate(true), self.syncs)?;
-            let size = entries.iter().try_fold(0, |at, entry| frames::write(&file, at, &encode(entry)))?;
+            let size = entries.iter().try_fold(0, |at, entry| frames::write(&file, at, &to_stored(entry)))?;
             rustix::fs::fallocate(&file, FallocateFlags::KEEP_SIZE, size, RESERVE).ok();
             fs::rename(&draft, &self.path).map(|()| (file, size, size + RESERVE))
         };
@@ -235,4 +235,14 @@ impl From<io::Error> for Uncommitted {
 pub(crate) fn take_served(files: &mut FileService, tapes: &MemoryTapes) -> Vec<(Stream, Offset)> {
     let streams = files.take_progress().into_iter().map(|(rank, waiting)| (Stream::file_requests(Rank(rank)), waiting));
     streams.map(|(stream, waiting)| (stream, tapes.published(stream) - waiting)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_encodings_hold() {
+        holdfast_format::golden::check_encoding::<Entry>("launcher-log-entry");
+    }
 }

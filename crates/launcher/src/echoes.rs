@@ -9,8 +9,8 @@ use std::io;
 use std::path::Path;
 
 use bytes::{Buf, Bytes};
+use holdfast_format::{from_stored, to_stored};
 use holdfast_protocol::{Lane, Offset, Stream};
-use holdfast_wire::{decode, encode};
 
 use crate::frames;
 use crate::lines::Chunk;
@@ -65,7 +65,7 @@ pub(crate) fn beyond(
 /// As far as the file is sound.
 fn passages(file: File) -> impl Iterator<Item = Passage> {
     let mut at = 0;
-    std::iter::from_fn(move || decode::<Vec<Passage>>(&frames::read(&file, &mut at).ok()??)).flatten()
+    std::iter::from_fn(move || from_stored::<Vec<Passage>>(&frames::read(&file, &mut at).ok()??).ok()).flatten()
 }
 
 impl Echoes {
@@ -91,14 +91,14 @@ impl Echoes {
     pub fn keep_in(&mut self, folder: &Path) -> io::Result<()> {
         let file = File::create(folder.join(STDOUT))?;
         let awaited = Vec::from_iter(self.awaited.iter().map(|(rank, it)| (rank, it.offset, &it.bytes)));
-        let end = frames::write(&file, 0, &encode(&awaited))?;
+        let end = frames::write(&file, 0, &to_stored(&awaited))?;
         self.file = Some((file, end));
         Ok(())
     }
 
     /// Notes that a rank's `bytes` from `offset` on have been printed.
     pub fn printed(&mut self, rank: u32, offset: Offset, bytes: Vec<u8>) {
-        let body = encode(&vec![(rank, offset, Bytes::from(bytes))]);
+        let body = to_stored(&vec![(rank, offset, Bytes::from(bytes))]);
         self.file.take_if(|(file, end)| frames::write(file, *end, &body).map(|new| *end = new).is_err());
     }
 

@@ -51,8 +51,7 @@ impl Legacy {
         let file = records::open(path, fs::File::options().read(true)).map_err(unreadable)?;
         let mut legacy = Legacy::default();
         while let Some(body) = frames::read(&file, &mut legacy.sound_length).map_err(unreadable)? {
-            let entry = holdfast_wire::decode(&body).ok_or(io::Error::other("another version has written it"));
-            match entry.map_err(unreadable)? {
+            match holdfast_format::from_stored(&body).map_err(|cause| unreadable(cause.into()))? {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
                 Entry::ReliedOn(reliance) => {
                     legacy.relied_on = std::cmp::max_by_key(legacy.relied_on, reliance, |it| it.below)

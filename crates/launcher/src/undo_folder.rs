@@ -32,8 +32,9 @@ use std::path::{Path, PathBuf};
 
 use holdfast_files::wire::{frame, put_back};
 use holdfast_files::{DryRun, FileService, OldFiles, Policy, UNDO_PREFIX, UndoLog};
+use holdfast_format::{from_stored, to_stored};
 use holdfast_protocol::{MachineId, Offset, Stream};
-use holdfast_wire::{ArchiveTerms, Program, decode, encode};
+use holdfast_wire::{ArchiveTerms, Program};
 
 use crate::archivist::Checkpoint;
 use crate::legacy::Legacy;
@@ -116,28 +117,28 @@ impl UndoFolder {
         terms: &ArchiveTerms,
         skipped: &[(Stream, Offset)],
     ) -> io::Result<()> {
-        self.write(OWNER, &encode(&(submitter, terms, skipped)))
+        self.write(OWNER, &to_stored(&(submitter, terms, skipped)))
     }
 
     /// The submitter of that job, and its archive.
     pub fn owner(&self) -> io::Result<(MachineId, ArchiveTerms)> {
-        decode(&self.read(OWNER)?).ok_or(io::Error::other("another version of Holdfast has run the job"))
+        Ok(from_stored(&self.read(OWNER)?)?)
     }
 
     /// Notes that more of a stream counts as published, although this job's launchers have not printed it. The note goes
     /// `at` the end of the last, and its own end is returned.
     pub(crate) fn note_skipped(&self, at: u64, stream: Stream, length: u64) -> io::Result<u64> {
         let file = File::options().write(true).open(self.0.join(OWNER))?;
-        frames::write(&file, at, &encode(&(stream, length))).and_then(|end| file.sync_data().map(|()| end))
+        frames::write(&file, at, &to_stored(&(stream, length))).and_then(|end| file.sync_data().map(|()| end))
     }
 
     /// All such notes, and where they end.
     pub(crate) fn skipped(&self) -> io::Result<(Vec<(Stream, u64)>, u64)> {
         let (file, mut end) = (File::open(self.0.join(OWNER))?, 0);
-        let first = frames::read(&file, &mut end)?.and_then(|body| decode::<(MachineId, ArchiveTerms, _)>(&body));
-        let (_, _, mut skipped): (_, _, Vec<_>) = first.ok_or(io::ErrorKind::InvalidData)?;
+        let first = frames::read(&file, &mut end)?.ok_or(io::ErrorKind::InvalidData)?;
+        let (_, _, mut skipped): (MachineId, ArchiveTerms, Vec<_>) = from_stored(&first)?;
         while let Some(body) = frames::read(&file, &mut end)? {
-            skipped.extend(decode::<(Stream, u64)>(&body));
+            skipped.push(from_stored(&body)?);
         }
         Ok((skipped, end))
     }
@@ -147,17 +148,17 @@ impl UndoFolder {
     pub fn note_spooled(&self, legacy: &Legacy, chunks: impl Iterator<Item = io::Result<Chunk>>) -> io::Result<()> {
         let passages = echoes::beyond(&legacy.printed, &self.skipped()?.0, chunks)?;
         let last = self.numbers().pop().filter(|_| !passages.is_empty());
-        last.map_or(Ok(()), |last| self.write(self.log(last).join(echoes::SPOOLED), &encode(&passages)))
+        last.map_or(Ok(()), |last| self.write(self.log(last).join(echoes::SPOOLED), &to_stored(&passages)))
     }
 
     /// Notes the files that the launcher has open before it serves the job, so that a restart takes none for a child's work.
     pub(crate) fn note_outputs(&self) -> io::Result<()> {
         let (earlier, own) = (self.earlier_outputs(), self.own_outputs());
-        if own.is_subset(&earlier) { Ok(()) } else { self.write(OUTPUTS, &encode(&(&earlier | &own))) }
+        if own.is_subset(&earlier) { Ok(()) } else { self.write(OUTPUTS, &to_stored(&(&earlier | &own))) }
     }
 
     fn earlier_outputs(&self) -> BTreeSet<OsString> {
-        self.read(OUTPUTS).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default()
+        self.read(OUTPUTS).ok().and_then(|bytes| from_stored(&bytes).ok()).unwrap_or_default()
     }
 
     /// Such as this process's stdout, stderr and events, by their paths from the job's directory.
@@ -181,14 +182,14 @@ impl UndoFolder {
     pub(crate) fn last_number(&self) -> Option<u64> {
         let noted = match self.read(LAST) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
-            bytes => decode(&bytes.ok()?)?,
+            bytes => from_stored(&bytes.ok()?).ok()?,
         };
         Some(self.numbers().into_iter().fold(noted, u64::max))
     }
 
     /// Before the log of this number is used.
     pub(crate) fn set_last_number(&self, number: u64) -> io::Result<()> {
-        self.write_twice(LAST, &encode(&number))
+        self.write_twice(LAST, &to_stored(&number))
     }
 
     pub(crate) fn log(&self, number: u64) -> PathBuf {
@@ -258,12 +259,12 @@ impl UndoFolder {
 
     fn note_put_back(&self, set: u64, old: OldFiles) -> io::Result<()> {
         let time = Checkpoint::read(self, set)?.time;
-        let earlier = self.read(TIMES).ok().and_then(|bytes| decode(&bytes)).unwrap_or_default();
+        let earlier = self.read(TIMES).ok().and_then(|bytes| from_stored(&bytes).ok()).unwrap_or_default();
         let all = old.put_back((time.as_secs() as i64, time.subsec_nanos().into()), earlier);
         if all.is_empty() {
             return Ok(());
         }
-        self.write(TIMES, &encode(&all))?;
+        self.write(TIMES, &to_stored(&all))?;
         // The job may have put a link under the copy's name, which a rename does not follow.
         let part = self.0.join(TIMES).with_added_extension("part");
         fs::write(&part, frame(&all))?;
@@ -293,5 +294,16 @@ impl UndoFolder {
         // A set's checkpoint may be written meanwhile: its folder, a draft, and then the file.
         (0..4).find(|_| fs::remove_dir_all(&self.0).is_ok());
         self.0.parent().inspect(|directory| _ = holdfast_files::sync_path(directory));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_encodings_hold() {
+        holdfast_format::golden::check_encoding::<Checkpoint>("launcher-checkpoint");
+        holdfast_format::golden::check_encoding::<holdfast_archive::Index>("archive-index");
     }
 }

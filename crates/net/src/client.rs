@@ -18,9 +18,7 @@ pub enum AskError {
     #[error("the agent there has a different secret; give both ends the pool's secret")]
     WrongSecret,
     /// An agent answered in another version of the protocol.
-    #[error(
-        "the agent there speaks protocol {theirs:08x} and this program {ours:08x}; install the same Holdfast on both"
-    )]
+    #[error("the agent there speaks format {theirs} and this program format {ours}; install the same Holdfast on both")]
     WrongVersion {
         /// This program's version.
         ours: u32,

@@ -11,11 +11,8 @@ use hmac::{Hmac, Mac};
 use sha2::Sha256;
 
 const MAGIC: &[u8; 8] = b"HOLDFAST";
-/// Covers everything that crosses the port, the callers' frames included: see `build.rs`.
-pub(crate) const VERSION: u32 = match u32::from_str_radix(env!("PROTOCOL_VERSION"), 16) {
-    Ok(version) => version,
-    Err(_) => panic!("the build script gives a number"),
-};
+/// Covers everything that crosses the port, the callers' frames included.
+pub(crate) const VERSION: u32 = holdfast_format::FORMAT as u32;
 
 pub(crate) const GREETING_LEN: usize = MAGIC.len() + 4 + 16;
 const BODY_LEN: usize = 1 + 7 * 8;
@@ -51,6 +48,8 @@ pub(crate) fn check_greeting(start: &[u8]) -> Result<(), Mismatch> {
         return Err(Mismatch::Foreign);
     }
     match start.get(MAGIC.len()..MAGIC.len() + 4).map(|mut version| version.get_u32_le()) {
+        // Format 1 had a checksum of its source here.
+        Some(version) if version > u16::MAX.into() => Err(Mismatch::Version(1)),
         Some(version) if version != VERSION => Err(Mismatch::Version(version)),
         _ => Ok(()),
     }

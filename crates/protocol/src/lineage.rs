@@ -36,6 +36,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
+    /// For a history in an earlier format, whose entries have no digest in this one.
+    pub fn migrated(length: View, foundings: Vec<(View, Era)>) -> Lineage {
+        Lineage { length, foundings, ..Lineage::default() }
+    }
+
     /// Counts one more decree.
     pub fn push(&mut self, decree: &Decree) {
         if let Decree::Found { era, .. } = decree {

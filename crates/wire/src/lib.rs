@@ -1,6 +1,7 @@
 //! How agents, launchers and commands talk: the protocol's packets over links, and one-shot requests.
 
 mod archiving;
+pub mod format_1;
 mod program;
 mod request;
 mod scout;
@@ -18,7 +19,7 @@ pub use transport::{Incoming, Transport};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-/// The one encoding of everything on the wire, in the ledger and on disk.
+/// The encoding of everything on the wire. What is stored goes through `holdfast_format`, which adds its number.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("our own types can be encoded")
 }

@@ -13,7 +13,7 @@ use crate::{ArchiveTerms, StagedFile};
 const COMMAND_SHOWN: usize = 1024;
 
 /// The contents of `JobSpec::program`. The cluster log has only its [`Program::summary`], and the whole is staged.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Program {
     /// What the user calls the job.
     pub name: String,
@@ -44,7 +44,7 @@ pub struct Program {
 }
 
 /// One of the command lines of a job, which are written with `:` between them.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct App {
     /// How many ranks run it.
     pub ranks: u32,

@@ -1,5 +1,6 @@
 use std::io;
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::{Launch, Output, Telling};
 use crate::local::pool::{LocalPool, Shape};
 use crate::spool::{Reader, Spool};
-use crate::{archived_jobs, archiving};
+use crate::{archived_jobs, archiving, earlier_release};
 
 const CHECKED_AT_ONCE: usize = 256;
 /// In bytes a second. The launcher reads a rank itself if a machine is slower than this.
@@ -53,6 +54,9 @@ pub struct Restart {
     /// Vouch that the program gives the same bits on another kind of processor than it has run on
     #[arg(long)]
     any_processor: bool,
+    /// For an archive from an earlier release: the folder with that release's bin/ and lib/, which then goes on with the job
+    #[arg(long, value_name = "FOLDER")]
+    release: Option<PathBuf>,
     #[command(flatten)]
     confinement: Confinement,
     /// What --archive named
@@ -75,9 +79,14 @@ impl Restart {
 
     fn prepare(&self) -> Result<(Option<LocalPool>, Launch)> {
         let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
-        let folder = find_undo_folder(&archive)?;
+        let (format, folder) = find_undo_folder(&archive)?;
+        let recorded = self.recorded_grants(&folder)?;
+        if format == 1 {
+            self.refuse_upgraded_pool()?;
+            earlier_release::restart(self.release.as_deref(), &self.archive, &folder)?;
+        }
         let (spec, mut program) = archiving::read_job(&folder)?;
-        let mut grants = self.grants(&folder, &program)?;
+        let mut grants = self.grants(&folder, &program, recorded)?;
         let (local, contact) = self.pool(spec.size)?;
         // Whoever held it before has submitted its job by now, or never will.
         let lock = folder.lock();
@@ -165,8 +174,20 @@ impl Restart {
         Ok(output)
     }
 
-    /// What the job may use. It is only the archive that has named `folder`, which a job's command may have made up.
-    fn grants(&self, folder: &UndoFolder, program: &Program) -> Result<Grants> {
+    /// An earlier release cannot talk to agents that answer this one.
+    fn refuse_upgraded_pool(&self) -> Result<()> {
+        ensure!(
+            self.pool.is_empty() || self.pool(0)?.1.survey_best().is_err(),
+            "it is in format 1, and goes on only under the release that launched it, which the pool does not run. Pass \
+             --release FOLDER, where FOLDER has that release's bin/ and lib/, and either name agents that were started \
+             from there, or name no pool"
+        );
+        Ok(())
+    }
+
+    /// What the user's own record grants the job, if there is one. It is only the archive that has named `folder`, which a
+    /// job's command may have made up.
+    fn recorded_grants(&self, folder: &UndoFolder) -> Result<Option<Grants>> {
         let (name, known) = (folder.0.display(), archived_jobs::all());
         let of_archive: Vec<_> =
             known.iter().filter(|job| job.place == self.archive).map(|job| &job.undo_folder).collect();
@@ -176,14 +197,24 @@ impl Restart {
                 "it names the undo log {name}, but the job that you launched has {other}; remove that if it is of no use"
             )
         }
+        let recorded = known.into_iter().find(|job| job.undo_folder == folder.0).map(|job| job.grants);
+        let is_anothers = folder.0.metadata().is_ok_and(|it| it.uid() != rustix::process::geteuid().as_raw());
+        ensure!(
+            recorded.is_some() || !is_anothers || self.force,
+            "the undo log {name} is another user's; to run that job, pass --force"
+        );
+        Ok(recorded)
+    }
+
+    /// What the job may use.
+    fn grants(&self, folder: &UndoFolder, program: &Program, recorded: Option<Grants>) -> Result<Grants> {
+        let name = folder.0.display();
         let is_in_place = UndoFolder::of(program).is_some_and(|own| own.0 == folder.0 && resolved(&own.0) == own.0);
         ensure!(is_in_place, "the undo log {name} is not in the directory of its job");
         records::check_plain(&folder.0)?;
-        let grants = match known.into_iter().find(|job| job.undo_folder == folder.0) {
-            Some(job) => Grants([job.grants.0, self.confinement.grants()?.0].concat()),
+        let grants = match recorded {
+            Some(recorded) => Grants([recorded.0, self.confinement.grants()?.0].concat()),
             None => {
-                let is_ours = folder.0.metadata()?.uid() == rustix::process::geteuid().as_raw();
-                ensure!(is_ours || self.force, "the undo log {name} is another user's; to run that job, pass --force");
                 let vetted = self.confinement.vet(program, "the undo log", self.force)?.0;
                 Grants(vetted.into_iter().chain([(folder.0.clone(), Access::Hidden)]).collect())
             }
@@ -239,11 +270,13 @@ fn patiently<T>(call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     through_outages(call, |error| TOLD.call_once(|| say(format!("waiting for the archive: {error}"))))
 }
 
-fn find_undo_folder(archive: &Archive) -> Result<UndoFolder> {
+/// With the archive's format.
+fn find_undo_folder(archive: &Archive) -> Result<(u8, UndoFolder)> {
     let mut failure = anyhow!("it has no whole generation; run the job from its start");
     for number in patiently(|| archive.numbers())? {
-        match patiently(|| archive.set(number).index()) {
-            Ok(index) => return Ok(UndoFolder(index.undo_folder.into())),
+        match patiently(|| archive.set(number).origin()) {
+            Ok((format, folder)) => return Ok((format, UndoFolder(folder.into()))),
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => return Err(error.into()),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) => failure = error.into(),
         }

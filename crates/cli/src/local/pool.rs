@@ -350,7 +350,7 @@ impl LocalPool {
         let (sender, decrees) = channel();
         let on_event = move |event| {
             if let Event::Entry { bytes, .. } = event {
-                sender.send(holdfast_wire::decode(&bytes).expect("our own agents wrote it")).ok();
+                sender.send(holdfast_format::from_stored(&bytes).expect("our own agents wrote it")).ok();
             }
         };
         let ledger = Ledger::start(Backend::Embedded { socket: self.socket() }, Box::new(on_event));

@@ -43,7 +43,7 @@ impl Cursor {
             let advice = "`holdfast logs` has all of the output; delete that file to have all of it shown again";
             return Err(io::Error::other(format!("{} is damaged. {advice}", path.display())));
         }
-        Ok((last, word(1), bytes.get(COUNTS..).and_then(holdfast_wire::decode).flatten()))
+        Ok((last, word(1), bytes.get(COUNTS..).and_then(|it| holdfast_format::from_stored_since(1, it).ok()).flatten()))
     }
 
     /// Allocates nothing.
@@ -59,7 +59,7 @@ impl Cursor {
     }
 
     pub fn record(&self, writing: Writing) -> io::Result<()> {
-        self.write(&[&self.counts(0)[..], &holdfast_wire::encode(&writing)].concat())
+        self.write(&[&self.counts(0)[..], &holdfast_format::to_stored(&writing)].concat())
     }
 
     fn record_doubt(&self, length: usize) -> io::Result<()> {

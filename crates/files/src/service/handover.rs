@@ -478,3 +478,13 @@ fn a_file_that_has_never_had_a_byte_is_made_again_if_it_was_lost_with_its_launch
     std::fs::remove_file(&name).unwrap();
     assert_eq!(service().restore(&[commit], &[]), Ok(()));
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn golden_encodings_hold() {
+        holdfast_format::golden::check_encoding::<Snapshot>("open-files");
+    }
+}

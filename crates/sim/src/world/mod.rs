@@ -53,6 +53,7 @@ pub struct Outcome {
     pub destroyed: u64,
     /// Empty unless it was asked for.
     pub trace: Vec<String>,
+    pub cluster_log: Vec<Decree>,
 }
 
 /// What all machines together hold for jobs.
@@ -268,6 +269,7 @@ impl<'a> World<'a> {
             self.outcome.events += 1;
             self.handle(event);
         }
+        self.outcome.cluster_log = std::mem::take(&mut self.ledger.decrees);
     }
 
     fn handle(&mut self, event: Event) {

@@ -114,7 +114,7 @@ pub(super) fn copy_unnamed(from: File, to: &Path) -> io::Result<()> {
     copy(from, &place)?;
     let file = Place::of(&to.with_extension(DIGEST))?.create()?;
     let digest = parity::protect_file(to.parent().unwrap_or(to), &place)?;
-    file.write_all_at(&postcard::to_allocvec(&digest).expect("plain data"), 0)?;
+    file.write_all_at(&holdfast_format::to_stored(&digest), 0)?;
     file.sync_all()
 }
 
@@ -126,7 +126,7 @@ fn check_unnamed(path: &Path) -> io::Result<()> {
 fn digest_of_unnamed(path: &Path) -> io::Result<Digest> {
     let mut bytes = Vec::new();
     Place::of(&path.with_extension(DIGEST))?.open_plain(OFlags::RDONLY)?.take(BLOCK).read_to_end(&mut bytes)?;
-    postcard::from_bytes(&bytes).map_err(io::Error::other)
+    holdfast_format::from_stored(&bytes).map_err(io::Error::other)
 }
 
 fn sync_folder(folder: &Path) -> io::Result<()> {

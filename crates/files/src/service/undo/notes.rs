@@ -59,7 +59,7 @@ pub(super) fn write(folder: &Path, notes: &[(u64, Note)]) -> io::Result<()> {
         return Ok(());
     }
     let encode = |note| {
-        let body = postcard::to_allocvec(note).expect("plain data");
+        let body = holdfast_format::to_stored(note);
         postcard::to_allocvec(&(crc32fast::hash(&body), body)).expect("plain data")
     };
     let mut file = File::options().append(true).open(folder.join(NOTES))?;
@@ -71,7 +71,8 @@ pub(super) fn noted_records(folder: &Path) -> io::Result<Vec<(u64, Record, Optio
     let (bytes, mut notes) = (fs::read(folder.join(NOTES)).unwrap_or_default(), HashMap::new());
     let mut rest = &bytes[..];
     while let Ok(((checksum, body), later)) = postcard::take_from_bytes::<(u32, &[u8])>(rest)
-        && let Some(note) = postcard::from_bytes::<(u64, Note)>(body).ok().filter(|_| crc32fast::hash(body) == checksum)
+        && let Some(note) =
+            holdfast_format::from_stored::<(u64, Note)>(body).ok().filter(|_| crc32fast::hash(body) == checksum)
     {
         if notes.get(&note.0) != Some(&Note::Cancelled) {
             notes.extend([note]);
@@ -111,5 +112,11 @@ mod tests {
             fs::write(&path, now).unwrap();
             assert_eq!(ends_with_appended(&path, 4, note.as_ref()), is_its, "{now:?}");
         }
+    }
+
+    #[test]
+    fn golden_encodings_hold() {
+        holdfast_format::golden::check_encoding::<Record>("undo-record");
+        holdfast_format::golden::check_encoding::<Note>("undo-note");
     }
 }

@@ -1,4 +1,4 @@
-//! The entries of an undo log: a length, a checksum, a checksum of those two, and a postcard value each.
+//! The entries of an undo log: a length, a checksum, a checksum of those two, and a stored value each.
 
 use std::ffi::OsString;
 use std::fs::{self, File};
@@ -80,7 +80,7 @@ impl Record {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let body = postcard::to_allocvec(self).expect("plain data");
+        let body = holdfast_format::to_stored(self);
         let fields = [body.len() as u32, crc32fast::hash(&body)].map(u32::to_le_bytes);
         [fields.as_flattened(), &crc32fast::hash(fields.as_flattened()).to_le_bytes(), &body].concat()
     }
@@ -101,7 +101,7 @@ impl Record {
         let (mut records, mut at) = (Vec::new(), 0);
         while let Some((length, checksum)) = header(&log[at..]) {
             let body = log[at + HEADER..].get(..length).filter(|body| crc32fast::hash(body) == checksum);
-            let Some(record) = body.and_then(|body| postcard::from_bytes(body).ok()) else { break };
+            let Some(record) = body.and_then(|body| holdfast_format::from_stored(body).ok()) else { break };
             records.push((at as u64, record));
             at += HEADER + length;
         }

@@ -1,0 +1,81 @@
+//! One number covers all that Holdfast stores or sends, and the rules by which it folds the cluster log.
+//!
+//! Each stored value begins with it, inside whatever frame and checksum its file has. Those frames never change, so any
+//! release can tell another's file from a damaged one. `journal/formats.md` has the reasons.
+#![forbid(unsafe_code)]
+
+#[cfg(feature = "golden")]
+pub mod golden;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+/// This release's format. CONTRIBUTING.md says when to raise it.
+pub const FORMAT: u8 = 2;
+
+/// Format 1 had no magic. This one is a varint that ends in a needless zero, with which none of its values can begin.
+const MAGIC: [u8; 3] = [b'H' | 0x80, b'F' | 0x80, 0];
+
+/// Why stored bytes give no value.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Unreadable {
+    /// They are of this other format, and must be left as they are.
+    #[error("it is in format {0}, and this Holdfast has format {FORMAT}; use the release that wrote it")]
+    Format(u8),
+    /// They claim this release's format.
+    #[error("it is damaged")]
+    Damaged,
+}
+
+impl From<Unreadable> for std::io::Error {
+    fn from(cause: Unreadable) -> std::io::Error {
+        use std::io::ErrorKind::{InvalidData, Unsupported};
+        std::io::Error::new(if cause == Unreadable::Damaged { InvalidData } else { Unsupported }, cause)
+    }
+}
+
+/// A value as it goes to a disk or into the cluster log.
+pub fn to_stored(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_extend(value, [&MAGIC[..], &[FORMAT]].concat()).expect("our own types can be encoded")
+}
+
+/// The format of stored bytes, and the encoded value.
+pub fn split(bytes: &[u8]) -> (u8, &[u8]) {
+    bytes.strip_prefix(&MAGIC).and_then(<[u8]>::split_first).map_or((1, bytes), |(format, rest)| (*format, rest))
+}
+
+/// What [`to_stored`] was given.
+pub fn from_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    from_stored_since(FORMAT, bytes)
+}
+
+/// Likewise, for a type whose encoding has been the same since the `first` format.
+pub fn from_stored_since<T: DeserializeOwned>(first: u8, bytes: &[u8]) -> Result<T, Unreadable> {
+    match split(bytes) {
+        (format, body) if (first..=FORMAT).contains(&format) => postcard::from_bytes(body).or(Err(Unreadable::Damaged)),
+        (format, _) => Err(Unreadable::Format(format)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_format_is_told_from_damage() {
+        let mut stored = to_stored(&"text");
+        assert_eq!(from_stored(&stored), Ok("text".to_owned()));
+        assert_eq!(from_stored::<String>(&stored[..6]), Err(Unreadable::Damaged));
+        assert_eq!(from_stored::<String>(&stored[4..]), Err(Unreadable::Format(1)));
+        assert_eq!(from_stored_since(1, &stored[4..]), Ok("text".to_owned()));
+        stored[3] += 1;
+        assert_eq!(from_stored_since::<String>(1, &stored), Err(Unreadable::Format(FORMAT + 1)));
+    }
+
+    #[test]
+    fn no_number_of_format_1_looks_like_the_magic() {
+        assert!(
+            (0..1u32 << 22).all(|number| split(postcard::to_slice(&(number, 0, 0, 2), &mut [0; 8]).unwrap()).0 == 1)
+        );
+    }
+}

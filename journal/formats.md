@@ -1,0 +1,50 @@
+# Format numbers, and upgrades (S830)
+
+## The problem
+
+Up to commit f0bf633c only images had a version. A greeting carried a checksum of three source folders, comments included.
+By reading the code, any change to a stored type would have made an agent take its records for torn, set its copies aside, and
+panic at the first entry from etcd. `restart` told an archive from another build that it was of no use.
+
+## What was chosen
+
+One number covers everything. What has none is format 1.
+
+- **Each stored value begins with four bytes,** inside its file's frame and checksum. The magic is a varint with a needless
+  zero, which no value of format 1 begins with. A header for each file would have changed five kinds of frame, and needed a
+  checksum of its own. One marker for each folder would be one more file to lose. Raw bytes (images, spools, old contents and their parity)
+  have no number of this kind: they are only used through records that have one.
+- **A job keeps its release.** An image has the old library's heap and return addresses, and that library speaks the old
+  agent's shared memory. So no type that only a live job stores needs a migration. `restart` checks the folder that the user
+  names against the library's hash in the undo folder, and becomes that release's `restart`. Format 1 recorded no hash of
+  `bin/holdfast`, so that file is trusted because the user has named it, owns it, and it is not in the archive.
+- **A pool without live jobs begins a new era** from one machine's converted history, with a fresh etcd.
+
+## What was rejected
+
+- *Keeping etcd's log, and converting each entry as it is read.* Histories on disk are up to a second behind, each by another
+  amount. One machine would fold an entry by the new rules that another had folded by the old, and their states would differ under one digest.
+- *Keeping the old fold.* That is 22 files, for a list of ended jobs.
+- *Having the operator run `init` again.* It is simpler, but a fleet that restarts its agents with a new build would stand still.
+
+## Wrong guesses
+
+- That a history says which jobs have ended. It is a snapshot and then up to thousands of entries, and a crash or a loss can end
+  a job with no entry that says so. The last second is missing too. So the evidence for a live job is its files, which an agent deletes
+  when it sees the end. A job with neither an end nor files makes the new era wait for all machines.
+- That two machines with equally long histories convert them alike. Their snapshots are at different entries. The founder
+  therefore goes one forgotten entry ahead, and everybody else takes its state whole.
+
+The frozen types were held against 57,344 entries and states from 1,500 simulated runs. Each was read exactly to its end.
+
+## How a forgotten number is caught
+
+The checksum of the source could not be forgotten, and a number can. A hundred simulated cluster logs are kept with a checksum of
+the state after every entry. Each stored type is known by how much it reads of 200,000 random inputs, which depends on no
+name in the source. Neither sees a field that keeps its type and changes its meaning.
+
+## Not done
+
+An archive does not carry its release, which has 160 MB with its line tables. Agents of two formats never meet, so there is no
+rolling upgrade, and an old archive needs old agents or a local pool. The wait for the new era is tested on real processes, and
+not in the simulator.
