@@ -305,10 +305,13 @@ fn what_cannot_be_replayed_is_named() {
 }
 
 #[test]
-fn a_file_that_python_writes_before_it_joins_is_named() {
+fn a_file_that_python_writes_before_mpi_init_is_the_jobs() {
     let lane = Lane::take();
     let site = Site::open(lane.cores());
-    fs::write(site.path("early.py"), "open('too-soon', 'w').close(); __import__('mpi4py.MPI')").unwrap();
+    // The kernel has only a placeholder for a file that the launcher serves.
+    let script = "import os; file = open('soon', 'w'); os.system(f'readlink /proc/$PPID/fd/{file.fileno()}'); __import__('mpi4py.MPI')";
+    fs::write(site.path("early.py"), script).unwrap();
     let outcome = site.holdfast("run", &format!("-n 1 {PYTHON} ../early.py")).finish().succeeded();
-    assert!(outcome.stderr.contains("wrote too-soon before it joined"), "{}", outcome.stderr);
+    assert_eq!(outcome.stdout, "/dev/null\n");
+    assert!(site.path("work/soon").exists());
 }

@@ -149,9 +149,6 @@ record! {
         Nameless,
         /// From its one run, if any: a pipe that no other process holds. Its size is its capacity.
         Pipe,
-        /// From its runs, at its path, unless something is there: a file that only the process's machine has. No descriptor
-        /// refers to it. Its identity is its time of modification, in nanoseconds.
-        Local,
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use holdfast_image_format::{Descriptor, Origin, SAMPLE_LENGTH, Source, SourceKind, sample_identity, syscall};
 use rustix::event::{PollFd, PollFlags, Timespec};
@@ -16,14 +16,12 @@ use crate::inheritance;
 use crate::procfs::{self, DescriptorPath, PATH_MAX};
 
 const BOUNCE_BYTES: usize = 256 << 10;
-/// A longer file that only this machine has is saved by its path alone.
-const LOCAL_BYTES_MAX: i64 = 256 << 20;
 
-static LOCAL_FILES: OnceLock<Vec<Vec<u8>>> = OnceLock::new();
+static REFUSES_OUTPUTS: AtomicBool = AtomicBool::new(false);
 
-/// Says, once, at which paths this machine has files that others lack. An image has the contents of those that are open.
-pub fn set_local_files(paths: Vec<Vec<u8>>) {
-    LOCAL_FILES.get_or_init(|| paths);
+/// From now on a named file that is open for writing bars snapshots, since no restore would roll it back.
+pub fn refuse_outputs() {
+    REFUSES_OUTPUTS.store(true, Relaxed);
 }
 
 #[derive(Clone, Copy)]
@@ -78,13 +76,6 @@ impl Open {
         let seen = rustix::fs::fcntl_getfl(other.file());
         let _ = rustix::fs::fcntl_setfl(self.file(), self.flags);
         seen.is_ok_and(|seen| (seen ^ other.flags).contains(OFlags::NONBLOCK))
-    }
-
-    fn is_locked(&self, buffer: &mut [u8]) -> bool {
-        let mut path = [0; 32];
-        write!(&mut path[..], "/proc/self/fdinfo/{}", self.number).expect("the buffer holds any number");
-        let path = std::ffi::CStr::from_bytes_until_nul(&path).expect("the buffer is longer");
-        procfs::read(path, buffer).is_ok_and(|info| info.windows(5).any(|word| word == b"lock:"))
     }
 
     /// `/dev/null`, `zero`, `full`, `random` and `urandom`.
@@ -160,14 +151,16 @@ impl Saver<'_, '_> {
                 return refuse("named shared memory");
             }
             FileType::RegularFile if is_input => SourceKind::Input,
+            FileType::RegularFile
+                if open.access() != OFlags::RDONLY && !is_kernels && REFUSES_OUTPUTS.load(Relaxed) =>
+            {
+                return refuse("a file of its machine's that is open for writing");
+            }
             FileType::Directory if deleted => return refuse("a deleted folder"),
             FileType::RegularFile | FileType::Directory | FileType::Symlink => SourceKind::Path,
             _ if open.is_stateless_device() => SourceKind::Path,
             _ => return refuse("a device"),
         };
-        if open.kind() == FileType::RegularFile && !deleted {
-            self.save_if_local(open, name)?;
-        }
         if let Some(known) = self.draft.find_source(kind, open.status.st_ino, name) {
             return Ok(known);
         }
@@ -180,34 +173,10 @@ impl Saver<'_, '_> {
                 let sample = procfs::read(DescriptorPath::of(open.number).get(), &mut self.bounce[..SAMPLE_LENGTH]);
                 source.identity = sample_identity(sample.to("read an open file")?);
             }
-            SourceKind::Path | SourceKind::Installed | SourceKind::Local => {}
+            SourceKind::Path | SourceKind::Installed => {}
         }
         let name = without_own_pid(name, self.bounce);
         self.draft.add_source(open.status.st_ino, name, source)
-    }
-
-    /// Sources are opened in order, so this one comes before any that needs its file.
-    fn save_if_local(&mut self, open: &Open, name: &[u8]) -> Result<(), Failure> {
-        let Stat { st_ino, st_size, st_mode, st_mtime, st_mtime_nsec, .. } = open.status;
-        let is_local = LOCAL_FILES.get().is_some_and(|all| all.iter().any(|it| it == name));
-        if !is_local || st_size > LOCAL_BYTES_MAX || self.draft.find_source(SourceKind::Local, st_ino, name).is_some() {
-            return Ok(());
-        }
-        let mut same = self.all.iter().filter(|other| other.is_same_file(open) && !other.flags.contains(OFlags::PATH));
-        // Closing another descriptor would release the process's locks on the file.
-        if let Some(reader) = same.clone().find(|other| other.access() != OFlags::WRONLY) {
-            self.save_contents(reader, reader.file())?;
-        } else if !same.any(|other| other.is_locked(self.bounce))
-            && let Ok(file) = procfs::open(DescriptorPath::of(open.number).get())
-        {
-            self.save_contents(open, file.as_fd())?;
-        } else {
-            return Ok(());
-        }
-        let identity = st_mtime as u64 * 1_000_000_000 + st_mtime_nsec;
-        let (size, mode) = (st_size as u64, (st_mode & 0o777).into());
-        let source = Source { kind: SourceKind::Local, size, mode, identity, ..Source::default() };
-        self.draft.add_source(st_ino, name, source).map(drop)
     }
 
     /// Whether the other end is in this process too, or is closed.

@@ -61,6 +61,11 @@ pub fn stream_at(number: RawFd, status: &Stat) -> Option<u64> {
     Some(index as u64)
 }
 
+/// The process has put a `new` file in the place of one that may be a standard stream.
+pub fn replace_stream(old: &Stat, new: &Stat) {
+    STREAMS.iter().filter(|stream| stream.is(old)).for_each(|stream| stream.set(Some(*new)));
+}
+
 pub fn is_in_first_folder() -> bool {
     rustix::fs::stat(c".").is_ok_and(|status| FOLDER.is(&status))
 }

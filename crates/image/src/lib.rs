@@ -32,12 +32,14 @@ use holdfast_image_format::syscall;
 use rustix::fs::{Mode, OFlags};
 
 use crate::attributes::Attributes;
-pub use crate::descriptors::set_local_files;
+pub use crate::descriptors::refuse_outputs;
 use crate::draft::Draft;
 pub use crate::error::Error;
 use crate::error::{Context, Failure};
+pub use crate::inheritance::replace_stream;
 use crate::scratch::Scratch;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
+pub use crate::threads::requests::{request, serve_requests};
 pub use crate::threads::{NAME_CLOCK, revived_clock};
 use crate::threads::{Standstill, Woke};
 

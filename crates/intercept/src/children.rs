@@ -67,6 +67,24 @@ unsafe fn spawning(
     }
 }
 
+/// `system` for a provisional process, whose command may be the MPI program.
+///
+/// # Safety
+/// `command` must be a C string.
+unsafe fn run_here(command: *const c_char) -> c_int {
+    use std::ptr::null;
+    let (words, mut pid, mut status) = ([c"sh".as_ptr(), c"-c".as_ptr(), command, null()], 0, 0);
+    // SAFETY: both lists are of C strings, and end with a null.
+    unsafe {
+        if posix_spawn(&raw mut pid, c"/bin/sh".as_ptr(), null(), null(), words.as_ptr().cast(), libc::environ) != 0 {
+            return 127 << 8;
+        }
+        let arguments = [pid as usize, &raw mut status as usize, 0, 0, 0, 0];
+        let waited = rustix::io::retry_on_intr(|| crate::system_calls::dispatch(libc::SYS_wait4, arguments));
+        returned(waited.map(|_| status as usize)) as c_int
+    }
+}
+
 /// Binds a socket by `real`. If it has a path, a replay finds the socket there that the first run has made.
 ///
 /// # Safety
@@ -96,12 +114,15 @@ interpose! {
     fn fork() -> pid_t = |_| returned(fork_for(Way::Fork)) as pid_t;
 
     fn system(command: *const c_char) -> c_int = |real| {
+        if files::joining::is_provisional() && !command.is_null() {
+            return run_here(command);
+        }
         let ran = (!command.is_null()).then(|| files::run(CStr::from_ptr(command).to_bytes()));
         ran.flatten().map_or_else(|| real(command), |status| returned(status) as c_int)
     };
 
     fn popen(command: *const c_char, mode: *const c_char) -> *mut FILE = |real| {
-        let writes = CStr::from_ptr(mode).to_bytes().starts_with(b"w");
+        let writes = CStr::from_ptr(mode).to_bytes().starts_with(b"w") && !files::joining::is_provisional();
         let filter = writes.then(|| files::filters::open(CStr::from_ptr(command).to_bytes())).flatten();
         filter.unwrap_or_else(|| {
             let (mut stream, notice) = (std::ptr::null_mut(), || child_notice(&CStr::from_ptr(command).to_string_lossy()));

@@ -192,6 +192,7 @@ fn by_fixed_name(clock: clockid_t) -> clockid_t {
 }
 
 pub(crate) fn read(clock: clockid_t) -> Result<i64> {
+    crate::files::joining::before_determinant();
     let clock = by_fixed_name(clock);
     let later: fn(_, f64) -> _ = |value, seconds| (i64::from_le_bytes(value) + (seconds * 1e9) as i64).to_le_bytes();
     let later = (clock == libc::CLOCK_REALTIME).then_some(later);

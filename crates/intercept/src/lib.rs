@@ -5,11 +5,9 @@
 //! their entry points in libc jump to `system_calls`, which also catches libc's calls to itself, as from stdio.
 //! In a process that never attaches, such as a script's helper, the first kind pass through, and of the second there are
 //! only the writes, the calls by position and `kill`.
-//! A rank's first process has those on names from its start (`files::early`).
 
 mod children;
 mod clocks;
-mod early_files;
 mod files;
 mod handlers;
 mod hardware;
@@ -48,14 +46,11 @@ enum Kind {
     Hardware,
     DirectWrite,
     Signal,
-    EarlyOutputs,
-    AdoptedOutputs,
     Unmapped,
     Bound,
     Exec,
     ChildWrites,
-    OpenOutputs,
-    Joining,
+    OpenFiles,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

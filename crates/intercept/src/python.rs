@@ -82,18 +82,6 @@ impl Interpreter {
     }
 }
 
-/// Whether Python code other than `importlib`'s loaders has made the file call that the process's first thread is in.
-pub(crate) fn is_outside_import() -> bool {
-    INTERPRETER.get().filter(|python| (python.is_running)() != 0).is_some_and(|python| {
-        let lock = (python.ensure_lock)();
-        let globals = (python.globals)();
-        // Only the module of those loaders defines this function.
-        let is_outside = globals != 0 && (python.find_item)(globals, c"_classify_pyc".as_ptr()) == 0;
-        (python.restore_lock)(lock);
-        is_outside
-    })
-}
-
 /// The arguments and folder of the child that `subprocess` is starting in this thread, since a fork does not show them.
 pub(crate) fn command_being_started() -> Vec<u8> {
     let mut command = Vec::new();

@@ -1,43 +1,19 @@
 //! Random bytes from the system. One key is recorded, and the bytes are ChaCha20's, so any number cost no more.
 
-use holdfast_rank::{outcome, recording, under_agent};
+use holdfast_rank::{outcome, recording};
 use libc::{c_int, c_uint, c_void};
 use rand_chacha::ChaCha20Rng;
 use rand_chacha::rand_core::{RngCore, SeedableRng};
-use rustix::fs::{Mode, OFlags};
 use rustix::rand::GetRandomFlags;
 use std::cell::Cell;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use crate::kernel::interpose;
 use crate::{Kind, from_program};
 
-/// Which of the job's streams of random bytes is used next before attaching, or 0.
-static DERIVED: AtomicU64 = AtomicU64::new(0);
-static JOBS_KEY: OnceLock<[u8; 32]> = OnceLock::new();
-
 /// The launcher draws it. Unlike the time of the launch it is in no list of jobs, and not in the cluster log.
 pub(crate) fn jobs_key() -> [u8; 32] {
     std::env::var_os("HOLDFAST_RANDOM_KEY").and_then(|key| key.as_encoded_bytes().try_into().ok()).unwrap_or_default()
-}
-
-/// Until the process attaches, its random bytes will follow from `seed` and the job's key, so that they replay without a record.
-pub(crate) fn derive_from(seed: impl Hash) {
-    let seed = mix(seed);
-    JOBS_KEY.get_or_init(jobs_key);
-    // A process that has not attached passes its ticket on, and may start the same helper many times.
-    let starts = holdfast_rank::scratch_dir().join(format!("starts-{seed:016x}"));
-    let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE | OFlags::CLOEXEC;
-    let starts = holdfast_rank::open(starts, flags, Mode::RUSR | Mode::WUSR);
-    let count = starts.and_then(|file| rustix::io::write(&file, &[0]).and_then(|_| rustix::fs::tell(&file)));
-    DERIVED.store(mix((seed, count.unwrap_or(1))) | 1, Relaxed);
-}
-
-/// A forked child must not repeat its parent's bytes.
-pub(crate) extern "C" fn stop_deriving() {
-    DERIVED.store(0, Relaxed);
 }
 
 /// A hash that is the same in every process.
@@ -47,16 +23,7 @@ pub(crate) fn mix(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
-fn is_ours() -> bool {
-    from_program() || (!under_agent() && DERIVED.load(Relaxed) != 0)
-}
-
 pub(crate) fn fill(into: &mut [u8]) {
-    if !under_agent() {
-        let mut generator = ChaCha20Rng::from_seed(JOBS_KEY.get().copied().unwrap_or_default());
-        generator.set_stream(DERIVED.fetch_add(2, Relaxed));
-        return generator.fill_bytes(into);
-    }
     if !recording() {
         return fill_from_kernel(into);
     }
@@ -99,7 +66,7 @@ fn word() -> u32 {
 
 interpose! {
     fn getrandom(into: *mut c_void, length: usize, flags: c_uint) -> isize = |real| {
-        if !is_ours() {
+        if !from_program() {
             return real(into, length, flags);
         }
         fill_raw(into, length);
@@ -107,20 +74,20 @@ interpose! {
     };
 
     fn getentropy(into: *mut c_void, length: usize) -> c_int = |real| {
-        if !is_ours() || length > 256 {
+        if !from_program() || length > 256 {
             return real(into, length);
         }
         fill_raw(into, length);
         0
     };
 
-    fn arc4random() -> u32 = |real| if is_ours() { word() } else { real() };
+    fn arc4random() -> u32 = |real| if from_program() { word() } else { real() };
 
     fn arc4random_buf(into: *mut c_void, length: usize) -> () =
-        |real| if is_ours() { fill_raw(into, length) } else { real(into, length) };
+        |real| if from_program() { fill_raw(into, length) } else { real(into, length) };
 
     fn arc4random_uniform(bound: u32) -> u32 = |real| {
-        if !is_ours() || bound < 2 {
+        if !from_program() || bound < 2 {
             return real(bound);
         }
         // The lowest few values would make the small results likelier.

@@ -202,11 +202,6 @@ pub(crate) fn install() -> Result<(), String> {
     redirect(&[on_descriptors(), on_names(), on_processes()].concat())
 }
 
-/// Redirects those that a process needs before it joins.
-pub(crate) fn install_early() -> Result<(), String> {
-    redirect(&[on_names(), vec![(&[c"getdents64"], same!(SYS_getdents64)), (&[c"umask"], same!(SYS_umask))]].concat())
-}
-
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
 /// And its rank must hear if a call fails on what it has in place of a job's file, or if it sends a signal.
 pub(crate) fn install_for_writes() {

@@ -1,53 +1,52 @@
 //! When a process joins its job.
 //!
-//! The library is preloaded into wrappers and all of their children, and only one process a rank may attach.
-//! That is certainly the one that calls `MPI_Init`, but programs read clocks and open files before then. So a process
-//! attaches as it is loaded if it can be seen to be the MPI program, and otherwise in `MPI_Init`.
+//! The library is preloaded into wrappers and all of their children, and one process at a time is the rank. The first joins
+//! as it is loaded, since programs read clocks and open files before `MPI_Init`. `files::joining` says how its place passes on.
 
 use holdfast_files::wire::script::Setting;
 use holdfast_rank::{Hooks, World, stack};
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use crate::files::joining;
 use crate::kernel::hidden;
 use crate::other_interfaces::{self, LAYERS};
-use crate::{
-    Kind, children, clocks, early_files, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers,
-};
+use crate::{Kind, children, clocks, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers};
 
 /// What a script at the launcher arranged for this program.
 static SETTING: OnceLock<Setting> = OnceLock::new();
 
-/// That of the program's first run in this process, if it has executed itself again.
+/// What the process that had the rank's place has left to this one.
 static LUGGAGE: OnceLock<files::exec::Luggage> = OnceLock::new();
+
+/// The process has run for a while without joining, so that a replay could not repeat its clocks and seeds.
+static HAS_RUN_UNRECORDED: AtomicBool = AtomicBool::new(false);
 
 #[used]
 #[unsafe(link_section = ".init_array")]
 static ON_LOAD: extern "C" fn(c_int, *const *const c_char) = on_load;
 
 extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
-    let Some(rank) = std::env::var_os("HOLDFAST_RANK") else { return };
+    if std::env::var_os("HOLDFAST_RANK").is_none() {
+        return;
+    }
     other_interfaces::put_layer_first(command_line);
     stack::use_second_stacks();
     holdfast_rank::set_hooks(Hooks {
-        before_attach: || {
-            files::early::stop();
-            stand_in::stand_in_late();
-        },
+        before_attach,
         after_attach,
-        when_attached: other_interfaces::refuse_unserved,
+        when_attached,
         before_snapshot: || {
             files::direct::close();
             files::children::close_ended();
-            files::machine_files::before_snapshot();
             clocks::before_snapshot();
         },
         after_snapshot: |restored| {
             files::direct::after_snapshot(restored);
             files::children::after_snapshot(restored);
             files::strays::after_snapshot(restored);
-            files::machine_files::after_snapshot(restored);
+            joining::program::after_snapshot(restored);
             clocks::after_snapshot(restored);
         },
         before_send: files::settle,
@@ -59,37 +58,48 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         watch_locks: crate::thread_locks::install,
         is_in_file_call: files::is_entered,
     });
+    join_if_due();
+}
+
+fn join_if_due() {
     let early = std::env::var_os("HOLDFAST_ATTACH").is_none_or(|when| when != "init");
     let is_python = python::find();
     let imports_mpi = || is_python && arguments().iter().any(|argument| python::names_mpi4py(argument));
-    let links_mpi = || loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || loaded::needs_any(&LAYERS);
-    let is_program = || early && (links_mpi() || imports_mpi());
+    let links_mpi = loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || loaded::needs_any(&LAYERS);
+    let is_program = || early && (links_mpi || imports_mpi());
     if stand_in::prepare() {
         if is_program() {
             stand_in::stand_in(false);
         }
         return;
     }
-    // A rank's child has no ticket. It may be a tool that is linked against MPI and never starts it.
-    let is_program = || is_program() && holdfast_rank::launched().is_some();
-    let is_again = files::exec::luggage().is_some_and(|luggage| LUGGAGE.set(luggage).is_ok());
-    if is_again || wrappers::setting().is_some_and(|setting| SETTING.set(setting).is_ok()) || is_program() {
-        holdfast_rank::attach();
-        return;
+    // The program's children have no ticket. Such a one may be a tool that is linked against MPI and never starts it.
+    if holdfast_rank::launched().is_some() {
+        if wrappers::setting().is_some_and(|setting| SETTING.set(setting).is_ok()) || is_program() {
+            holdfast_rank::attach();
+            return;
+        }
+        if joining::is_place_free() && !wrappers::is_passed_over(joining::is_rank_new()) && joining::reserve() {
+            holdfast_rank::attach();
+            return joining::become_provisional();
+        }
     }
-    wrappers::meet();
+    HAS_RUN_UNRECORDED.store(!links_mpi, Relaxed);
+    joining::note_running_unjoined();
     redirect::install_for_writes();
-    if wrappers::is_first_program() && redirect::install_early().is_ok() {
-        files::early::start();
-    } else if files::early::changes::watch() && redirect::install_early().is_ok() {
-        files::early::start_checks();
-    }
-    // A rank's child has no ticket, and so nothing to tell it from the next.
-    if let Some(launched) = holdfast_rank::launched().filter(|_| is_python || !early) {
-        // It may yet be the MPI program, and Python seeds its hashes and its `random` module before anything else.
-        random::derive_from((launched.to_bits(), rank, arguments()));
-        // SAFETY: the handler only stores a number.
-        unsafe { libc::pthread_atfork(None, None, Some(random::stop_deriving)) };
+}
+
+fn before_attach() {
+    stand_in::stand_in_late();
+    joining::program::claim();
+    files::exec::luggage().into_iter().for_each(|luggage| _ = LUGGAGE.set(luggage));
+}
+
+fn when_attached() {
+    other_interfaces::refuse_unserved();
+    if joining::confirm() | HAS_RUN_UNRECORDED.swap(false, Relaxed) {
+        holdfast_rank::demand_checkpoint();
+        holdfast_rank::await_demanded_checkpoint();
     }
 }
 
@@ -135,10 +145,9 @@ fn after_attach(world: World) {
     holdfast_rank::defer_snapshots(true);
     // In a replay, the first run reads ahead no further than this record.
     LUGGAGE.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
-    files::early::changes::conclude(world.rank);
-    let updates_machine_file = files::start(world.rank, SETTING.get().cloned(), LUGGAGE.get().cloned());
-    updates_machine_file.then(files::machine_files::watch);
-    let has_run_unjoined = wrappers::report();
+    joining::withdraw_offer();
+    files::start(world.rank, SETTING.get().cloned(), LUGGAGE.get().cloned().unwrap_or_default());
+    wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
@@ -150,16 +159,9 @@ fn after_attach(world: World) {
     }
     staged::note_folder();
     files::installed::after_attach();
-    early_files::check_reads(world.rank);
-    early_files::report();
     // SAFETY: the handler does no more than a write to a file does.
     unsafe { libc::pthread_atfork(Some(children::before_fork), None, None) };
     holdfast_rank::defer_snapshots(false);
-    // What it has done so far is unrecorded, so it must not be done again once the job has gone on.
-    if has_run_unjoined {
-        // But a restored process would read its own later updates, whereas a replay may make that file anew.
-        holdfast_rank::await_checkpoint(!updates_machine_file);
-    }
 }
 
 fn arguments() -> Vec<Vec<u8>> {

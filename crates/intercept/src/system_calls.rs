@@ -32,12 +32,16 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
     unsafe {
         match number {
             libc::SYS_kill if !from_program() => files::children::before_signal(first as c_int, second as c_int),
-            _ if files::early::is_on() => return files::dispatch(number, arguments),
+            _ if files::joining::has_resigned() => return files::joining::dispatch(number, arguments),
             _ if !from_program() => {}
             libc::SYS_exit_group => arguments[0] = files::exit_code(first as c_int) as usize,
             libc::SYS_execve => {
                 files::exec::again(arguments);
                 files::children::before_exec(first as *const libc::c_char);
+            }
+            libc::SYS_wait4 | libc::SYS_waitid => {
+                files::joining::before_poll();
+                return files::dispatch(number, arguments);
             }
             libc::SYS_getpid => return Ok(identity::pid() as usize),
             libc::SYS_kill => {

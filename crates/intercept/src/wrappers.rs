@@ -1,4 +1,4 @@
-//! What a rank's machine runs before the MPI program. A shell script is handed to the launcher; anything else is named.
+//! What a rank's machine runs before the MPI program. A shell script is handed to the launcher, and a tool is passed over.
 
 use holdfast_files::client::Client;
 use holdfast_files::wire::script::{Cue, Invocation, Reached, SOCKET_VARIABLE, Setting};
@@ -10,60 +10,47 @@ use std::ffi::{CString, OsStr};
 use std::io::Write;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::files::{self, Launcher};
-use crate::{loaded, python, staged};
+use crate::{loaded, staged};
 
 const SHELLS: [&str; 11] = ["sh", "dash", "bash", "ksh", "ksh93", "mksh", "zsh", "csh", "bsd-csh", "tcsh", "perl"];
 /// These only start their command, and touch no file.
 const HARMLESS: [&str; 9] = ["env", "nice", "ionice", "chrt", "taskset", "numactl", "stdbuf", "setarch", "timeout"];
+/// These watch their command, which does not need them once it runs.
+const TOOLS: [&str; 9] = ["time", "flock", "gdb", "gdbserver", "strace", "ltrace", "perf", "valgrind", "valgrind.bin"];
 
 /// The largest program that passes through the launcher, and the most for all ranks together.
 const KEPT_MAX: u64 = 64 << 20;
 const ALL_KEPT_MAX: u64 = 2 << 30;
 
-/// This process is the one that [`first_wrapper`] names.
-static IS_FIRST: AtomicBool = AtomicBool::new(false);
-
-/// A file that holds the process id and the name of the first program of this rank that may have used files without joining.
+/// A file with the name of the first tool or script that runs on this machine without joining.
 fn first_wrapper() -> PathBuf {
-    holdfast_rank::scratch_dir().join("wrapper")
+    files::joining::folder().join("wrapper")
 }
 
-/// Runs as a process that is not seen to be the MPI program is loaded. In a script's shell it never returns.
-pub(crate) fn meet() {
+/// Whether the user lets scripts and other wrappers run beside the rank, and be lost with it.
+pub(crate) fn are_unprotected() -> bool {
+    std::env::var_os("HOLDFAST_SCRIPTS").is_some_and(|place| place == "machine")
+}
+
+/// Whether a process that is not seen to be the MPI program leaves the rank's place to a later one. If the rank
+/// `is_new`, this never returns in a script's shell.
+pub(crate) fn is_passed_over(is_new: bool) -> bool {
     let path = std::env::current_exe().unwrap_or_default();
-    let name = path.file_name().unwrap_or_default().to_string_lossy();
-    // The program's own children have no ticket.
-    if HARMLESS.contains(&&*name) || holdfast_rank::launched().is_none() || first_wrapper().exists() {
-        return;
-    }
-    if SHELLS.contains(&&*name) && std::env::var_os("HOLDFAST_SCRIPTS").is_none_or(|place| place != "machine") {
+    let name = &*path.file_name().unwrap_or_default().to_string_lossy();
+    let (is_shell, is_first) = (SHELLS.contains(&name), !first_wrapper().exists());
+    if is_shell && is_new && is_first && !are_unprotected() {
         hand_to_launcher();
     }
-    let noted = holdfast_rank::open(first_wrapper(), OFlags::WRONLY | OFlags::CREATE | OFlags::CLOEXEC, Mode::RUSR);
-    let line = format!("{} {name}", rustix::process::getpid().as_raw_pid());
-    IS_FIRST.store(noted.and_then(|file| files::write_all(file, line.as_bytes())).is_ok(), Relaxed);
+    let is_named = TOOLS.contains(&name) || is_new && are_unprotected() && (is_shell || !is_first);
+    is_named.then(|| files::joining::write_file(&first_wrapper(), OFlags::EXCL, name.as_bytes()));
+    is_named || HARMLESS.contains(&name)
 }
 
-/// Whether this process, after [`meet`], is the rank's first, and no script that is meant to use the machine's files.
-pub(crate) fn is_first_program() -> bool {
-    let path = std::env::current_exe().unwrap_or_default();
-    IS_FIRST.load(Relaxed) && !SHELLS.contains(&&*path.file_name().unwrap_or_default().to_string_lossy())
-}
-
-/// Tells the user, now that the program has attached, of what ran on this machine before. True if that was this very
-/// process, so that a restore loses no wrapper.
-pub(crate) fn report() -> bool {
-    // The file is this machine's.
-    let suspended = files::enter();
-    let line = std::fs::read_to_string(first_wrapper()).unwrap_or_default();
-    let Some((pid, name)) = line.split_once(' ') else { return false };
-    drop(suspended);
-    let is_this_process = pid.parse() == Ok(rustix::process::getpid().as_raw_pid());
-    files::early::changes::record_joining(!is_this_process);
-    if !IS_FIRST.load(Relaxed) {
+/// Tells the user, now that the process has joined, of what runs on this machine without.
+pub(crate) fn report() {
+    if let Ok(name) = std::fs::read_to_string(first_wrapper()) {
         files::report(|| {
             format!(
                 "was started by {name}, which runs on the rank's machine. Files that it and its other children write \
@@ -71,11 +58,7 @@ pub(crate) fn report() -> bool {
                  A shell script runs exactly once, at the launcher, unless HOLDFAST_SCRIPTS=machine"
             )
         });
-    } else if !python::is_found() {
-        // Of Python it is known whether it wrote any.
-        files::report(|| format!("joined the job only in MPI_Init; files that {name} wrote before are not protected"));
     }
-    is_this_process
 }
 
 /// The setting that the script gave the program, if this process is what [`meet`] made of the shell.

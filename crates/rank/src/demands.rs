@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use crate::link::{CLOCK, DEMANDS};
-use crate::runtime::{Runtime, enter, recording, under_agent, visit};
+use crate::runtime::{Runtime, recording, under_agent, visit};
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// Looks are counted and not timed, so that a pause of the job ends no wait.
@@ -87,19 +87,4 @@ fn wait() {
         let _ = rustix::thread::nanosleep(&LOOK_EVERY.try_into().expect("it is short"));
     }
     visit().link.berth().demands.set_awaited(false);
-}
-
-/// Waits until a checkpoint of this process is saved, so that no replay will begin before here. It gives up if the process
-/// cannot be saved, or after a minute; and at once unless one `is_wanted`.
-pub fn await_checkpoint(is_wanted: bool) {
-    /// The key of the record that a process has gone on without one. Its replay may not be saved before it has caught up.
-    const WENT_ON: u64 = 1;
-    if enter().link.ticket.journal.is_none() || crate::earlier_record(WENT_ON).is_some() {
-        return;
-    }
-    if is_wanted {
-        demand_checkpoint();
-        wait();
-    }
-    crate::leave_record(WENT_ON, &[]);
 }

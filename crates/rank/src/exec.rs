@@ -1,15 +1,13 @@
-//! Keeps a rank's place through an `exec`, for a shell that asks the launcher which program to become; and for a
-//! process that reads files before it joins.
+//! Passes a rank's place on: through an `exec`, or to another of its processes.
 
-use holdfast_shm::{Bequest, OutcomeHeader, Ticket, descriptors};
+use holdfast_shm::{Bequest, Note, Ticket, descriptors};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::FdFlags;
-use std::io::Write;
 use std::os::fd::IntoRawFd;
 
 use crate::FILES;
-use crate::link::{Link, inherited};
-use crate::runtime::{Runtime, enter};
+use crate::link::inherited;
+use crate::runtime::{Runtime, detach, enter, visit};
 
 /// What the program before this one left, if there was one.
 pub(crate) fn bequest() -> Option<Bequest> {
@@ -26,81 +24,72 @@ pub fn luggage() -> Option<Vec<u8>> {
 
 /// Leaves the streams, and `luggage`, to the next program of this process. No outcome may have been recorded.
 pub fn prepare_exec(luggage: Vec<u8>) {
-    enter().bequeath(true, false, luggage);
-    pass_on_descriptors();
+    leave_bequest(&enter().bequeath(false, luggage));
+    keep_descriptors_on_exec();
 }
 
-/// As [`prepare_exec`], with the place in the journal. The next program must begin by recording an outcome.
-pub fn prepare_exec_again(luggage: Vec<u8>) {
-    let mut runtime = enter();
+/// How many determinants the rank has had, and how many bytes it has sent to the launcher's file service.
+pub type Position = (u64, u64);
+
+/// Where the rank stands. Any thread may ask.
+pub fn position() -> Position {
+    let runtime = visit();
+    (runtime.journal.index, runtime.ports.logs.find(FILES).map_or(0, |end| end.offset))
+}
+
+/// Whether an earlier process of the rank has had determinants beyond this point.
+pub fn has_more_to_replay() -> bool {
+    visit().has_more_to_replay()
+}
+
+/// Tells the agent that this process was not the MPI program.
+pub fn note_vacancy() {
+    visit().link.note(&Note::Vacated);
+}
+
+/// Leaves the job, and gives the bequest for the next process. That must begin by recording an outcome.
+pub fn resign(kind: u8, luggage: Vec<u8>) -> Vec<u8> {
+    let mut runtime = visit();
     runtime.record_repetitions();
-    runtime.bequeath(true, true, luggage);
-    pass_on_descriptors();
+    // A replay so passes all of this process's records that have no index.
+    match runtime.replayed(kind) {
+        Some(_) => runtime.read_replayed(&mut []),
+        None => runtime.record(kind, &[]),
+    }
+    let bequest = runtime.bequeath(true, luggage);
+    detach();
+    // No other thread may touch the tapes again.
+    std::mem::forget(runtime);
+    bequest
 }
 
-fn pass_on_descriptors() {
-    let passed_on =
-        descriptors::ALL.into_iter().try_for_each(|it| rustix::io::fcntl_setfd(inherited(it), FdFlags::empty()));
-    passed_on.expect("the agent has given them");
+/// Puts it where the next process looks for it.
+pub fn leave_bequest(bequest: &[u8]) {
+    let leave = || -> std::io::Result<()> {
+        let file = memfd_create("holdfast-bequest", MemfdFlags::CLOEXEC)?;
+        assert_eq!(rustix::io::write(&file, bequest)?, bequest.len(), "a file in memory takes all at once");
+        let placed = rustix::io::fcntl_dupfd_cloexec(&file, descriptors::BEQUEST)?.into_raw_fd();
+        assert_eq!(placed, descriptors::BEQUEST, "nothing has run that could take the number");
+        Ok(())
+    };
+    leave().expect("a new process has room for one more small file");
 }
 
-/// The streams to and from the launcher, in a process that has not joined and may never. Whichever process of the rank joins
-/// later goes on where this leaves them. No other may use them meanwhile.
-pub struct Borrowed(Runtime);
-
-impl Borrowed {
-    /// None if a process has joined, or the rank's descriptors have been closed.
-    pub fn new() -> Option<Borrowed> {
-        let bequest = bequest();
-        if bequest.is_none() && rustix::io::fcntl_getfd(inherited(descriptors::BEQUEST)).is_ok() {
-            return None;
-        }
-        let mut runtime = Runtime::new(Link::borrow(bequest.as_ref())?);
-        bequest.iter().for_each(|bequest| runtime.inherit(bequest));
-        runtime.snapshots_barred = true;
-        Some(Borrowed(runtime))
-    }
-
-    /// As [`crate::may_be_repeating`].
-    pub fn may_be_repeating(&self) -> bool {
-        self.0.may_be_repeating()
-    }
-
-    /// Whether an earlier process of the rank is known to have joined, by what it has recorded.
-    pub fn has_joined_before(&self) -> bool {
-        self.0.link.ticket.replay.available(&self.0.link.arena) > 0
-    }
-
-    /// The outcome of this `kind` that an earlier process of the rank recorded as it joined, if it did.
-    pub fn first_outcome(&self, kind: u8) -> Option<Vec<u8>> {
-        let (arena, mut replay) = (&self.0.link.arena, self.0.link.ticket.replay);
-        let next = || {
-            let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
-            Some((header.kind, replay.read_to_vec(arena, header.length as usize)))
-        };
-        // Threads' records may come first.
-        std::iter::from_fn(next).take(16).find_map(|(found, bytes)| (found == kind).then_some(bytes))
-    }
-
-    /// As [`crate::to_launcher`].
-    pub fn to_launcher(&mut self, bytes: &[u8]) {
-        self.0.request(FILES, bytes);
-    }
-
-    /// As [`crate::from_launcher`].
-    pub fn await_launcher(&mut self, into: &mut [u8]) {
-        self.0.read(FILES, into);
-    }
+/// Those that the next process needs, with the bequest last.
+pub fn descriptors_to_pass_on() -> impl Iterator<Item = i32> {
+    let all = descriptors::ALL.into_iter().chain([descriptors::STAGED, descriptors::BEQUEST]);
+    all.filter(|it| rustix::io::fcntl_getfd(inherited(*it)).is_ok())
 }
 
-impl Drop for Borrowed {
-    fn drop(&mut self) {
-        self.0.bequeath(false, false, Vec::new());
-    }
+/// Lets those outlast an `exec`.
+pub fn keep_descriptors_on_exec() {
+    descriptors_to_pass_on()
+        .try_for_each(|it| rustix::io::fcntl_setfd(inherited(it), FdFlags::empty()))
+        .expect("they are open");
 }
 
 impl Runtime {
-    fn bequeath(&self, has_joined: bool, has_recorded: bool, luggage: Vec<u8>) {
+    fn bequeath(&self, has_recorded: bool, luggage: Vec<u8>) -> Vec<u8> {
         let replay = if has_recorded { self.link.ticket.replay } else { self.link.replay_start };
         let bequest = Bequest {
             // Otherwise the next process counts its place in the journal from the start, and needs what this one has set aside.
@@ -109,20 +98,9 @@ impl Runtime {
             logs: self.ports.logs.places(),
             sources: self.ports.sources.places(),
             snapshot_wanted: self.snapshot_wanted,
-            has_joined,
             luggage,
         };
-        let leave = || -> std::io::Result<()> {
-            let mut file = std::fs::File::from(memfd_create("holdfast-bequest", MemfdFlags::CLOEXEC)?);
-            file.write_all(&bequest.encode())?;
-            if rustix::io::fcntl_getfd(inherited(descriptors::BEQUEST)).is_ok() {
-                close_bequest();
-            }
-            let placed = rustix::io::fcntl_dupfd_cloexec(&file, descriptors::BEQUEST)?.into_raw_fd();
-            assert_eq!(placed, descriptors::BEQUEST, "nothing has run that could take the number");
-            Ok(rustix::io::fcntl_setfd(inherited(placed), FdFlags::empty())?)
-        };
-        leave().expect("a new process has room for one more small file");
+        bequest.encode()
     }
 
     pub fn inherit(&mut self, bequest: &Bequest) {
@@ -135,7 +113,8 @@ impl Runtime {
     }
 }
 
-pub(crate) fn close_bequest() {
+/// For a process that has taken its bequest, or passed it on.
+pub fn close_bequest() {
     // SAFETY: nothing else uses the descriptor.
     unsafe { rustix::io::close(descriptors::BEQUEST) }
 }

@@ -33,17 +33,21 @@ mod turns;
 mod unnumbered;
 mod waiting;
 
-pub use demands::{await_checkpoint, await_demanded_checkpoint, checkpoint_demands, demand_checkpoint};
-pub use exec::{Borrowed, luggage, prepare_exec, prepare_exec_again};
+pub use demands::{await_demanded_checkpoint, checkpoint_demands, demand_checkpoint};
+pub use exec::{
+    Position, close_bequest, descriptors_to_pass_on, has_more_to_replay, keep_descriptors_on_exec, leave_bequest,
+    luggage, note_vacancy, position, prepare_exec, resign,
+};
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{
-    NAME_CLOCK, entry_point, has_started_threads, open, parent_name, revived_clock, set_local_files, stack, thread_name,
+    NAME_CLOCK, entry_point, has_started_threads, open, parent_name, refuse_outputs, replace_stream, request,
+    revived_clock, serve_requests, stack, thread_name,
 };
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
-pub use holdfast_shm::descriptors::{STAGED_PATH, TICKET};
+pub use holdfast_shm::descriptors::{BEQUEST, STAGED_PATH, TICKET};
 pub use hooks::{
     Hooks, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading, note_told_alone,
     set_hooks, told_alone,
@@ -315,33 +319,32 @@ pub fn scratch_dir() -> PathBuf {
     link::read_ticket().map_or_else(std::env::temp_dir, |ticket| ticket.scratch)
 }
 
-/// [`scratch_dir`] and [`launched`], also for a child that has not inherited the rank's descriptors.
-pub fn scratch_dir_and_launch_of_group() -> Option<(PathBuf, f64)> {
-    use rustix::fs::{Mode, OFlags};
-    use rustix::process::{Pid, getpgid, getpgrp};
-    let open_of = |process: Pid, name: &str| {
-        open(format!("/proc/{}/{name}", process.as_raw_pid()), OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok()
-    };
-    let ticket_of = |leader| link::ticket_in(open_of(leader, &format!("fd/{}", descriptors::TICKET))?);
-    // `timeout` leads a group of its own.
-    let outer_group = || {
+/// [`scratch_dir`], also for a descendant that has not inherited the rank's descriptors.
+pub fn scratch_dir_of_ancestors() -> Option<PathBuf> {
+    let ticket_of = |process| link::ticket_in(open_in_proc(process, &format!("fd/{}", descriptors::TICKET))?);
+    // An orphan may still be in the rank's group.
+    let leader = || rustix::process::getpgid(None).ok().and_then(|it| ticket_of(it.as_raw_pid()));
+    let others = || ancestry(rustix::process::getpid().as_raw_pid()).find_map(ticket_of).or_else(leader);
+    link::read_ticket().or_else(others).map(|ticket| ticket.scratch)
+}
+
+/// This process, its parent, and so on.
+pub fn ancestry(process: i32) -> impl Iterator<Item = i32> {
+    std::iter::successors(Some(process), |process| {
         let mut status = [0; 128];
-        rustix::io::read(open_of(getpgrp(), "stat")?, &mut status).ok()?;
-        let parent = String::from_utf8_lossy(&status).rsplit(')').next()?.split(' ').nth(2)?.parse().ok()?;
-        getpgid(Some(Pid::from_raw(parent)?)).ok()
-    };
-    let ticket = link::read_ticket().or_else(|| ticket_of(getpgrp())).or_else(|| ticket_of(outer_group()?))?;
-    Some((ticket.scratch, ticket.launched))
+        rustix::io::read(open_in_proc(*process, "stat")?, &mut status).ok()?;
+        String::from_utf8_lossy(&status).rsplit(')').next()?.split(' ').nth(2)?.parse().ok()
+    })
+}
+
+fn open_in_proc(process: i32, name: &str) -> Option<std::os::fd::OwnedFd> {
+    use rustix::fs::{Mode, OFlags};
+    open(format!("/proc/{process}/{name}"), OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok()
 }
 
 /// This machine's folder of the job's staged files. After a restore it may be another.
 pub fn staged_dir() -> Option<PathBuf> {
     link::read_ticket().map(|ticket| ticket.staged)
-}
-
-/// Whether this process goes on just where the rank's last one has stopped. It is known as soon as it is restored.
-pub fn is_moved() -> bool {
-    link::read_ticket().is_some_and(|ticket| ticket.is_moved)
 }
 
 /// When the job was launched, in Unix seconds. It is known before attaching, and tells one job from another.

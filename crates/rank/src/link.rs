@@ -37,9 +37,9 @@ pub(crate) fn ticket_in(file: impl std::os::fd::AsFd) -> Option<Ticket> {
 }
 
 impl Link {
-    /// Takes the berth that the inherited ticket names, unless the process has it through an `exec`.
+    /// Takes the berth that the inherited ticket names, unless the process has it by a bequest.
     pub fn open(bequest: Option<&Bequest>, opened: &Opened) -> Result<Link, String> {
-        let is_new = bequest.is_none_or(|bequest| !bequest.has_joined);
+        let is_new = bequest.is_none();
         let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket);
         let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init")?;
         for descriptor in descriptors::ALL {
@@ -50,29 +50,22 @@ impl Link {
         let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
         let mut link = Link { arena, replay_start: ticket.replay, ticket };
         let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
-        if is_new && link.berth().pid.swap(pid, SeqCst) != 0 {
+        let last = link.berth().pid.swap(pid, SeqCst);
+        if is_new && last != 0 {
             return Err("this rank has already run an MPI program; start each with its own `holdfast run`".into());
         }
         // Under a wrapper script this process is not the agent's child, and would outlive a killed agent.
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
         DEMANDS.store(std::ptr::from_ref(&link.berth().demands).cast_mut(), Relaxed);
-        if is_new {
-            if let Some(reason) = find_difference(&link.arena, &link.ticket, opened) {
-                link.note(&Note::CannotRun(reason));
-                crate::runtime::exit(holdfast_image::RESTORE_FAILED);
-            }
+        if is_new && let Some(reason) = find_difference(&link.arena, &link.ticket, opened) {
+            link.note(&Note::CannotRun(reason));
+            crate::runtime::exit(holdfast_image::RESTORE_FAILED);
+        }
+        if last != pid {
             link.note(&Note::Running { pid });
         }
         Ok(link)
-    }
-
-    /// For a process that has not joined, if none has. It leaves the berth and the descriptors to the one that will.
-    pub fn borrow(bequest: Option<&Bequest>) -> Option<Link> {
-        let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket)?;
-        let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| inherited(raw).try_clone_to_owned().ok());
-        let link = Link { arena: Arena::join(memory?, spill?, doorbell?).ok()?, replay_start: ticket.replay, ticket };
-        (link.berth().pid.load(SeqCst) == 0).then_some(link)
     }
 
     #[inline]

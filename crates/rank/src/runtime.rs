@@ -107,7 +107,7 @@ unsafe extern "C" {
     ) -> libc::c_int;
 }
 
-extern "C" fn detach_forked_child() {
+pub(crate) extern "C" fn detach() {
     SHARED.attached.store(false, Release);
 }
 
@@ -172,6 +172,8 @@ fn join() -> World {
     let mut runtime = Runtime::new(link);
     if let Some(bequest) = bequest {
         runtime.inherit(&bequest);
+        // A tool that was passed over still has it, and may start another process.
+        rustix::fs::ftruncate(crate::link::inherited(crate::BEQUEST), 0).ok();
         exec::close_bequest();
     }
     unnumbered::prepare();
@@ -179,7 +181,7 @@ fn join() -> World {
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
     unsafe {
         *SHARED.runtime.get() = Some(runtime);
-        __register_atfork(None, None, Some(detach_forked_child), std::ptr::null());
+        __register_atfork(None, None, Some(detach), std::ptr::null());
     }
     SHARED.thread.store(this_thread(), Relaxed);
     SHARED.attached.store(true, Release);

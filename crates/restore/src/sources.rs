@@ -23,10 +23,6 @@ impl Sources {
             let name = image.name(source);
             let opened = match source.kind {
                 SourceKind::Path => continue,
-                SourceKind::Local => {
-                    make_if_missing(image, source).or_fail(format_args!("cannot open {}", Shown(name)));
-                    continue;
-                }
                 SourceKind::Input => checked(source, name),
                 SourceKind::Installed => installed(source, name, folders.clone()),
                 SourceKind::Nameless => nameless(image, source).map(Some),
@@ -147,31 +143,6 @@ fn fill(descriptor: Fd, image: &Image, source: Source) -> Result<(), Errno> {
         system::write_all(descriptor, image.contents(run))?;
     }
     Ok(())
-}
-
-/// The file gets its old time, by which the process tells that it is as it was.
-fn make_if_missing(image: &Image, source: Source) -> Result<(), Errno> {
-    let name = image.name(source);
-    // SAFETY: the path ends with a zero.
-    if unsafe { syscall!(libc::SYS_access, name.as_ptr(), libc::F_OK) }.is_ok() {
-        return Ok(());
-    }
-    for end in (1..name.count_bytes()).filter(|&end| name.to_bytes()[end] == b'/') {
-        let mut folder = Text::new();
-        folder.push(&name.to_bytes()[..end]);
-        // SAFETY: the path ends with a zero.
-        let _ = unsafe { syscall!(libc::SYS_mkdir, folder.path().as_ptr(), 0o700) };
-    }
-    let (tv_sec, tv_nsec) = ((source.identity / 1_000_000_000) as i64, (source.identity % 1_000_000_000) as i64);
-    let (times, flags) = ([libc::timespec { tv_sec, tv_nsec }; 2], libc::O_WRONLY | libc::O_CREAT | libc::O_EXCL);
-    // SAFETY: the path ends with a zero, and the kernel reads two times.
-    unsafe {
-        let descriptor = syscall!(libc::SYS_open, name.as_ptr(), flags, source.mode | 0o600)? as Fd;
-        let made = fill(descriptor, image, source)
-            .and_then(|()| syscall!(libc::SYS_utimensat, descriptor, 0, times.as_ptr(), 0));
-        system::close(descriptor);
-        made.map(drop).inspect_err(|_| _ = syscall!(libc::SYS_unlink, name.as_ptr()))
-    }
 }
 
 /// Makes the pipe and returns its reading end; writing ends are opened from that.

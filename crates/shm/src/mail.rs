@@ -99,8 +99,6 @@ pub struct Bequest {
     pub journal: Option<(u64, Offset, u64)>,
     /// The agent has asked for one, and will not ask again.
     pub snapshot_wanted: bool,
-    /// False if the streams have only been borrowed, and the berth is still free.
-    pub has_joined: bool,
     /// Whatever else the new program must be told.
     pub luggage: Vec<u8>,
 }
@@ -149,6 +147,8 @@ pub enum Mail {
 pub enum Note {
     /// The process runs, for the first time or restored.
     Running { pid: u32 },
+    /// The process that ran has ended without being the MPI program. Another may follow.
+    Vacated,
     /// It exits instead, since this machine is unfit for it. The text says why.
     CannotRun(String),
     /// The head of the log for a port that had none.

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M346. Expected to fail.
+# Bug M346.
 FIRST="rm -f status" exec "$(dirname "$0")/harmless-rewrite-stops-replay.py"

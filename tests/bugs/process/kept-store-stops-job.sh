@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M132. Expected to fail.
+# Bug M132.
 exec "$(dirname "$0")/kept-store-is-updated-twice.py" update

@@ -23,6 +23,10 @@ def test(folder):
     old = f" && touch {local}/store" if "old" in sys.argv else ""
     pool = Pool(folder, machines=4, slots=1, setup=lambda index: f"mount -t tmpfs local {local}" + old * (index == 0))
     job = Job(cwd, "-n", 1, "--checkpoint-every", "1s", PYTHON, "model.py", *sys.argv[1:], pool=pool)
+    if old:
+        # Temporary folders are the launcher's, so no checkpoint can come to depend on a file that only one machine has.
+        is_refused = job.wait() == 1 and f"No such file or directory: '{local}/store'" in job.stderr
+        return is_refused and job.stdout == "", f"exit code {job.wait(0)}; {job.last_words()}"
     job.until("it holds, and is saved", lambda: "holding" in job.stdout and job.events("saved"))
     pool.crash(job.where(0)["machine"])
     job.until_event("lost")

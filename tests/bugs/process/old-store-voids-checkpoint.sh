@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug S40. Expected to fail.
+# Bug S40.
 exec "$(dirname "$0")/large-early-file-is-copied.py" old

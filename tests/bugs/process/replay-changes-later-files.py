@@ -35,14 +35,14 @@ def test(folder):
             raise CannotRun("the rank has ended, or has no group of its own")
         os.killpg(os.getpgid(pid), signal.SIGKILL)
         if case == "meanwhile":
-            job.until("the replay has begun", (cwd / "out/begun").exists)
+            job.until("the replay has begun", lambda: job.events("restored"))
             await_tick(cwd / "hold")
             result.write_text("kept")
             (cwd / "out/written").mkdir()
         (cwd / "hold").unlink()
         has_stopped = job.wait() == 1 and case in MAY_STOP and "a second time" in job.stderr
         found = (result.exists() and result.read_text(), (cwd / "out/input").read_text())
-        if found != ("kept", "0") or job.wait(0) != 0 and not has_stopped:
+        if found != ("kept", "0") or (cwd / "out/begun").exists() or job.wait(0) != 0 and not has_stopped:
             wrong.append(f"{case}: exit code {job.wait(0)} and {found} ({job.last_words()})")
     return not wrong, "; ".join(wrong) or "each file was left alone"
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M411. Expected to fail.
+# Bug M411.
 """A command that a replay from the start runs again must not read what it wrote the first time."""
 import sys
 sys.dont_write_bytecode = True

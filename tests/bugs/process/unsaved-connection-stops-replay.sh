@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M46. Expected to fail.
+# Bug M46.
 exec "$(dirname "$0")/early-files-are-handed-over.py" database

@@ -110,6 +110,7 @@ impl Job {
                     process.end_run_to_snapshot(self.frozen);
                     self.reports.push_back(Report::CannotSnapshot(rank, reason));
                 }
+                Note::Vacated => process.pid = None,
                 Note::CannotRun(reason) => process.unfit = Some(reason),
                 Note::Signals(signal) => process.own_signal = Some(signal),
                 Note::Finalized => process.finalized = true,

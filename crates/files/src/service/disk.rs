@@ -135,16 +135,7 @@ fn space(file: OwnedFd) -> Result<Answer> {
     }))
 }
 
-/// Sorted, so that two runs of a program that takes names as they come agree; and without Holdfast's own.
-/// In nanoseconds. Where the file system does not keep that, it is the time of the last change.
-fn birth(folder: &File, name: &[u8]) -> Option<i64> {
-    let wanted = fs::StatxFlags::BTIME | fs::StatxFlags::MTIME;
-    let status = fs::statx(folder, name, fs::AtFlags::SYMLINK_NOFOLLOW, wanted).ok()?;
-    let time = if status.stx_mask & fs::StatxFlags::BTIME.bits() == 0 { status.stx_mtime } else { status.stx_btime };
-    Some(time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec.into()))
-}
-
-pub(super) fn list(folder: &File, new_since: Option<i64>) -> Result<Answer> {
+pub(super) fn list(folder: &File) -> Result<Answer> {
     let mut entries = Vec::new();
     for entry in fs::Dir::read_from(folder)? {
         let entry = entry?;
@@ -154,11 +145,6 @@ pub(super) fn list(folder: &File, new_since: Option<i64>) -> Result<Answer> {
         entries.push(Entry::from(entry));
     }
     entries.retain(|entry| !entry.name.starts_with(crate::wire::put_back::PREFIX.as_bytes()));
-    for entry in entries.iter_mut().filter(|it| new_since.is_some() && it.name.iter().any(u8::is_ascii_digit)) {
-        if birth(folder, &entry.name).is_none_or(|born| Some(born) > new_since) {
-            entry.inode = 0;
-        }
-    }
     entries.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Answer::Entries(entries))
 }

@@ -336,7 +336,7 @@ impl OpenFiles {
                     }
                 }
             }
-            Request::List { new_since, .. } => return disk::list(file, new_since),
+            Request::List { .. } => return disk::list(file),
             Request::SetMode { .. } | Request::SetTimes { .. } if !changeable => {
                 self.notice = Some(self.paths.policy.refusal(name.as_ref(), Access::Write));
                 return Err(Errno::PERM);

@@ -125,8 +125,6 @@ pub enum Request<'a> {
     /// Answered by [`Answer::Entries`].
     List {
         handle: Handle,
-        /// An entry with a digit in its name gets the inode 0 if its file was made after this time, in nanoseconds.
-        new_since: Option<i64>,
     },
     /// Answered by [`Answer::Status`].
     Status {

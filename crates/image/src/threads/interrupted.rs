@@ -81,6 +81,17 @@ unsafe fn failed_wait(registers: &Registers) -> Option<(i64, Wait)> {
     Some((number.into(), wait))
 }
 
+/// Whether the signal has found the thread asleep in a system call, which has failed or is to be made again.
+///
+/// # Safety
+/// `interrupted` must be the context of the handler that is running.
+pub unsafe fn is_waiting(interrupted: *mut libc::ucontext_t) -> bool {
+    // SAFETY: the caller's promise.
+    let register = |name: i32| unsafe { (*interrupted).uc_mcontext.gregs[name as usize] };
+    let has_failed = register(REG_RAX) == -i64::from(libc::EINTR);
+    register(REG_RCX) == register(REG_RIP) + if has_failed { 0 } else { SYSCALL.len() as i64 }
+}
+
 fn rewind(registers: &mut Registers, number: i64) {
     registers[REG_RAX as usize] = number;
     registers[REG_RIP as usize] -= SYSCALL.len() as i64;

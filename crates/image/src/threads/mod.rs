@@ -10,6 +10,7 @@ mod mask;
 pub mod names;
 mod own_state;
 mod pending;
+pub mod requests;
 mod tids;
 
 pub(crate) use tids::rename_robust_mutexes;
@@ -110,15 +111,19 @@ fn thread_count() -> Result<usize, Failure> {
 }
 
 fn install_handler() {
-    const SA_RESTORER: u64 = 0x0400_0000;
     let (old, handler) = (Action::get(STOP_SIGNAL), on_stop_signal as *const () as usize);
     if old.handler != handler {
         GLIBC_HANDLER.store(old.handler, SeqCst);
-        let flags = (libc::SA_SIGINFO | libc::SA_RESTART | libc::SA_ONSTACK) as u64 | SA_RESTORER;
-        let restorer = frame::return_from_signal as *const () as usize;
-        // SAFETY: the handler takes these arguments, and passes glibc's own signals on.
-        unsafe { Action { handler, flags, restorer, mask: u64::MAX }.set(STOP_SIGNAL) };
+        handle_signal(STOP_SIGNAL, handler, libc::SA_ONSTACK);
     }
+}
+
+fn handle_signal(signal: i32, handler: usize, flags: i32) {
+    const SA_RESTORER: u64 = 0x0400_0000;
+    let flags = (libc::SA_SIGINFO | libc::SA_RESTART | flags) as u64 | SA_RESTORER;
+    let restorer = frame::return_from_signal as *const () as usize;
+    // SAFETY: both of our handlers take these arguments, and pass glibc's own signals on.
+    unsafe { Action { handler, flags, restorer, mask: u64::MAX }.set(signal) };
 }
 
 /// `siginfo_t`, as `sigqueue` fills it.

@@ -6,19 +6,18 @@ use holdfast_files::wire::script::Cue;
 use holdfast_files::wire::{Answer, Entry, Handle, Request, Target, Timestamp};
 use holdfast_rank::signals::endless_wait;
 use libc::c_int;
-use rustix::fs::{FileType, Mode, OFlags};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
 use std::io::Read;
 use std::ops::RangeInclusive;
-use std::os::fd::{AsRawFd, BorrowedFd, IntoRawFd};
+use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::mapping::map_copy;
 use super::names::NameOperation;
-use super::outputs::Adopted;
 use super::structures::{self, StatusInto};
 use super::{Files, this_thread};
 use crate::{Kind, kernel, random};
@@ -41,8 +40,8 @@ pub(super) struct Description {
     pub position: Option<u64>,
     /// Whether opening it made or emptied the file.
     is_new: bool,
-    /// It was opened on the machine, before the process joined.
-    pub adopted: Option<Adopted>,
+    /// It was opened before the process was known to be the MPI program, and so may be mapped for writing.
+    pub is_early: bool,
     /// The thread that has opened it.
     pub opener: usize,
 }
@@ -51,7 +50,8 @@ impl Description {
     fn new(backing: Backing, flags: c_int) -> Rc<RefCell<Description>> {
         let is_new = flags & (libc::O_EXCL | libc::O_TRUNC) != 0;
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
-        Rc::new(Description { backing, flags, position: Some(0), is_new, adopted: None, opener: this_thread() }.into())
+        let is_early = super::joining::is_provisional();
+        Rc::new(Description { backing, flags, position: Some(0), is_new, is_early, opener: this_thread() }.into())
     }
 
     pub fn handle(&self) -> Option<Handle> {
@@ -148,32 +148,13 @@ fn unsigned(offset: i64) -> Result<u64> {
 }
 
 impl Files {
-    /// Takes over standard input if it `is_input` of the job, and names the files that were opened too early for us.
-    /// True if one of those is open for both reading and writing.
-    pub(super) fn review_inherited(&mut self, is_input: bool) -> bool {
-        let null = rustix::fs::makedev(1, 3);
-        if is_input && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == null) {
-            self.bind(0, Description::new(Backing::Input(VecDeque::new()), libc::O_RDONLY)).ok();
+    /// Makes standard input the job's, unless it has been redirected. It begins with what has been read `ahead`.
+    pub(super) fn take_over_input(&mut self, ahead: Vec<u8>) {
+        if !is_ours(0)
+            && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == rustix::fs::makedev(1, 3))
+        {
+            self.bind(0, Description::new(Backing::Input(ahead.into()), libc::O_RDONLY)).ok();
         }
-        let mut updates_any = false;
-        for descriptor in (0..super::outputs::DESCRIPTORS_MAX).filter_map(|number| borrowed(number).ok()) {
-            let Ok(flags) = rustix::fs::fcntl_getfl(descriptor) else { continue };
-            let is_named_file =
-                |stat: rustix::fs::Stat| FileType::from_raw_mode(stat.st_mode).is_file() && stat.st_nlink > 0;
-            if flags.intersects(OFlags::WRONLY | OFlags::RDWR) && rustix::fs::fstat(descriptor).is_ok_and(is_named_file)
-            {
-                updates_any |= flags.contains(OFlags::RDWR);
-                flags.contains(OFlags::APPEND).then(super::machine_files::watch);
-                let link = format!("/proc/self/fd/{}", descriptor.as_raw_fd());
-                let path = std::fs::read_link(link).unwrap_or_default();
-                self.report(format!(
-                    "writes to {}, which was opened before it joined the job, perhaps by a script. That file stays on \
-                     the rank's machine and is not protected",
-                    super::first_name(&path.file_name().unwrap_or_default().to_string_lossy())
-                ));
-            }
-        }
-        updates_any
     }
 
     /// Gives `backing` a descriptor.
@@ -286,7 +267,7 @@ impl Files {
                 if is_shared_and_writable(access, flags)
                     && self
                         .path_of(descriptor)
-                        .is_some_and(|path| shared.borrow().adopted.is_some() || self.places.is_in_memory(&path)) =>
+                        .is_some_and(|path| shared.borrow().is_early || self.places.is_in_memory(&path)) =>
             {
                 self.hand_to_kernel(descriptor, shared)?;
                 let arguments = [address, length, access as _, flags as _, descriptor as _, offset as _];
@@ -333,7 +314,7 @@ impl Files {
             _ => match (&mut description.backing, operation) {
                 (Backing::Job { handle, path, entries }, Operation::List(into)) => {
                     if entries.is_none() || description.position == Some(0) {
-                        let answer = self.client.request(&Request::List { handle: *handle, new_since: None })?;
+                        let answer = self.client.request(&Request::List { handle: *handle })?;
                         let Answer::Entries(listed) = answer else { unreachable!("a listing gives entries") };
                         *entries = Some(self.as_rank_sees(path, listed));
                     }
@@ -452,7 +433,7 @@ impl Files {
         }
     }
 
-    fn position(&mut self, description: &mut Description) -> Result<u64> {
+    pub(super) fn position(&mut self, description: &mut Description) -> Result<u64> {
         if let (None, Backing::Job { handle, .. }) = (description.position, &description.backing) {
             description.position = Some(self.client.appended_to(*handle)?);
         }

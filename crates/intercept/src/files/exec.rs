@@ -1,72 +1,140 @@
-//! A program that executes itself again before it uses MPI, as to set the loader's variables. It has joined by then, and
-//! leaves its place to its next run. That opens its files again by name, and takes along no lock, thread or child, so a program
-//! with any gets no such help.
+//! What a process leaves to the next one that has the rank's place. A provisional one may execute any program, and the MPI program
+//! itself again, as to set the loader's variables. The next opens its files again by name, and takes along no lock or child.
 
 use holdfast_files::wire::{Request, frame, script};
 use libc::{c_char, c_int};
 use rustix::fs::FileType;
 use rustix::io::{FdFlags, Result};
+use serde::{Deserialize, Serialize};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use std::rc::Rc;
 
-use super::descriptors::{Backing, Operation, borrowed};
-use super::environment::Environment;
+use super::descriptors::{Backing, Description, Operation, borrowed};
 use super::names::{NameOperation, shown};
-use super::places::tidy;
-use super::{Files, children, enter};
-use crate::identity;
+use super::{Entered, Files, children, enter, joining};
 use crate::kernel::{self, Arguments};
+use crate::{Kind, identity};
 
 /// Tells this luggage from a script's.
 const TAG: &[u8] = b"\xff\xff\xff\xffagain";
 
 /// A file that stays open: its path, flags and position, and its descriptors.
 type Kept = (Vec<u8>, c_int, u64, Vec<c_int>);
-/// The environment with which the program first joined, its [`Files::masks`], and its open files.
-pub(crate) type Luggage = (BTreeMap<Vec<u8>, Vec<u8>>, Option<(u32, u32)>, Vec<Kept>);
 
-/// None unless this process has executed its program again.
+/// What goes on of [`Files`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Luggage {
+    /// That with which the rank first joined.
+    pub(super) environment: Option<BTreeMap<Vec<u8>, Vec<u8>>>,
+    pub(super) masks: Option<(u32, u32)>,
+    /// The kernel's working directory, and the job's folder that it stands for.
+    pub(super) folder: Option<(Vec<u8>, Vec<u8>)>,
+    pub(super) kept: Vec<Kept>,
+    /// What has been read ahead of standard input.
+    pub(super) input: Vec<u8>,
+    /// With the next, what the keys of records count.
+    pub(super) starts: u64,
+    pub(super) numbered_calls: u64,
+    pub(super) wrapper: Option<String>,
+}
+
+/// None unless an earlier process of the rank has left its place to this one.
 pub(crate) fn luggage() -> Option<Luggage> {
     script::receive(holdfast_rank::luggage()?.strip_prefix(TAG)?).ok()
 }
 
+/// Whether the kernel would execute it. A search of `PATH` tries names in vain, and libc gives a file of no format to the shell.
+fn is_executable(path: &CStr) -> bool {
+    let flags = rustix::fs::OFlags::CLOEXEC | rustix::fs::OFlags::NONBLOCK;
+    let mut start = *b"\x7fELF";
+    holdfast_rank::open(path, flags, rustix::fs::Mode::empty()).and_then(|it| rustix::io::read(it, &mut start)).ok();
+    rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok()
+        && rustix::fs::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+        && matches!(&start, b"\x7fELF" | [b'#', b'!', ..])
+}
+
+impl Entered {
+    /// Closes all files, leaves the job, and gives the bequest.
+    pub(super) fn resign(&mut self, luggage: &Luggage) -> Vec<u8> {
+        self.forget(0..=u32::MAX);
+        self.release_all_closed();
+        self.stop_following();
+        self.leave_working_folder();
+        self.client.request(&Request::Settle).ok();
+        joining::withdraw_offer();
+        // The threads that wait for the files must find none.
+        std::mem::forget(self.files.take());
+        self.turn = None;
+        holdfast_rank::resign(Kind::Exec as u8, [TAG, &frame(luggage)].concat())
+    }
+}
+
 impl Files {
-    /// What to execute for `path`, if that is the program. In a restored process the kernel's link names the restorer.
-    fn own_program_at(&self, path: &[u8]) -> Option<CString> {
+    pub(super) fn pack(&self, kept: Vec<Kept>) -> Luggage {
+        let ahead = |it: &Rc<RefCell<Description>>| match &it.borrow().backing {
+            Backing::Input(ahead) => Some(ahead.iter().copied().collect()),
+            _ => None,
+        };
+        Luggage {
+            environment: Some(self.environment.0.clone()),
+            masks: self.masks,
+            folder: rustix::process::getcwd([]).ok().map(|here| (here.into_bytes(), self.folder.clone())),
+            kept,
+            input: self.descriptors.values().find_map(ahead).unwrap_or_default(),
+            starts: children::count_starts(0),
+            numbered_calls: self.numbered_calls,
+            wrapper: self.wrapper.clone(),
+        }
+    }
+
+    /// What to execute for `path`, if that may have the place. In a restored process the kernel's link names the restorer.
+    fn successor_at(&self, path: &[u8]) -> Option<CString> {
         let path = if identity::is_own_program(path) { &self.program } else { path };
         let id = |path: &[u8]| rustix::fs::stat(path).ok().map(|status| (status.st_dev, status.st_ino));
-        CString::new(path).ok().filter(|_| id(path).is_some() && id(path) == id(&self.program))
+        CString::new(path)
+            .ok()
+            .filter(|it| is_executable(it) && (joining::is_provisional() || id(path) == id(&self.program)))
     }
 
-    /// The descriptors of ours that an `exec` closes, and the files that it keeps. None if it would have to keep anything else of ours.
-    fn sort_for_exec(&mut self) -> Option<(Vec<c_int>, Vec<Kept>)> {
-        let closes = |it| borrowed(it).and_then(rustix::io::fcntl_getfd).is_ok_and(|it| it.contains(FdFlags::CLOEXEC));
-        let is_unread_input = |backing: &Backing| matches!(backing, Backing::Input(ahead) if ahead.is_empty());
-        let others =
-            self.descriptors.iter().filter(|(number, it)| **number != 0 || !is_unread_input(&it.borrow().backing));
-        let (closed, mut open): (Vec<_>, Vec<_>) = others.map(|(number, _)| *number).partition(|it| closes(*it));
-        if self.script.is_some() || children::has_started() || closed.iter().any(|it| self.filter_of(*it).is_some()) {
-            return None;
+    /// The files that an `exec` keeps open. The error names what it cannot take along.
+    fn keep_for_exec(&mut self) -> std::result::Result<Vec<Kept>, String> {
+        if self.script.is_some() || self.descriptors.keys().any(|it| self.filter_of(*it).is_some()) {
+            return Err("a script or command that waits for it".into());
         }
-        let mut kept = Vec::new();
-        while let Some(first) = open.first().map(|number| self.descriptors[number].clone()) {
+        if children::has_real_children() {
+            return Err("a child process".into());
+        }
+        let stays = |it: &c_int| borrowed(*it).and_then(rustix::io::fcntl_getfd) == Ok(FdFlags::empty());
+        let is_input = |it: &c_int| *it == 0 && matches!(self.descriptors[it].borrow().backing, Backing::Input(_));
+        let (mut open, mut kept) =
+            (Vec::from_iter(self.descriptors.keys().copied().filter(|it| stays(it) && !is_input(it))), Vec::new());
+        while let Some((number, first)) = open.first().map(|number| (*number, self.descriptors[number].clone())) {
             let duplicates = open.extract_if(.., |number| Rc::ptr_eq(&self.descriptors[number], &first)).collect();
-            kept.push(self.keep(duplicates)?);
+            let name = self.path_of(number).map_or(format!("descriptor {number}"), |path| shown(&path).into());
+            kept.push(
+                self.keep(&first, duplicates, false).ok_or(format!("{name} open, which is locked or has no name"))?,
+            );
         }
-        Some((closed, kept))
+        Ok(kept)
     }
 
-    /// None unless opening its name again would give the same.
-    fn keep(&mut self, numbers: Vec<c_int>) -> Option<Kept> {
-        let (handle, path) = self.handle_of(numbers[0]).zip(self.path_of(numbers[0]))?;
-        let is_plain = numbers[0] > 2 && self.places.is_in_directory(&tidy(&path)) && !self.client.was_locked(handle);
-        let status =
-            self.client.status(handle).ok().filter(|it| is_plain && FileType::from_raw_mode(it.mode).is_file())?;
-        self.client.status_at(&path, true).ok().filter(|named| named.id == status.id)?;
-        let position = self.operate(numbers[0], Operation::Seek { offset: 0, from: libc::SEEK_CUR }).ok()?;
-        let flags = self.descriptors[&numbers[0]].borrow().flags;
-        Some((path, flags, position as u64, numbers))
+    /// None unless opening its name again would give the same. Processes that `share` a position at the end get that by appending.
+    pub(super) fn keep(
+        &mut self,
+        description: &RefCell<Description>,
+        numbers: Vec<c_int>,
+        share: bool,
+    ) -> Option<Kept> {
+        let position = self.position(&mut description.borrow_mut()).ok()?;
+        let Description { backing: Backing::Job { handle, path, .. }, flags, .. } = &*description.borrow() else {
+            return None;
+        };
+        let status = self.client.status(*handle).ok().filter(|_| !self.client.was_locked(*handle))?;
+        self.client.status_at(path, true).ok().filter(|named| named.id == status.id)?;
+        let append = if share && position == status.size { libc::O_APPEND } else { 0 };
+        Some((path.clone(), flags | append, position, numbers))
     }
 
     /// Their placeholders have kept the numbers taken.
@@ -75,40 +143,43 @@ impl Files {
             let mut open = || -> Result<usize> {
                 let opened = self.at_launcher(&path, NameOperation::Open { flags, mode: 0 })? as c_int;
                 self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
-                numbers.iter().try_for_each(|number| self.alias(opened, *number))?;
+                numbers
+                    .iter()
+                    .filter(|number| **number != opened)
+                    .try_for_each(|number| self.alias(opened, *number))?;
                 if numbers.contains(&opened) { Ok(0) } else { self.operate(opened, Operation::Close) }
             };
             if let Err(error) = open() {
                 holdfast_rank::abort(
                     1,
-                    &format!("a rank cannot keep {} open as it executes its program again: {error}", shown(&path)),
+                    &format!("a rank cannot keep {} open for its next program: {error}", shown(&path)),
                 );
             }
         }
     }
 }
 
-/// Carries out an `execve` if it is such a one, and else returns.
+/// Carries out an `execve` if the place passes through it, and else returns.
 ///
 /// # Safety
 /// The arguments must be valid for that call.
 pub(crate) unsafe fn again(mut arguments: Arguments) {
-    let is_early = holdfast_rank::recording() && holdfast_rank::heard() == 0 && !holdfast_rank::has_started_threads();
+    let is_early = holdfast_rank::recording() && holdfast_rank::heard() == 0 && !holdfast_rank::is_finalized();
     let Some(mut files) = (is_early && arguments[0] != 0).then(enter).flatten() else { return };
     // SAFETY: the caller says so.
-    let program = files.own_program_at(unsafe { CStr::from_ptr(arguments[0] as *const c_char) }.to_bytes());
-    let Some(program) = program else { return };
-    let Some((closed, kept)) = files.sort_for_exec() else { return };
-    arguments[0] = program.as_ptr() as usize;
-    closed.into_iter().for_each(|descriptor| _ = files.operate(descriptor, Operation::Close));
-    kept.iter().flat_map(|(.., numbers)| numbers).for_each(|&number| files.forget(number as u32..=number as u32));
-    files.stop_following();
-    files.leave_working_folder();
-    files.client.request(&Request::Settle).ok();
-    let Environment(first) = &files.environment;
-    holdfast_rank::prepare_exec_again([TAG, &frame(&(first, files.masks, kept))].concat());
-    // SAFETY: the caller says so.
-    let failure = unsafe { kernel::call(libc::SYS_execve, arguments) };
+    let program = files.successor_at(unsafe { CStr::from_ptr(arguments[0] as *const c_char) }.to_bytes());
+    let (Some(program), rank) = (program, files.rank) else { return };
+    let problem = match files.keep_for_exec() {
+        Err(obstacle) => format!("it has {obstacle}. Have a shell script prepare what the program needs"),
+        Ok(kept) => {
+            arguments[0] = program.as_ptr() as usize;
+            let luggage = files.pack(kept);
+            holdfast_rank::leave_bequest(&files.resign(&luggage));
+            holdfast_rank::keep_descriptors_on_exec();
+            // SAFETY: the caller says so.
+            unsafe { kernel::call(libc::SYS_execve, arguments) }.expect_err("it has returned").to_string()
+        }
+    };
     drop(files);
-    holdfast_rank::abort(1, &format!("a rank cannot execute its program again: {failure:?}"))
+    holdfast_rank::abort(1, &format!("rank {rank} cannot execute {}: {problem}", program.to_string_lossy()))
 }

@@ -1,6 +1,6 @@
 //! Tells the runtime which installed files the program uses, so that no machine with others replays it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::{LazyLock, Mutex, MutexGuard};
@@ -12,11 +12,6 @@ use crate::staged::is_staged;
 
 /// Installed, but each machine has its own settings and caches there.
 const SETTINGS: [&[u8]; 3] = [b"/etc/", b"/var/", b"/boot/"];
-/// A process that never attaches remembers no more paths than this.
-const EARLY_MAX: usize = 1 << 14;
-
-/// What Python has opened before it attached.
-static EARLY: Mutex<BTreeSet<Vec<u8>>> = Mutex::new(BTreeSet::new());
 
 /// The libraries that need no record: those that the process joined with or `dlopen` has named, which a replay gets as they
 /// first were, and with a `false` the others, while they stay loaded.
@@ -51,21 +46,12 @@ pub(super) fn note_opening(path: &[u8]) {
     path.filter(|path| is_software(path)).inspect(|path| holdfast_rank::note_opened(path));
 }
 
-/// As [`note_opening`], before the process has attached. A forked child may have inherited the lock.
-pub(crate) fn note_early(path: &[u8]) {
-    if let Some(mut early) = EARLY.try_lock().ok().filter(|early| early.len() < EARLY_MAX && is_software(path)) {
-        early.insert(path.into());
-    }
-}
-
 pub(crate) fn after_attach() {
-    let early = EARLY.try_lock().map(|mut early| std::mem::take(&mut *early)).unwrap_or_default();
-    early.iter().for_each(|path| note_opening(path));
     loaded::paths().iter().for_each(|path| note_served(path));
 }
 
 /// Holdfast's own libraries and the agent's copies may lie elsewhere on each machine.
-fn is_agents(path: &[u8]) -> bool {
+pub(super) fn is_agents(path: &[u8]) -> bool {
     let is_in = |folder: &[u8]| !folder.is_empty() && places::is_within(path, folder);
     is_in(&loaded::own_folder()) || is_in(holdfast_rank::scratch_dir().as_os_str().as_bytes()) || is_staged(path)
 }

@@ -2,28 +2,11 @@
 
 use holdfast_files::wire::{Request, Target};
 use rustix::io::Result;
-use std::sync::Mutex;
 
 use super::Files;
 use super::names::NameOperation;
 
-/// Before the process joins: the mask that its first `umask` found, and the one that it has set.
-static EARLY: Mutex<(Option<u32>, Option<u32>)> = Mutex::new((None, None));
-
-/// `umask` before the process joins. A program that only asks, and puts the machine's mask back, has set none.
-pub(super) fn set_early(mask: u32) -> usize {
-    let (mask, mut early) = (mask & 0o777, EARLY.lock().expect("nothing panics under it"));
-    let old = rustix::process::umask(rustix::fs::Mode::from_bits_truncate(mask)).bits();
-    *early = (early.0.or(Some(old)), Some(mask).filter(|mask| early.0 != Some(*mask)));
-    old as usize
-}
-
 impl Files {
-    pub(super) fn adopt_early_mask(&mut self) {
-        let (_, mask) = *EARLY.lock().expect("nothing panics under it");
-        mask.into_iter().for_each(|mask| _ = self.set_mask(mask));
-    }
-
     pub(super) fn set_mask(&mut self, mask: u32) -> Result<usize> {
         let (old, launchers) = self.masks.unwrap_or_else(|| {
             let text = self.request_bytes(&Request::Mask).unwrap_or_default();

@@ -7,20 +7,18 @@ pub(crate) mod children;
 mod decode;
 mod descriptors;
 pub(crate) mod direct;
-pub(crate) mod early;
 mod environment;
 pub(crate) mod exec;
 pub(crate) mod filters;
 pub(crate) mod installed;
+pub(crate) mod joining;
 pub(crate) mod libraries;
 mod locks;
-pub(crate) mod machine_files;
 mod mapping;
 mod masks;
 mod names;
 pub(crate) mod nested;
 mod order;
-mod outputs;
 mod places;
 mod polls;
 mod renaming;
@@ -134,6 +132,8 @@ pub(crate) struct Files {
     script: Option<script::Awaiting>,
     /// The name of one of the [`strays`], if there was any when a child last ended.
     stray: Vec<u8>,
+    /// The name of the process that has handed the rank over to this one, and waits for it.
+    wrapper: Option<String>,
 }
 
 struct Shared {
@@ -214,31 +214,30 @@ impl Drop for Entered {
     }
 }
 
-/// True if the process has a file of its machine's open for both reading and writing.
-pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::Luggage>) -> bool {
-    let (first_environment, masks, kept) =
-        luggage.map_or_else(Default::default, |(first, masks, kept)| (Some(first), masks, kept));
+pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: exec::Luggage) {
+    let exec::Luggage { environment, masks, folder, kept, input, starts, numbered_calls, wrapper } = luggage;
     let variable = |name| std::env::var_os(name).unwrap_or_default().as_bytes().to_vec();
     let launched_in = variable("HOLDFAST_DIR");
     let here = rustix::process::getcwd([]).map(std::ffi::CString::into_bytes).unwrap_or_default();
     // Where the launcher's directory is missing, the agent starts ranks in a folder of its own. Anywhere else is where
     // a wrapper script has gone.
     let at_start = here.is_empty() || here.starts_with(holdfast_rank::scratch_dir().as_os_str().as_bytes());
+    let folder = folder.filter(|(kernels, _)| *kernels == here).map(|(_, jobs)| jobs);
     let places = Places::new(&launched_in, &variable("HOLDFAST_LOCAL_PATHS"));
     let mut files = Files {
         rank,
         client: Client::new(Launcher),
         descriptors: Descriptors::default(),
         closed: Vec::new(),
-        numbered_calls: 0,
+        numbered_calls,
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
-        folder: if at_start { launched_in } else { places.respell(here) },
+        folder: folder.unwrap_or_else(|| if at_start { launched_in } else { places.respell(here) }),
         entered: None,
         is_folder_removed: false,
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
-        environment: first_environment.map_or_else(|| Environment::at_start(setting.is_some()), Environment),
+        environment: environment.map_or_else(|| Environment::at_start(setting.is_some()), Environment),
         filters: Default::default(),
         libraries: Default::default(),
         scratch: Default::default(),
@@ -249,16 +248,16 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: Option<exec::L
         rewound: BTreeSet::new(),
         script: None,
         stray: Vec::new(),
+        wrapper,
     };
-    files.adopt_outputs();
+    children::count_starts(starts);
+    files.adopt_open_files();
     files.note_stray(strays::look(), true);
-    let updates_machine_file = files.review_inherited(rank == 0);
+    (rank == 0).then(|| files.take_over_input(input));
     files.open_again(kept);
-    files.adopt_early_mask();
     setting.into_iter().for_each(|setting| files.take_on(setting));
     files.set_working_folder(files.folder.clone());
     *lock().expect("nothing has used files yet").files = Some(files);
-    updates_machine_file
 }
 
 /// Carries out any system call, and those on the job's files at the launcher.
@@ -272,11 +271,6 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     }
     // SAFETY: the caller says so.
     let call = unsafe { decode::decode(number, arguments) };
-    if early::is_on() {
-        // SAFETY: the caller says so.
-        return unsafe { carry_out(call.map_or(Ok(Verdict::Kernel), early::serve)?, number, arguments) };
-    }
-    machine_files::check(number, arguments);
     let is_printing = matches!((number, arguments[0]), (libc::SYS_write | libc::SYS_writev, 1));
     if is_printing || matches!(call, Some(Call::OnName(..) | Call::OnDescriptor(_, Operation::Write { .. }))) {
         before_publishing();
@@ -372,15 +366,14 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     }
     let code = if !children::finish(ends_well) && code == 0 { 1 } else { code };
     let code = if !filters::close_all() && code == 0 { 1 } else { code };
-    enter().map_or(code, |mut files| {
-        let code = if code == 0 && !(files.finish_scratch() && files.finish_strays() && machine_files::finish()) {
-            1
-        } else {
-            code
-        };
+    let code = enter().map_or(code, |mut files| {
+        let code = if code == 0 && !(files.finish_scratch() && files.finish_strays()) { 1 } else { code };
         files.client.unlock_all();
+        let code = if !files.finish_for_wrapper() && code == 0 { 1 } else { code };
         files.finish_script(code)
-    })
+    });
+    joining::vacate();
+    code
 }
 
 /// Claims a name at the launcher. If another rank has it, the error is this rank's number.
@@ -475,8 +468,7 @@ impl Files {
     }
 }
 
-/// The name of a file that was opened before joining, as it was in the rank's first process. It may hold a time or a process
-/// id, and a replay must send the same notice.
-pub(crate) fn first_name(name: &str) -> String {
-    String::from_utf8_lossy(&holdfast_rank::outcome_bytes(Kind::MachineFile as u8, || name.into())).into_owned()
+/// What the rank's first process found on its machine, since requests depend on it.
+fn recorded(found: bool) -> bool {
+    holdfast_rank::outcome(Kind::MachineFile as u8, || [found.into()]) == [1]
 }

@@ -73,21 +73,7 @@ impl Files {
         match (place, operation) {
             // Every rank would write it, under one temporary name. Python carries on without.
             (Place::Job, _) if changes && places::is_bytecode(&path) => return Err(Errno::ROFS),
-            (Place::Job, operation) => {
-                let has_one_name = !matches!(operation, NameOperation::Rename { .. } | NameOperation::Link { .. });
-                let may_be_here = has_one_name && !matches!(operation, NameOperation::Enter);
-                let opening =
-                    if let NameOperation::Open { flags, mode } = operation { Some((flags, mode)) } else { None };
-                return match self.at_launcher(&path, operation) {
-                    Err(Errno::NODEV) if let Some((flags, mode)) = opening => {
-                        self.open_linked_device(&path, name.argument, flags, mode)
-                    }
-                    Err(Errno::NOENT) if may_be_here && self.places.is_in_memory(&path) => {
-                        self.seek_on_machine(&path, name.argument)
-                    }
-                    result => result.map(Verdict::Done),
-                };
-            }
+            (Place::Job, operation) => return self.operate_on_jobs_name(path, name.argument, operation),
             (_, NameOperation::Rename { from, .. } | NameOperation::Link { from, .. })
                 if self.places.of(&self.absolute(from)?) == Place::Job =>
             {
@@ -138,6 +124,35 @@ impl Files {
             return Ok(Verdict::Kernel);
         }
         Ok(Verdict::KernelAt { argument: name.argument, path: CString::new(path).expect("made of C strings") })
+    }
+
+    fn operate_on_jobs_name(&mut self, path: Vec<u8>, argument: usize, operation: NameOperation) -> Result<Verdict> {
+        let changes = operation.changes_something();
+        let has_one_name = !matches!(operation, NameOperation::Rename { .. } | NameOperation::Link { .. });
+        let may_be_here = has_one_name && !matches!(operation, NameOperation::Enter);
+        let opening = if let NameOperation::Open { flags, mode } = operation { Some((flags, mode)) } else { None };
+        match self.at_launcher(&path, operation) {
+            Err(Errno::NODEV) if let Some((flags, mode)) = opening => {
+                self.open_linked_device(&path, argument, flags, mode)
+            }
+            Err(Errno::NOENT) if may_be_here && self.places.is_in_memory(&path) => {
+                self.seek_on_machine(&path, argument)
+            }
+            // An interpreter's installation need not be at the launcher, wherever it lies.
+            Err(Errno::NOENT | Errno::ACCESS) if may_be_here && !changes && self.may_be_installed(&path) => {
+                opening.inspect(|_| holdfast_rank::note_opened(&path));
+                let path = CString::new(path).expect("made of C strings");
+                Ok(Verdict::KernelAt { argument, path })
+            }
+            result => result.map(Verdict::Done),
+        }
+    }
+
+    /// For a name that the launcher lacks.
+    fn may_be_installed(&self, path: &[u8]) -> bool {
+        super::joining::is_provisional()
+            && !self.places.is_workspace(path)
+            && super::recorded(rustix::fs::lstat(path).is_ok())
     }
 
     /// The launcher refuses a link to a device, such as a log that leads to `/dev/stdout`. The rank has its own.
@@ -258,7 +273,6 @@ impl Files {
                 if flags & libc::O_ACCMODE != libc::O_RDONLY {
                     self.check_not_rewound(path);
                 }
-                super::machine_files::check_opening(path, flags);
                 let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
                 self.note_opened(given, handle, flags, mode);
                 let backing = Backing::Job { handle, path: given.to_vec(), entries: None };

@@ -65,6 +65,7 @@ pub(super) fn enter_for_start(command: impl FnOnce() -> Vec<u8>) -> Option<Enter
 }
 
 fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
+    super::joining::before_determinant();
     let mut entered = enter_out_of_turn()?;
     if has_started_threads() {
         drop(entered);

@@ -162,10 +162,6 @@ fn parts(path: &[u8]) -> impl Iterator<Item = &[u8]> {
     path.split(|&byte| byte == b'/')
 }
 
-pub(super) fn last_part(path: &[u8]) -> &[u8] {
-    path.rsplit(|&byte| byte == b'/').next().unwrap_or_default()
-}
-
 pub(super) fn is_within(path: &[u8], root: &[u8]) -> bool {
     matches!(path.strip_prefix(root), Some([] | [b'/', ..]))
 }

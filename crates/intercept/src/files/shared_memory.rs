@@ -1,4 +1,4 @@
-//! Files that move to the machine to be mapped: adopted ones, and those in `/dev/shm` that serve as shared memory.
+//! Files that move to the machine to be mapped: early ones, and those in `/dev/shm` that serve as shared memory.
 //!
 //! A file in `/dev/shm` is the job's, so that it follows its rank. But stores to a mapping cannot reach the launcher. So a file that
 //! is mapped shared and writable moves to the machine, where `shm_open` and children make theirs. A name that the launcher
@@ -14,16 +14,10 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::names::{Verdict, shown};
-use super::outputs::Adopted;
-use super::{Files, SHARED_MEMORY_NOTICE};
+use super::{Files, SHARED_MEMORY_NOTICE, recorded};
 use crate::Kind;
 
 const PIECE: usize = 1 << 20;
-
-/// What the rank's first process found, since requests depend on it.
-fn recorded(found: bool) -> bool {
-    holdfast_rank::outcome(Kind::MachineFile as u8, || [found.into()]) == [1]
-}
 
 fn is_on_machine(path: &[u8]) -> bool {
     recorded(rustix::fs::lstat(path).is_ok())
@@ -71,14 +65,22 @@ impl Files {
         Ok(pieces)
     }
 
+    pub(super) fn copy_in_memory(&mut self, handle: Handle, size: u64) -> Result<File> {
+        let file = File::from(rustix::fs::memfd_create(c"shared", MemfdFlags::CLOEXEC)?);
+        rustix::fs::ftruncate(&file, size)?;
+        let pieces = self.read_pieces(handle, size)?;
+        pieces.iter().try_for_each(|(offset, piece)| file.write_all_at(piece, *offset)).or(Err(Errno::NOMEM))?;
+        Ok(file)
+    }
+
     pub(super) fn refuse_mapping(&mut self, path: &[u8]) -> Errno {
         self.report(format!("cannot map {} for writing; use read and write on it", shown(path)));
         Errno::NODEV
     }
 
-    /// The machine's file for one that was adopted as the process joined. Stores to it must not be lost in silence: so that is
+    /// The machine's file for one that a provisional process has opened. Stores to it must not be lost in silence: so that is
     /// the launcher's own file, or has no name, or lies in a temporary folder.
-    pub(super) fn give_back(&mut self, handle: Handle, given: &[u8], how: Adopted) -> Result<File> {
+    pub(super) fn give_back(&mut self, handle: Handle, given: &[u8], is_new: bool) -> Result<File> {
         self.note_read(given);
         let path = self.launchers_name(given);
         // The answer follows all that the rank has written.
@@ -102,8 +104,8 @@ impl Files {
             "has mapped {} for writing. That file is on the rank's machine and is not protected",
             shown(given)
         ));
-        super::machine_files::watch();
-        if how == Adopted::Common && status.links > 0 {
+        holdfast_rank::refuse_outputs();
+        if !is_new && status.links > 0 {
             // The record is durable by this answer, and so before any store. Putting the file back would undo other ranks'.
             self.client.request(&Request::Settle)?;
             let (rank, name) = (self.rank, shown(given));
@@ -114,9 +116,11 @@ impl Files {
                 )
             });
         }
+        if status.links == 0 {
+            return self.copy_in_memory(handle, status.size);
+        }
         let pieces = self.read_pieces(handle, status.size)?;
         let file = match here {
-            _ if status.links == 0 => rustix::fs::memfd_create(c"shared", MemfdFlags::CLOEXEC)?.into(),
             Ok(file) if is_same && !holdfast_rank::may_be_repeating() => return Ok(file),
             Ok(file) if is_usable => file,
             _ if !self.places.is_in_directory(&path) => open_or_make(&path, Mode::from_bits_truncate(status.mode))?.0,

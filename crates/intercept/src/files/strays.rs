@@ -1,5 +1,5 @@
 //! Files that never reach the launcher. A machine that lacks the job's directory starts its ranks in a folder of the agent's,
-//! which is deleted afterwards. That is where children write, and the process itself before it joins.
+//! which is deleted afterwards. That is where children write.
 
 use rustix::fs::{Dir, FileType, Mode, OFlags};
 use std::os::unix::ffi::OsStrExt;
@@ -9,8 +9,8 @@ use super::Files;
 use super::names::shown;
 use super::places::is_bytecode;
 
-/// Holdfast's own names in that folder, beside those that count the starts of a program.
-const OWN: [&[u8]; 8] = [b".", b"..", b"changed", b"wrapper", b"program", b"replay", b"repeated", b"joining"];
+/// Holdfast's own names in that folder.
+const OWN: [&[u8]; 4] = [b".", b"..", b"program", b"joining"];
 
 /// Whether this very process has found [`Files::stray`], so that a later look can show that it has been removed.
 static IS_HERE: AtomicBool = AtomicBool::new(false);
@@ -25,7 +25,7 @@ fn any_file(folder: &[u8]) -> Option<Vec<u8>> {
     listing.flatten().find_map(|entry| {
         let name = entry.file_name().to_bytes();
         let path = [folder, b"/", name].concat();
-        (!OWN.contains(&name) && !name.starts_with(b"starts-") && !is_bytecode(&path)).then_some(())?;
+        (!OWN.contains(&name) && !is_bytecode(&path)).then_some(())?;
         match FileType::from_raw_mode(rustix::fs::lstat(&path[..]).ok()?.st_mode) {
             FileType::Directory => any_file(&path).map(|rest| [name, b"/", &rest].concat()),
             kind => kind.is_file().then(|| name.into()),
@@ -52,8 +52,8 @@ impl Files {
         self.note_stray(look(), true);
         if !self.stray.is_empty() {
             super::children::say(&format!(
-                "holdfast: {} is lost: a child of rank {}, or that rank before it joined the job, wrote it on a machine that \
-                 lacks the job's directory. Use a shared file system, or system() and `python -m mpi4py`\n",
+                "holdfast: {} is lost: a child of rank {} wrote it on a machine that \
+                 lacks the job's directory. Use a shared file system, or system() after MPI_Init\n",
                 shown(&self.stray),
                 self.rank
             ));

@@ -15,18 +15,6 @@ pub(super) enum StatusInto<'a> {
 }
 
 impl StatusInto<'_> {
-    /// As the kernel would, for this machine's file at an absolute path.
-    pub fn fill_from_machine(&mut self, path: &[u8]) -> Result<usize> {
-        let path = std::ffi::CString::new(path).or(Err(Errno::INVAL))?;
-        let (text, wanted) = (path.as_ptr() as usize, libc::STATX_BASIC_STATS as usize);
-        let (number, arguments) = match self {
-            StatusInto::Stat(into) => (libc::SYS_newfstatat, [0, text, &raw mut **into as usize, 0, 0, 0]),
-            StatusInto::Statx(into) => (libc::SYS_statx, [0, text, 0, wanted, &raw mut **into as usize, 0]),
-        };
-        // SAFETY: each call reads that C string and fills that structure.
-        unsafe { crate::kernel::call(number, arguments) }
-    }
-
     pub fn put(self, status: Status) -> usize {
         match self {
             StatusInto::Stat(into) => {

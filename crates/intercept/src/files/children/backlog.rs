@@ -72,6 +72,9 @@ pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
 /// For the child's own thread, with the next of its bytes.
 pub(super) fn write(name: Option<Name>, destination: &Destination, bytes: &[u8]) {
     let Some(name) = name else { return destination.write(bytes) };
+    if crate::files::joining::has_resigned() {
+        return crate::files::joining::append(name.1, bytes).unwrap_or_else(|_| destination.give_up());
+    }
     let Some(mut files) = destination.enter(Some(bytes)) else { return };
     let rest = with_children(|children| {
         let Some(mut backlog) = children.backlogs.remove(&name) else { return Some(Cow::from(bytes)) };

@@ -62,6 +62,10 @@ impl Destination {
         if let Target::File(_, Some((path, id))) = &self.target { Some((path, *id)) } else { None }
     }
 
+    pub fn description(&self) -> Option<Rc<RefCell<Description>>> {
+        if let Target::File(description, _) = &self.target { description.upgrade() } else { None }
+    }
+
     pub fn is_for(&self, description: &Rc<RefCell<Description>>) -> bool {
         matches!(&self.target, Target::File(own, _) if own.as_ptr() == Rc::as_ptr(description))
     }

@@ -20,7 +20,7 @@ use super::put_back;
 use crate::files::descriptors::on_placeholder;
 use crate::files::names::shown;
 use crate::files::places::{Place, Places, is_bytecode, tidy};
-use crate::files::{Files, borrowed};
+use crate::files::{Files, borrowed, joining};
 use crate::kernel;
 
 #[rustfmt::skip]
@@ -264,11 +264,13 @@ impl Guard {
     }
 
     fn stop(&self, harm: &str) {
-        holdfast_rank::abort_from_outside(format!(
+        let problem = format!(
             "rank {} must run a child process again for a replay, {harm}. The job is stopped, since its answer could be \
              wrong; a command given to system() runs exactly once",
             self.rank
-        ));
+        );
+        joining::stop_if_resigned(&problem);
+        holdfast_rank::abort_from_outside(problem);
         on_placeholder(libc::SYS_kill, [self.process, libc::SIGKILL, 0]).ok();
         on_placeholder(libc::SYS_exit, [0; 3]).ok();
     }
@@ -315,8 +317,9 @@ impl Guard {
         let how = opening(flags);
         let only_writes =
             how == Use::Replace || how == Use::Append && flags as c_int & libc::O_ACCMODE == libc::O_WRONLY;
-        let status = rustix::fs::stat(path_of(call.pid, folder, name)?).ok()?;
-        let is_written = self.is_done && self.is_in_group(call.pid) && self.finds_changed(&status);
+        let path = path_of(call.pid, folder, name)?;
+        let (status, is_done) = (rustix::fs::stat(&path).ok()?, self.is_done || joining::has_run_before(&path));
+        let is_written = is_done && self.is_in_group(call.pid) && self.finds_changed(&status);
         (only_writes && is_written && status.st_size <= DISCARDED_MAX).then_some(flags)
     }
 
@@ -331,6 +334,8 @@ impl Guard {
         let parent = folders.clone().next_back().unwrap_or(b"/");
         if self.places.of(path) != Place::Job
             || is_bytecode(path)
+            || joining::is_unguarded(process, path)
+            || how == Use::Replace && joining::is_written_again(path)
             || folders.chain([path]).any(|it| self.made.contains(it))
         {
             return true;

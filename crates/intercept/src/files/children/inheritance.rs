@@ -81,7 +81,7 @@ pub(super) fn pipe_at(descriptor: RawFd) -> Option<u64> {
     FileType::from_raw_mode(status.st_mode).is_fifo().then_some(status.st_ino)
 }
 
-pub(super) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
+pub(in crate::files) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
     let copy = |from| rustix::io::fcntl_dupfd_cloexec(&descriptor, from);
     copy(OWN_FROM).or_else(|_| copy(OWN_ELSE_FROM))
 }

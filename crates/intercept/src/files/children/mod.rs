@@ -9,6 +9,7 @@ mod decoy;
 mod destination;
 mod exit;
 mod guard;
+pub(super) mod handover;
 mod inheritance;
 mod monitor;
 mod put_back;
@@ -42,6 +43,7 @@ use transcript::{Observation, Transcript};
 pub(super) use backlog::catch_up;
 pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
+pub(super) use inheritance::set_aside;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(crate) use refusals::note_result;
@@ -110,13 +112,21 @@ pub(super) fn has_started() -> bool {
     with_children(|children| children.starts > 0)
 }
 
+/// How many children the rank has started, now with those of an `earlier` process.
+pub(super) fn count_starts(earlier: u64) -> u64 {
+    with_children(|children| {
+        children.starts += earlier;
+        children.starts
+    })
+}
+
 pub(super) fn note_renamed(from: &[u8], to: &[u8]) {
     with_children(|children| {
         children.all.iter_mut().flat_map(|child| &mut child.destinations).for_each(|it| it.follow(from, to))
     });
 }
 
-fn has_real_children() -> bool {
+pub(super) fn has_real_children() -> bool {
     use rustix::process::{WaitId, WaitIdOptions as Options, waitid};
     waitid(WaitId::All, Options::EXITED | Options::NOHANG | Options::NOWAIT).is_ok()
 }
@@ -172,6 +182,7 @@ pub(crate) fn start(
     before_process();
     // While the files are entered, a child that still shares this process's memory leaves its calls to the kernel.
     let Some(mut files) = enter_for_start(command) else { return real() };
+    super::joining::offer_place();
     files.report(notice());
     files.client.settle_all();
     let with_input = inheritance::with_input(&mut files, way);

@@ -7,7 +7,9 @@ use libc::{c_int, c_void, pid_t, pollfd};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::cell::UnsafeCell;
-use std::os::fd::{OwnedFd, RawFd};
+use std::ffi::CString;
+use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use super::guard::{self, Guard};
@@ -58,6 +60,8 @@ pub(super) struct Output {
     is_stream: bool,
     /// Then its bytes are passed on at once.
     is_stderr: bool,
+    /// Likewise once the rank has been handed over, to the stream at this path.
+    relay: OnceLock<CString>,
     is_open: AtomicBool,
     has_refused: AtomicBool,
     /// Reached only [`exclusively`].
@@ -67,7 +71,16 @@ pub(super) struct Output {
 impl Output {
     pub fn new(pipe: RawFd, is_stream: bool, is_stderr: bool) -> Output {
         let (is_open, has_refused) = (true.into(), false.into());
-        Output { pipe, file: None, is_stream, is_stderr, is_open, has_refused, bytes: UnsafeCell::default() }
+        Output {
+            pipe,
+            file: None,
+            is_stream,
+            is_stderr,
+            relay: OnceLock::new(),
+            is_open,
+            has_refused,
+            bytes: UnsafeCell::default(),
+        }
     }
 
     fn with_bytes<T>(&self, act: impl FnOnce(&mut Vec<u8>) -> T) -> T {
@@ -88,6 +101,12 @@ impl Output {
                     self.with_bytes(|bytes| is_wanted(bytes).then(|| bytes.extend_from_slice(&buffer[..length])));
                 }
             }
+        }
+        if let Some(Ok(stream)) =
+            self.relay.get().map(|path| holdfast_rank::open(&**path, OFlags::WRONLY, Mode::empty()))
+        {
+            self.with_bytes(|bytes| write_all(&stream, &std::mem::take(bytes))).ok();
+            close(stream.into_raw_fd());
         }
         self.has_refused.fetch_or(!self.is_stream && has_pipe_refused(self.pipe), SeqCst);
     }
@@ -192,6 +211,19 @@ impl Monitor {
     /// Those from this position on, which it keeps.
     pub fn copy(&self, index: usize, from: usize) -> Vec<u8> {
         self.shared.outputs[index].with_bytes(|bytes| bytes.get(from..).unwrap_or_default().to_vec())
+    }
+
+    /// That of this output's pipe, while some process may write to it.
+    pub fn inode_of(&mut self, index: usize) -> Option<u64> {
+        let link = format!("/proc/{}/fd/{}", self.pid, self.shared.outputs[index].pipe);
+        rustix::fs::stat(link).ok().filter(|_| self.progress(index).1).map(|status| status.st_ino)
+    }
+
+    /// Has this output go to the `stream` as it comes.
+    pub fn relay(&mut self, index: usize, stream: OwnedFd) {
+        let path = format!("/proc/{}/fd/{}", rustix::process::getpid().as_raw_pid(), stream.into_raw_fd());
+        self.shared.outputs[index].relay.get_or_init(|| CString::new(path).expect("it has no null byte"));
+        Monitor::empty_pipes([self]);
     }
 
     pub fn may_have(&self, index: usize) -> bool {

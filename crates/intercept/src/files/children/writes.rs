@@ -53,6 +53,12 @@ impl Files {
         }
     }
 
+    pub(in crate::files) fn release_all_closed(&mut self) {
+        while let Some(&(output, _)) = self.closed.first() {
+            self.release(output);
+        }
+    }
+
     fn release(&mut self, output: Output) {
         let found = self.closed.extract_if(.., |it| it.0 == output).next();
         found.and_then(|(_, description)| description.borrow().handle()).inspect(|it| self.close_if_unused(*it));

@@ -5,10 +5,9 @@ use libc::c_int;
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
 use std::cell::RefCell;
-use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
-use super::{Backing, Description, Operation, borrowed, on_placeholder};
+use super::{Backing, Description, Operation};
 use crate::files::Files;
 use crate::files::names::shown;
 use crate::files::places::tidy;
@@ -36,19 +35,20 @@ impl Files {
         self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), creation));
     }
 
-    /// Makes each descriptor of a file in `/dev/shm`, or of an adopted one, the kernel's.
+    /// Makes each descriptor of a file in `/dev/shm`, or of an early one, the kernel's.
     pub(super) fn hand_to_kernel(&mut self, descriptor: c_int, shared: Rc<RefCell<Description>>) -> Result<()> {
-        if shared.borrow().adopted.is_some() {
+        if shared.borrow().is_early {
             self.follow_renaming(descriptor);
         }
         let position = self.position(&mut shared.borrow_mut())?;
         let file = match &*shared.borrow() {
-            Description { backing: Backing::Job { handle, path, .. }, flags, is_new, adopted, .. }
+            Description { backing: Backing::Job { handle, path, .. }, flags, is_new, .. }
                 if flags & libc::O_ACCMODE == libc::O_RDWR =>
             {
-                let file = match *adopted {
-                    Some(how) => self.give_back(*handle, path, how),
-                    None => self.move_to_machine(*handle, path, *is_new),
+                let file = if self.places.is_in_memory(path) {
+                    self.move_to_machine(*handle, path, *is_new)
+                } else {
+                    self.give_back(*handle, path, *is_new)
                 }?;
                 rustix::fs::fcntl_setfl(&file, OFlags::from_bits_retain((flags & libc::O_APPEND) as u32))?;
                 file
@@ -60,8 +60,7 @@ impl Files {
         let duplicates: Vec<c_int> = duplicates.map(|(number, _)| *number).collect();
         drop(shared);
         for number in duplicates {
-            let flags = if rustix::io::fcntl_getfd(borrowed(number)?)?.is_empty() { 0 } else { libc::O_CLOEXEC };
-            on_placeholder(libc::SYS_dup3, [file.as_raw_fd(), number, flags])?;
+            crate::files::joining::put_at(&file, number)?;
             self.forget(number as u32..=number as u32);
         }
         Ok(())

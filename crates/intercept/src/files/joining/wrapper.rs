@@ -1,0 +1,144 @@
+//! A provisional process hands the rank's place over to the MPI program, at any wait. A replay does so at the same position.
+
+use holdfast_files::wire::{frame, script};
+use holdfast_rank::{Position, keyed_outcome, position};
+use rustix::io::{Errno, Result};
+use rustix::net::{self, SendAncillaryBuffer, SendAncillaryMessage};
+use serde::{Deserialize, Serialize};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use super::{PATIENCE, is_provisional, nap, own_id, processes, program, resigned};
+use crate::files::children::handover::{self, Gathered, Redirection};
+use crate::files::{borrowed, enter, is_entered};
+
+/// Plus the position at which the process joined, that is the key of its [`Handover`].
+const FIRST_KEY: u64 = 1 << 61;
+
+#[derive(Serialize, Deserialize)]
+struct Handover {
+    position: Position,
+    output: Gathered,
+    /// The files that other processes were writing beside the program, as `tee` does.
+    unfinished: Vec<Vec<u8>>,
+}
+
+static KEY: OnceLock<u64> = OnceLock::new();
+/// That of an earlier process of this rank.
+static EARLIER: OnceLock<Handover> = OnceLock::new();
+static IS_ASKED: AtomicBool = AtomicBool::new(false);
+static IS_UNDER_WAY: AtomicBool = AtomicBool::new(false);
+
+/// Finds out whether an earlier process has handed the place over, further on.
+pub(super) fn look_ahead() {
+    if let Some(record) = keyed_outcome(*KEY.get_or_init(|| FIRST_KEY + position().0), || None) {
+        EARLIER.get_or_init(|| script::receive(&record[..]).expect("we made it"));
+        if keyed_outcome(program::ENDED, || None).is_some() && !crate::wrappers::are_unprotected() {
+            let name = processes::name_of(own_id());
+            let problem = format!("a rank cannot replay, since {name} would repeat what it did after the MPI program");
+            holdfast_rank::abort(1, &format!("{problem}. A shell script runs exactly once"));
+        }
+    }
+}
+
+pub(super) fn is_repeated() -> bool {
+    EARLIER.get().is_some()
+}
+
+/// Whether the rank's children have done already what they are about to do to this file.
+pub(in crate::files) fn has_run_before(path: &[u8]) -> bool {
+    is_repeated() && is_provisional() && !is_written_again(path)
+}
+
+/// Whether they had yet to finish it.
+pub(in crate::files) fn is_written_again(path: &[u8]) -> bool {
+    EARLIER.get().is_some_and(|earlier| earlier.unfinished.iter().any(|it| it == path))
+}
+
+fn is_free() -> bool {
+    is_provisional() && crate::from_program() && !is_entered() && !IS_UNDER_WAY.load(SeqCst)
+}
+
+/// Keeps a replay from passing the position of the handover, as a loop that watches the clock would.
+#[inline]
+pub(crate) fn before_determinant() {
+    if let Some(earlier) = EARLIER.get() {
+        for _ in (0..PATIENCE.as_millis()).take_while(|_| is_free() && position() == earlier.position) {
+            nap(Duration::from_millis(1));
+        }
+    }
+}
+
+/// For a process that looks for its child's end without ever sleeping.
+pub(crate) fn before_poll() {
+    IS_ASKED.load(SeqCst).then(|| on_request(true));
+}
+
+pub(super) fn on_request(is_waiting: bool) {
+    resigned::stop_if_told();
+    IS_ASKED.store(true, SeqCst);
+    let is_due = || EARLIER.get().map_or_else(|| !holdfast_rank::has_more_to_replay(), |it| it.position == position());
+    if !(is_waiting && is_free() && is_due()) || IS_UNDER_WAY.swap(true, SeqCst) {
+        return;
+    }
+    if let Ok((connection, program)) = connect()
+        && let Err(error) = hand_over(&connection, program)
+    {
+        holdfast_rank::abort(1, &format!("holdfast: a wrapper cannot hand its rank over to the MPI program: {error}"));
+    }
+    IS_ASKED.store(false, SeqCst);
+    IS_UNDER_WAY.store(false, SeqCst);
+}
+
+fn connect() -> Result<(OwnedFd, i32)> {
+    let connection = super::socket()?;
+    net::connect(&connection, &super::address(&super::folder(), own_id())?)?;
+    let peer = net::sockopt::socket_peercred(&connection)?;
+    (peer.uid == rustix::process::geteuid()).then_some((connection, peer.pid.as_raw_pid())).ok_or(Errno::PERM)
+}
+
+fn hand_over(connection: &OwnedFd, program: i32) -> Result<()> {
+    let programs = processes::written_by(&[program]);
+    let (common, others): (Vec<_>, Vec<_>) = processes::written_by(&processes::others_once_waiting(program))
+        .into_iter()
+        .partition(|(_, path)| programs.iter().any(|it| it.1 == *path));
+    let unfinished = others.into_iter().map(|(_, path)| path).collect();
+    let live = Handover { position: position(), output: handover::take_output(), unfinished };
+    if !is_repeated() {
+        keyed_outcome(*KEY.get().expect("the process is provisional"), || Some(frame(&live)));
+    }
+    handover::pass_on(&EARLIER.get().unwrap_or(&live).output);
+    let mut files = enter().ok_or(Errno::BUSY)?;
+    let (mut kept, mut shared) = (Vec::new(), Vec::new());
+    for (pipe, redirection) in handover::redirections() {
+        let numbers = processes::descriptors_for(program, pipe);
+        match redirection {
+            Redirection::Stream(stream) => numbers.iter().try_for_each(|it| send(connection, stream.as_fd(), *it))?,
+            Redirection::File(description) => {
+                kept.extend((!numbers.is_empty()).then(|| files.keep(&description, numbers, true)).flatten());
+                shared.push(description);
+            }
+        }
+    }
+    files.wrapper = Some(processes::name_of(own_id()));
+    let luggage = files.pack(kept);
+    let state = resigned::State::new(&mut files, program, &shared, &common);
+    holdfast_rank::leave_bequest(&files.resign(&luggage));
+    state.begin();
+    for number in holdfast_rank::descriptors_to_pass_on() {
+        send(connection, borrowed(number)?, number)?;
+    }
+    holdfast_rank::close_bequest();
+    Ok(())
+}
+
+fn send(connection: &OwnedFd, file: BorrowedFd, number: i32) -> Result<()> {
+    let (mut room, files) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [file]);
+    let mut rights = SendAncillaryBuffer::new(&mut room);
+    rights.push(SendAncillaryMessage::ScmRights(&files));
+    net::sendmsg(connection, &[std::io::IoSlice::new(&number.to_le_bytes())], &mut rights, net::SendFlags::NOSIGNAL)
+        .map(drop)
+}
