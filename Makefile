@@ -176,7 +176,7 @@ build/ocean: $(wildcard examples/ocean/*.[ch]) Makefile | packages
 
 # The benchmarks' other shapes of program.
 .SECONDEXPANSION:
-build/deep build/particles: build/%: examples/%/$$*.c examples/ocean/noise.h Makefile | packages
+build/deep build/particles build/cartesian build/transposes: build/%: examples/%/$$*.c examples/shape.h examples/ocean/noise.h Makefile | packages
 	@mkdir -p build
 	$(MPICC) $(CFLAGS) -o $@ $< -lm
 

@@ -14,7 +14,7 @@ use holdfast_testbed::{cores, programs};
 #[group(skip)]
 pub struct Options {
     /// The solver's profile, or a program of another shape
-    #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small", "deep", "particles"])]
+    #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small", "deep", "cartesian", "transposes", "particles"])]
     profile: String,
     /// Machines that the job fills [default: as many as have 24 cores in all]
     #[arg(long)]
@@ -175,7 +175,9 @@ impl Workload {
     pub fn ocean(&self, steps: u64) -> String {
         let Workload { profile, ranks, solver_options, .. } = self;
         let solver = match &**profile {
-            "deep" | "particles" => programs::repository().join("build").join(profile).display().to_string(),
+            "deep" | "cartesian" | "transposes" | "particles" => {
+                programs::repository().join("build").join(profile).display().to_string()
+            }
             _ => format!("{} --profile {profile}", programs::shipped("ocean")),
         };
         format!("{solver} --grid-for {ranks} --steps {steps} {solver_options}").trim_end().to_owned()

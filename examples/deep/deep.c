@@ -7,7 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "../ocean/noise.h"
+#include "../shape.h"
 
 enum { AXES = 3, LEVELS = 7, BLOCK = 64, SMALLEST_BLOCK = 8, SPECIES = 4, CYCLES = 2, REACTION_STEPS = 20 };
 /* Sixteen consecutive ranks form a patch of this shape. */
@@ -25,46 +25,6 @@ static struct level levels[LEVELS];
 static int place[AXES], patch[AXES], rank;
 static double sent;
 
-#define EACH(cells) \
-    for (int z = 1; z <= (cells)[2]; z++) \
-        for (int y = 1; y <= (cells)[1]; y++) \
-            for (int x = 1; x <= (cells)[0]; x++)
-
-static size_t at(const int *cells, int x, int y, int z)
-{
-    return ((size_t)z * (size_t)(cells[1] + 2) + (size_t)y) * (size_t)(cells[0] + 2) + (size_t)x;
-}
-
-static size_t volume(const int *cells) { return at(cells, 0, 0, cells[2] + 2); }
-
-static double *new_array(size_t count)
-{
-    double *array = calloc(count, sizeof *array);
-    if (!array)
-        MPI_Abort(MPI_COMM_WORLD, 1);
-    return array;
-}
-
-static int smallest_factor(int number)
-{
-    int factor = 2;
-    while (factor < number && number % factor)
-        factor++;
-    return number == 1 ? 1 : factor;
-}
-
-/* Multiplies the shortest axis by each prime factor, the largest first. */
-static void arrange(int count, int *shape)
-{
-    if (count == 1)
-        return;
-    int factor = smallest_factor(count), shortest = 0;
-    arrange(count / factor, shape);
-    for (int axis = 1; axis < AXES; axis++)
-        shortest = shape[axis] < shape[shortest] ? axis : shortest;
-    shape[shortest] *= factor;
-}
-
 static int rank_at(const int *where)
 {
     int outer = 0, inner = 0;
@@ -77,23 +37,15 @@ static int rank_at(const int *where)
 }
 
 /* The grid has a block for each of `blocks` ranks. Fewer ranks take several blocks each. */
-static bool decompose(int blocks, int ranks)
+static void decompose(int blocks, int ranks)
 {
     int grid[AXES] = {1, 1, 1}, *shape = levels[0].ranks;
     bool has_patches = blocks % 16 == 0;
     if (has_patches)
         memcpy(grid, PATCH, sizeof grid);
-    arrange(has_patches ? blocks / 16 : blocks, grid);
+    arrange(has_patches ? blocks / 16 : blocks, AXES, grid);
     memcpy(shape, grid, sizeof grid);
-    if (blocks % ranks)
-        return false;
-    for (int left = blocks / ranks; left > 1; left /= smallest_factor(left)) {
-        int factor = smallest_factor(left), longest = -1;
-        for (int axis = 0; axis < AXES; axis++)
-            if (shape[axis] % factor == 0 && (longest < 0 || shape[axis] > shape[longest]))
-                longest = axis;
-        shape[longest] /= factor;
-    }
+    coarsen(blocks / ranks, AXES, shape);
     for (int axis = 0; axis < AXES; axis++) {
         patch[axis] = has_patches && ranks == blocks ? PATCH[axis] : 1;
         levels[0].stride[axis] = 1;
@@ -102,7 +54,6 @@ static bool decompose(int blocks, int ranks)
     EACH(shape)
         if (rank_at((int[]){x - 1, y - 1, z - 1}) == rank)
             memcpy(place, (int[]){x - 1, y - 1, z - 1}, sizeof place);
-    return true;
 }
 
 static void build_levels(void)
@@ -280,57 +231,35 @@ static uint64_t hash_field(const double *field)
     return all;
 }
 
-static void run(int steps, int report_every, uint64_t seed, int ranks)
+static void run(struct options options, int ranks)
 {
     double *species[SPECIES];
+    decompose(options.grid_for, ranks);
     build_levels();
     for (int kind = 0; kind < SPECIES; kind++) {
         species[kind] = new_array(volume(levels[0].cells));
         EACH(levels[0].cells) {
-            uint64_t draw = mix(mix(seed, (uint64_t)kind), cell_number(x, y, z));
+            uint64_t draw = mix(mix((uint64_t)options.seed, (uint64_t)kind), cell_number(x, y, z));
             species[kind][at(levels[0].cells, x, y, z)] = 0.1 + 0.8 * 0x1p-53 * (double)(draw >> 11);
         }
     }
     uint64_t trajectory = 0;
     double start = MPI_Wtime();
-    for (int step = 1; step <= steps; step++) {
+    for (int step = 1; step <= options.steps; step++) {
         react(species);
         for (int count = 0; count < CYCLES; count++) {
             cycle(levels);
             trajectory = mix(trajectory, hash_field(levels[0].u));
         }
-        if (rank == 0 && (step % report_every == 0 || step == steps)) {
-            printf("step %6d  trajectory %016" PRIx64 "\n", step, trajectory);
-            fflush(stdout);
-        }
+        report(&options, rank, step, trajectory);
     }
     double seconds = MPI_Wtime() - start;
     if (rank == 0)
-        fprintf(stderr, "deep: %d steps on %d ranks in %.3f s; each 16 ranks sent about %.1f MB/s\n", steps, ranks,
-                seconds, 16e-6 * sent / seconds);
+        fprintf(stderr, "deep: %d steps on %d ranks in %.3f s; each 16 ranks sent about %.1f MB/s\n", options.steps,
+                ranks, seconds, 16e-6 * sent / seconds);
 }
 
 int main(int argc, char **argv)
 {
-    int ranks;
-    MPI_Init(&argc, &argv);
-    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
-    MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-    int steps = 100, report_every = 5, seed = 1, blocks = ranks;
-    bool good = argc % 2 == 1;
-    for (int i = 1; good && i < argc; i += 2) {
-        int *option = !strcmp(argv[i], "--steps")          ? &steps
-                      : !strcmp(argv[i], "--report-every") ? &report_every
-                      : !strcmp(argv[i], "--seed")         ? &seed
-                      : !strcmp(argv[i], "--grid-for")     ? &blocks
-                                                           : NULL;
-        good = option && (*option = atoi(argv[i + 1])) > 0;
-    }
-    good = good && decompose(blocks, ranks);
-    if (good)
-        run(steps, report_every, (uint64_t)seed, ranks);
-    else if (rank == 0)
-        fputs("usage: deep [--steps N] [--report-every N] [--seed N] [--grid-for A-MULTIPLE-OF-THE-RANKS]\n", stderr);
-    MPI_Finalize();
-    return good ? 0 : 2;
+    return run_shape(argc, argv, &rank, run);
 }

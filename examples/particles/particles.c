@@ -7,7 +7,7 @@
 #include <stdlib.h>
 #include <string.h>
 
-#include "../ocean/noise.h"
+#include "../shape.h"
 
 enum { PARTICLES = 1024, COLLISIONS = 512, HOPS = 4, BATCHES_A_RANK = 3, CELLS = 1 << 19, RANKS_A_DEALER = 64 };
 enum tag { WANTS_WORK, NO_MORE_WORK, FRESH_BATCH, PASSED_BATCH, BATCH_DONE, DEALER_DONE, STEP_DONE };
@@ -175,38 +175,27 @@ int main(int argc, char **argv)
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     MPI_Comm_size(MPI_COMM_WORLD, &ranks);
-    int steps = 100, report_every = 5, given_seed = 1, size = ranks;
-    bool good = argc % 2 == 1;
-    for (int i = 1; good && i < argc; i += 2) {
-        int *option = !strcmp(argv[i], "--steps")          ? &steps
-                      : !strcmp(argv[i], "--report-every") ? &report_every
-                      : !strcmp(argv[i], "--seed")         ? &given_seed
-                      : !strcmp(argv[i], "--grid-for")     ? &size
-                                                           : NULL;
-        good = option && (*option = atoi(argv[i + 1])) > 0;
-    }
+    struct options options;
+    bool good = read_options(argc, argv, ranks, &options);
     if (!good && rank == 0)
         fputs("usage: particles [--steps N] [--report-every N] [--seed N] [--grid-for RANKS]\n", stderr);
-    seed = (uint64_t)given_seed;
-    batches = BATCHES_A_RANK * size;
+    seed = (uint64_t)options.seed;
+    batches = BATCHES_A_RANK * options.grid_for;
     dealers = (ranks + RANKS_A_DEALER - 1) / RANKS_A_DEALER;
 
     uint64_t trajectory = 0;
     double start = MPI_Wtime();
-    for (step = 1; good && step <= steps; step++) {
+    for (step = 1; good && step <= options.steps; step++) {
         run_step();
         trajectory = mix(trajectory, sum_tallies());
-        if (rank == 0 && (step % report_every == 0 || step == steps)) {
-            printf("step %6d  trajectory %016" PRIx64 "\n", step, trajectory);
-            fflush(stdout);
-        }
+        report(&options, rank, step, trajectory);
     }
     while (outgoing)
         reap_sends();
     double seconds = MPI_Wtime() - start;
     if (good && rank == 0)
-        fprintf(stderr, "particles: %d steps on %d ranks in %.3f s, of which rank 0 waited %.0f%%\n", steps, ranks,
-                seconds, 100 * waited / seconds);
+        fprintf(stderr, "particles: %d steps on %d ranks in %.3f s, of which rank 0 waited %.0f%%\n", options.steps,
+                ranks, seconds, 100 * waited / seconds);
     MPI_Finalize();
     return good ? 0 : 2;
 }

@@ -33,6 +33,18 @@ fn a_polling_program_keeps_its_bytes_through_a_loss() {
 }
 
 #[test]
+fn every_shape_prints_the_same_on_any_mpi_and_any_number_of_ranks() {
+    let lane = Lane::take();
+    let site = Site::open(lane.cores());
+    for example in ["cartesian", "transposes"] {
+        let program = programs::compile(&format!("examples/{example}/{example}.c"), &site.path("work"));
+        let command = format!("{program} --grid-for 12 --steps 2 --report-every 1");
+        let printed = site.holdfast("run", &format!("-n 12 --machines 3 {command}")).finish().succeeded().stdout;
+        assert_eq!((printed.lines().count(), printed), (2, programs::oracle(2, lane.cores(), &command)), "{example}");
+    }
+}
+
+#[test]
 fn a_deep_multigrid_keeps_its_bytes_through_a_loss_and_all_of_its_time_is_accounted_for() {
     let history = lose_a_machine_under("deep", 120);
     let mut spent =
