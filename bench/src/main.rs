@@ -5,6 +5,7 @@ mod crowd;
 mod drain;
 mod goodput;
 mod latency;
+mod matrix;
 mod plot;
 mod program;
 mod report;
@@ -35,6 +36,8 @@ enum Benchmark {
     Program(program::Options),
     /// One-way times inside a machine against MPICH, and between machines against Open MPI over TCP
     Pingpong(latency::PingPong),
+    /// Every kind of MPI traffic at one rank a core, against MPICH 4, MPICH 5 and Open MPI 5
+    Matrix(matrix::Options),
     /// The time that `holdfast run -n 8` takes for an empty program
     Launch(latency::Options),
     /// Start-up, memory, connections, coordinator load and stalls, on pools of up to a thousand machines
@@ -49,6 +52,7 @@ fn main() -> ExitCode {
         Benchmark::Undisturbed(options) => undisturbed::measure(&options),
         Benchmark::Program(options) => program::measure(&options),
         Benchmark::Pingpong(options) => latency::pingpong(&options),
+        Benchmark::Matrix(options) => matrix::measure(&options),
         Benchmark::Launch(options) => latency::launch(&options),
         Benchmark::Scale(options) => scale::measure(&options),
     };

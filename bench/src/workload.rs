@@ -102,7 +102,10 @@ pub fn one_machine(ranks: usize) -> Result<Pool, String> {
 /// pipe to each machine, for as long as these servers are kept.
 pub fn serve_remote_shell(pool: &Pool) -> Result<Vec<Job>, String> {
     let (script, orders) = (pool.site.path("remote-shell"), pool.site.path("orders-").display().to_string());
-    let text = format!("#!/bin/sh\nto=$1; shift; echo \"$@\" >{orders}$to\n");
+    // It ends with its command, or MPICH 5 takes the start for failed.
+    let text = format!(
+        "#!/bin/sh\nto=$1 end=$(mktemp -u); shift; mkfifo $end; echo \"($*) 9>$end\" >{orders}$to; exec cat $end\n"
+    );
     let written =
         std::fs::write(&script, text).and_then(|()| std::fs::set_permissions(&script, Permissions::from_mode(0o755)));
     written.map_err(|error| error.to_string())?;
