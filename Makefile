@@ -10,7 +10,7 @@ PREFIX = /usr/local
 
 .PHONY: dist install tarball wheel image portability-check deploy-check test site-check promise-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
 
-dist: build/ocean | packages
+dist: build/ocean build/etcd | packages
 	cargo build --release $(SHIPPED)
 	@scripts/fill-dist.sh
 
@@ -64,7 +64,7 @@ test-binaries: | packages
 	cargo test --no-run -p holdfast-testbed
 	cargo build -p holdfast-bench
 
-crate-tests:
+crate-tests: build/etcd
 	cargo test --no-fail-fast --workspace --exclude holdfast-testbed
 	cargo test -p holdfast-testbed --lib
 
@@ -173,6 +173,11 @@ packages:
 build/ocean: $(wildcard examples/ocean/*.[ch]) Makefile | packages
 	@mkdir -p build
 	$(MPICC) $(CFLAGS) -o $@ $(filter %.c,$^) -lm
+
+# A link is Debian's etcd, which stands in only until there is a Go to build with.
+.PHONY: $(shell find build/etcd -type l 2>/dev/null)
+build/etcd: $(wildcard etcd/*) scripts/build-etcd.sh | packages
+	scripts/build-etcd.sh
 
 # The benchmarks' other shapes of program.
 .SECONDEXPANSION:

@@ -24,7 +24,8 @@ link() { [[ -L dist/$2 ]] || ln -s "$1" "dist/$2"; }
 portable "$built/holdfast" bin/holdfast
 put "$built/holdfast-restore" bin/holdfast-restore
 portable build/ocean bin/ocean
-portable "$(command -v etcd)" bin/etcd
+# Our own build is static. A link leads to Debian's, which is not.
+if [[ -L build/etcd ]]; then portable build/etcd bin/etcd; else put build/etcd bin/etcd; fi
 
 for file in deploy/systemd/holdfast-*; do put "$file" "share/${file##*/}"; done
 

@@ -13,8 +13,9 @@ import sys
 
 # By the start of a version's name: the newest that RHEL 8 has, and a name no longer than any that every library has.
 FLOORS = {"GLIBC": ((2, 28), "GLIBC_2.4"), "GFORTRAN": ((8,), "GFORTRAN_8")}
-# Only `use mpi_f08` calls it, and compilers that can read that module have it.
-OPTIONAL = {"CFI_is_contiguous"}
+# Only `use mpi_f08` calls the first, and compilers that can read that module have it. Go calls the second only to look up
+# CNAME records, which etcd never does.
+OPTIONAL = {"CFI_is_contiguous", "res_search"}
 FORMER_HOMES = ["libpthread.so.0", "libdl.so.2"]
 SHT_DYNAMIC, SHT_DYNSYM, SHT_VERNEED, SHT_VERSYM = 6, 11, 0x6FFFFFFE, 0x6FFFFFFF
 STB_WEAK, UNVERSIONED = 2, 1

@@ -3,6 +3,9 @@
 //! Each batch is written once, under a key that no other batch has, and etcd's revisions give the order. So seats
 //! never compete for an index, a write can be repeated without doubling, and compaction removes nothing we need.
 //! Old batches are deleted, in one step with a note of the index that the log then starts at.
+//!
+//! A watch may skip events in silence. So the step that writes a batch also touches one key, whose version in the store
+//! is then that batch's number. An event counts only if its number is the next; otherwise the log is read again.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -10,7 +13,9 @@ use std::convert::Infallible;
 use std::hash::{BuildHasher, RandomState};
 use std::time::{Duration, Instant};
 
-use etcd_client::{Client, Compare, CompareOp, EventType, GetOptions, KeyValue, Txn, TxnOp, WatchOptions};
+use etcd_client::{
+    Client, Compare, CompareOp, EventType, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse, WatchOptions,
+};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use holdfast_protocol::seating::audit;
@@ -48,6 +53,10 @@ pub(crate) struct EtcdLog<'a> {
     probed: String,
     /// The key, among the batches, of the index of the log's first entry.
     first: String,
+    /// The key, among the batches, whose version is the number of batches ever written.
+    count: String,
+    /// That version, as of the entries read so far.
+    counted: Cell<i64>,
     /// The index after the entries read so far.
     length: Cell<u64>,
     /// The keys of those that may still be there, each with the index after its last entry.
@@ -58,7 +67,8 @@ impl<'a> EtcdLog<'a> {
     pub fn new(worker: &'a Worker, client: Client, prefix: &str) -> EtcdLog<'a> {
         let (batches, behind) = (format!("{prefix}/log/"), format!("{prefix}/behind"));
         let (first, probed) = (format!("{batches}first"), format!("{prefix}/probed"));
-        EtcdLog { worker, client, batches, behind, probed, first, length: Cell::new(0), stored: RefCell::default() }
+        let (count, (counted, length, stored)) = (format!("{batches}count"), Default::default());
+        EtcdLog { worker, client, batches, behind, probed, first, count, counted, length, stored }
     }
 
     /// Reads and appends until something fails, which includes losing touch with the majority.
@@ -87,11 +97,17 @@ impl<'a> EtcdLog<'a> {
         }
     }
 
-    /// A linearizable read: one round of heartbeats, and nothing written to disk.
-    async fn touch_majority(&self) -> Result<(), Failure> {
-        match self.client.kv_client().get(self.behind.as_str(), None).await?.kvs().first() {
+    /// A linearizable read: one round of heartbeats, and nothing written to disk. Returns the last batch's number.
+    async fn touch_majority(&self) -> Result<i64, Failure> {
+        let reads = [&self.behind, &self.count].map(|key| TxnOp::get(key.as_str(), None));
+        let mut notes = Vec::new();
+        for answer in self.client.kv_client().txn(Txn::new().and_then(reads)).await?.op_responses() {
+            let TxnOpResponse::Get(mut read) = answer else { return Err(Failure::Malformed) };
+            notes.extend(read.take_kvs());
+        }
+        match find(&notes, &self.behind) {
             Some(verdict) => Err(Failure::Behind(String::from_utf8_lossy(verdict.value()).into_owned())),
-            None => Ok(()),
+            None => Ok(find(&notes, &self.count).map_or(0, KeyValue::version)),
         }
     }
 
@@ -103,7 +119,7 @@ impl<'a> EtcdLog<'a> {
         let mut kv = self.client.kv_client().max_decoding_message_size(usize::MAX);
         let mut all = kv.get(self.batches.as_str(), Some(GetOptions::new().with_prefix())).await?;
         let (notes, mut batches): (Vec<_>, Vec<_>) = all.take_kvs().into_iter().partition(|it| self.is_note(it));
-        let first = notes.first().map_or(Ok(0), |note| note.value().try_into().map(u64::from_be_bytes));
+        let first = find(&notes, &self.first).map_or(Ok(0), |note| note.value().try_into().map(u64::from_be_bytes));
         let first = first.map_err(|_| Failure::Malformed)?;
         if first > self.worker.wanted_from() {
             // The agent gets what has been dropped from its peers.
@@ -123,12 +139,13 @@ impl<'a> EtcdLog<'a> {
             return Err(Failure::Behind(verdict));
         }
         self.length.set(first);
+        self.counted.set(find(&notes, &self.count).map_or(0, KeyValue::version));
         batches.iter().try_for_each(|stored| self.deliver(stored))?;
         Ok(all.header().ok_or(Failure::Malformed)?.revision())
     }
 
     fn is_note(&self, stored: &KeyValue) -> bool {
-        stored.key() == self.first.as_bytes()
+        [&self.first, &self.count].iter().any(|key| stored.key() == key.as_bytes())
     }
 
     async fn write_history(&self) -> Result<(), Failure> {
@@ -179,33 +196,47 @@ impl<'a> EtcdLog<'a> {
         let options = WatchOptions::new().with_prefix().with_start_revision(revision);
         let mut watcher = self.client.watch_client().max_decoding_message_size(usize::MAX);
         let mut stream = watcher.watch(self.batches.as_str(), Some(options)).await?;
+        let mut last_batch = None::<KeyValue>;
         while let Some(news) = stream.message().await?.filter(|news| !news.canceled()) {
             for event in news.events().iter().filter(|event| event.event_type() == EventType::Put) {
-                match event.kv() {
-                    Some(stored) if self.is_note(stored) => {}
-                    stored => self.deliver(stored.filter(|it| it.version() == 1).ok_or(Failure::Malformed)?)?,
+                match event.kv().ok_or(Failure::Malformed)? {
+                    count if count.key() == self.count.as_bytes() => self.deliver_if_next(last_batch.take(), count)?,
+                    note if self.is_note(note) => {}
+                    batch if batch.version() == 1 => last_batch = Some(batch.clone()),
+                    _ => return Err(Failure::Malformed),
                 }
             }
         }
         Err(Failure::Interrupted)
     }
 
+    fn deliver_if_next(&self, batch: Option<KeyValue>, count: &KeyValue) -> Result<(), Failure> {
+        let is_next = count.version() == self.counted.get() + 1;
+        let Some(batch) = batch.filter(|batch| is_next && batch.mod_revision() == count.mod_revision()) else {
+            tracing::warn!("etcd's watch has skipped an event, so the ledger is read again");
+            return Err(Failure::Interrupted);
+        };
+        self.counted.set(count.version());
+        self.deliver(&batch)
+    }
+
     async fn probe(&self) -> Result<Infallible, Failure> {
         let mut lapses = Instant::now() + LAPSE;
         loop {
             let (began, known) = (Instant::now(), self.worker.known());
-            match within(lapses.saturating_duration_since(began), self.touch_majority()).await {
-                Ok(()) => lapses = began + LAPSE,
+            let count = match within(lapses.saturating_duration_since(began), self.touch_majority()).await {
+                Ok(count) => count,
                 // A change of leader fails the reads in flight.
                 Err(Failure::Etcd(_)) if Instant::now() < lapses => {
                     sleep(RETRY).await;
                     continue;
                 }
                 Err(failure) => return Err(failure),
-            }
+            };
+            lapses = began + LAPSE;
             self.worker.set_serving(true);
             sleep(PROBE_EVERY).await;
-            if self.length.get() < known {
+            if self.length.get() < known || self.counted.get() < count {
                 // Either the watch is slow or entries are missing; reading everything again tells which.
                 return Err(Failure::Interrupted);
             }
@@ -280,8 +311,13 @@ impl<'a> EtcdLog<'a> {
     async fn write(&self, key: &str, batch: &[u8], condition: Option<Compare>) -> Result<(), Failure> {
         let absent = |key: &str| Compare::version(key, CompareOp::Equal, 0);
         let conditions: Vec<_> = [absent(key), absent(&self.behind)].into_iter().chain(condition).collect();
-        let once = Txn::new().when(conditions).and_then([TxnOp::put(key, batch, None)]);
+        let steps = [TxnOp::put(key, batch, None), TxnOp::put(self.count.as_str(), "", None)];
+        let once = Txn::new().when(conditions).and_then(steps);
         self.client.kv_client().txn(once).await?;
         Ok(())
     }
+}
+
+fn find<'a>(notes: &'a [KeyValue], key: &str) -> Option<&'a KeyValue> {
+    notes.iter().find(|note| note.key() == key.as_bytes())
 }

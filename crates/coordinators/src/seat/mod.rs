@@ -6,6 +6,7 @@
 mod address;
 mod cluster;
 mod credentials;
+mod log_lines;
 mod mending;
 mod plan;
 mod process;

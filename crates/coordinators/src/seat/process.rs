@@ -10,6 +10,7 @@ use std::process::{Child, Command, Stdio};
 
 use super::address::Address;
 use super::credentials::Credentials;
+use super::log_lines;
 use super::tempo::Tempo;
 use crate::batch::ENTRY_BYTES_MAX;
 
@@ -106,8 +107,7 @@ impl Etcd {
             Err(error) => error.to_string(),
         };
         let log = fs::read_to_string(&self.log_path).unwrap_or_default();
-        let fatal = log.lines().rev().find_map(|line| line.split_once(" C | ")).map(|(_, words)| words);
-        Some(Exit::Failed(fatal.map_or(status, str::to_owned)))
+        Some(Exit::Failed(log_lines::last_words(&log).unwrap_or(status)))
     }
 }
 
@@ -166,6 +166,7 @@ fn arguments(settings: &Settings, boot: &Boot, tempo: Tempo) -> Vec<String> {
         "--peer-key-file=tls/seat.key",
         // The secret is the proof; the address from which a peer calls is not.
         "--experimental-peer-skip-client-san-verification",
+        "--logger=zap",
         "--log-outputs=stderr",
     ];
     arguments.extend(fixed.map(String::from));

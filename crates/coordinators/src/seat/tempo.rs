@@ -12,13 +12,14 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
+use super::log_lines;
 use crate::worker::Worker;
 
 /// So many elections within `WINDOW`, seen by a seat that is not serving, are no accident. With pre-voting, a
 /// term begins only when a majority is there, so cuts and losses do not count.
 const FUTILE_ELECTIONS: usize = 3;
 const WINDOW: Duration = Duration::from_secs(20);
-const LOG_TAIL_BYTES: u64 = 32 << 10;
+const LOG_TAIL_BYTES: u64 = 128 << 10;
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
 /// Patience lasts one to two of these, so that the seats do not all restart at once.
 const PATIENT_SECONDS: u64 = 120;
@@ -73,6 +74,5 @@ fn latest_term(log: &Path) -> Option<u64> {
     file.seek(SeekFrom::Start(file.metadata().ok()?.len().saturating_sub(LOG_TAIL_BYTES))).ok()?;
     let mut tail = Vec::new();
     file.read_to_end(&mut tail).ok()?;
-    let tail = String::from_utf8_lossy(&tail);
-    tail.lines().rev().find_map(|line| line.split_once(" became ")?.1.split_once(" at term ")?.1.parse().ok())
+    log_lines::latest_term(&String::from_utf8_lossy(&tail))
 }

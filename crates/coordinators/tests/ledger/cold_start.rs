@@ -41,6 +41,17 @@ fn after_a_power_cut_the_new_incarnations_adopt_their_members() {
 }
 
 #[test]
+fn seats_that_the_systems_older_etcd_wrote_go_on_under_the_one_that_is_shipped() {
+    let machines = found((0..3).map(|_| Host::new().boot_program("/usr/bin/etcd", SECRET)).collect());
+    assert_one_log(&machines);
+    let log = machines[0].log();
+    let (hosts, roster) = power_cut(machines);
+    let machines: Vec<_> = hosts.into_iter().map(|host| resume(host, &roster, log.len())).collect();
+    assert_one_log(&machines);
+    assert!(machines[0].log().starts_with(&log));
+}
+
+#[test]
 fn resumed_seats_hand_over_to_a_roster_of_other_machines() {
     let (hosts, roster) = power_cut(pool(3));
     let resumed: Vec<_> = hosts.into_iter().map(|host| resume(host, &roster, 1)).collect();

@@ -14,6 +14,8 @@ use tempfile::TempDir;
 
 pub const PORT: u16 = 17_400;
 pub const SECRET: &[u8] = b"the pool's secret";
+/// The one that is shipped. `make build/etcd` makes it.
+const ETCD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../build/etcd");
 const PATIENCE: Duration = Duration::from_secs(60);
 
 pub fn unique() -> u64 {
@@ -85,8 +87,12 @@ impl Host {
     }
 
     pub fn boot_with(self, secret: &[u8]) -> Machine {
+        self.boot_program(ETCD, secret)
+    }
+
+    pub fn boot_program(self, etcd: &str, secret: &[u8]) -> Machine {
         let backend = Backend::Seats {
-            etcd: "etcd".into(),
+            etcd: etcd.into(),
             dir: self.seat_dir(),
             listen: SocketAddr::new(self.ip.into(), PORT),
             advertise_host: self.ip.to_string(),

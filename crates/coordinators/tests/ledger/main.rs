@@ -5,3 +5,4 @@ mod cold_start;
 mod machine;
 mod other_stores;
 mod seats;
+mod skipped_events;

@@ -20,7 +20,7 @@ fn seat_and_replace(backend: &Backend) -> Vec<Machine> {
     machines
 }
 
-fn site_etcd(dir: &TempDir, ip: Ipv4Addr) -> (String, Process) {
+pub fn site_etcd(dir: &TempDir, ip: Ipv4Addr) -> (String, Process) {
     let url = format!("http://{ip}:{PORT}");
     let mut etcd = Command::new("etcd");
     etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
