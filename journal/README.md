@@ -19,6 +19,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Full disks](full-disks.md)
 - [Sender logs on disk, and senders that wait](log-on-disk.md)
 - [Coordinators](coordinators.md)
+- [Every coordinator answers, or is declared destroyed](no-old-disk-votes.md)
 - [Which etcd is shipped, and how entries are numbered](etcd-version.md)
 - [The archive](archive.md)
 - [Format numbers, and upgrades](formats.md)

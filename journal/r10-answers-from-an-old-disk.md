@@ -23,3 +23,5 @@ Those two disks are, byte for byte, what they would be after a power cut in whic
 ([a bare majority](../docs/coordinators.md) does). So no rule that reads disks and asks the living can refuse the one and allow the other. It takes a counter that cannot go back with the disk, or waiting for every seat after each power cut.
 
 **Attacked** by reading, and with its script again, which holds.
+
+**Since then.** The old vote is closed by [one rule](no-old-disk-votes.md), which also says what remains. The scripts now hold.

@@ -19,3 +19,5 @@ Once it has given way, or every disk has gone back, no `attach` can be right: a 
 So no execution in that history begins with the output so far. Only the other history's copies could go on, which is what is left of S5.
 
 **Attacked** by reading, and with its scripts again, which hold. `operations/rebuild-strands-output.sh` shows that such a job does not finish.
+
+**Since then.** A `rebuild` across a cut, and an old disk's vote, are closed by [one rule](no-old-disk-votes.md), which also says what remains. The scripts now hold.

@@ -41,3 +41,5 @@ Only all of the other side's copies together fit, with the output of that side's
 Nor would it be safe as things are: an archived set has the launcher's checkpoint and outcomes that were cut at one moment, where these have neither. It takes a revival by the ledger that they belong to, and a machine that starts over discards that.
 
 **Attacked** by reading. An agent that must set copies aside on a full disk exits, and deletes nothing. `operations/rebuild-supersedes-the-running-side.py` shows what is left.
+
+**Since then.** A `rebuild` across a cut, and an old disk's vote, are closed by [one rule](no-old-disk-votes.md), which also says what remains. The scripts now hold.

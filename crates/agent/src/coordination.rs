@@ -1,10 +1,11 @@
 //! This agent's dealings with the ledger: its seat, if the pool gives it one, and finding the pool when it has none.
 //! What to do is decided by [`Seating`].
 
-use holdfast_coordinators::{Backend, Event, Ledger, Seat};
+use holdfast_coordinators::{Backend, Event, Ledger, Seat, Wal};
 use holdfast_format::{from_stored, to_stored};
 use holdfast_net::AskError;
 use holdfast_protocol::pool::{Decree, MachineSpec};
+use holdfast_protocol::resumption::declaration;
 use holdfast_protocol::seating::{self, Finding, Seating};
 use holdfast_protocol::{Annals, Era, Lineage, Machine, MachineId, Millis, View};
 use holdfast_wire::{Response, Scout, Survey, random_id};
@@ -73,9 +74,11 @@ pub(crate) struct Coordination {
     opener: Opener,
     history: History,
     migration: Migration,
+    wal: Wal,
     scout: Scout,
     roster: (MachineId, Vec<MachineId>),
     complaint: String,
+    awaiting: String,
 }
 
 fn seat(spec: &MachineSpec) -> Seat {
@@ -116,17 +119,23 @@ impl Coordination {
         if store == seating::Store::Embedded {
             machine.expect_no_founder();
         }
+        let mut seating = Seating::new(store, machine, Ledger::has_seat_data(&opener.dir(era)), 0);
+        if config.trust_disks {
+            seating.trust_disks();
+        }
         // An earlier format's log is never opened.
         let none = Lineage::default();
         Coordination {
             ledger: opener.open(if migration::is_pending(machine) { &none } else { machine.lineage() }),
-            seating: Seating::new(store, machine, Ledger::has_seat_data(&opener.dir(era)), 0),
+            seating,
+            wal: Wal::default(),
             opener,
             history,
             migration: Migration::new(&data.path),
             scout: Scout::new(others, &config.secret, on_answer),
             roster: Default::default(),
             complaint: String::new(),
+            awaiting: String::new(),
         }
     }
 
@@ -147,6 +156,7 @@ impl Coordination {
                 self.seating.handle_serving(machine, serving, now);
             }
             Event::Trouble(trouble) => self.complain(trouble),
+            Event::Behind => self.seating.handle_behind(),
             Event::NoRoom => machine.handle_seat_without_room(),
         }
     }
@@ -208,9 +218,51 @@ impl Coordination {
     }
 
     /// What this agent tells one that has `known` decrees.
-    pub fn survey(&self, machine: &Machine, known: View, now: Millis) -> Survey {
-        let complaint = Some(self.complaint.clone()).filter(|complaint| !complaint.is_empty());
+    pub fn survey(&mut self, machine: &Machine, known: View, now: Millis) -> Survey {
+        self.read_log_end(machine, now);
+        let complaints = [&self.complaint, &self.awaiting].into_iter().filter(|it| !it.is_empty());
+        let complaint = complaints.cloned().reduce(|one, other| format!("{one}; {other}"));
         Survey { complaint, ..self.seating.survey(machine, known, now) }
+    }
+
+    fn read_log_end(&mut self, machine: &Machine, now: Millis) {
+        if machine.is_adrift(now) && !migration::is_pending(machine) {
+            self.seating.handle_log_end(self.wal.end(&self.opener.dir(self.seating.era())));
+        }
+    }
+
+    fn say_who_is_awaited(&mut self, machine: &Machine, now: Millis) {
+        let (members, awaited) = (&machine.pool().members, self.seating.awaited(machine, now));
+        if awaited.is_empty() {
+            return self.awaiting.clear();
+        }
+        let names = Vec::from_iter(awaited.iter().map(|id| members.name(*id))).join(", ");
+        let command = declaration(members, &awaited);
+        let awaiting = format!(
+            "the coordinators await {names}; start or reconnect those, or if they are gone for good, run `{command}`"
+        );
+        if awaiting != self.awaiting {
+            tracing::warn!("{awaiting}");
+            self.awaiting = awaiting;
+        }
+    }
+
+    pub fn handle_destroyed(&mut self, machines: Vec<MachineId>) -> Response {
+        self.seating.handle_destroyed(machines);
+        Response::Done
+    }
+
+    pub fn retire(&mut self, machine: &Machine, now: Millis) -> Response {
+        // An earlier format's seat never runs under this release, and its files are kept.
+        if migration::is_pending(machine) {
+            return Response::Done;
+        }
+        if let Err(why) = self.seating.retire(machine, now) {
+            return Response::Refused(why);
+        }
+        (self.ledger, self.roster) = (self.opener.open(machine.lineage()), Default::default());
+        self.ledger.forget_old_seat();
+        Response::Done
     }
 
     fn complain(&mut self, complaint: String) {
@@ -259,7 +311,9 @@ impl Coordination {
             return self.await_upgrade(machine, now);
         }
         self.follow_era(machine, now);
+        self.read_log_end(machine, now);
         let duties = self.seating.tend(machine, now, random_id);
+        self.say_who_is_awaited(machine, now);
         self.ledger.follow_from(duties.known);
         self.ledger.forget_before(machine.excerpt(0).0);
         self.follow_roster(machine);
@@ -299,7 +353,7 @@ impl Coordination {
         // The embedded store is also how an agent finds a local pool.
         let connects = matches!(self.opener.store, Store::Embedded(_));
         let seats = if connects { std::slice::from_ref(&me.id) } else { &members.seats[..] };
-        if (self.roster.0, &self.roster.1[..]) != (me.id, seats) && !seats.is_empty() {
+        if (self.roster.0, &self.roster.1[..]) != (me.id, seats) && !seats.is_empty() && !self.seating.is_retired() {
             self.roster = (me.id, seats.to_vec());
             self.ledger.set_roster(me.id.0, seats.iter().map(|id| seat(members.spec(*id).unwrap_or(me))).collect());
         }

@@ -307,6 +307,8 @@ impl Agent {
             Request::Survey { from } => Response::Survey(self.host.coordination.survey(&self.machine, from, now)),
             Request::Found => self.host.coordination.found(&mut self.machine, now),
             Request::Rebuild => self.host.coordination.rebuild(&mut self.machine, now),
+            Request::Destroyed(machines) => self.host.coordination.handle_destroyed(machines),
+            Request::Retire => self.host.coordination.retire(&self.machine, now),
             Request::Consult(address) => self.host.coordination.consult(&self.machine, address),
             Request::Vitals => Response::Vitals(vitals(&self.machine, &mut self.host, now)),
             Request::Upload(order) => {

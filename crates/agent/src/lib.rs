@@ -83,6 +83,10 @@ pub struct Config {
     pub patience: Option<Duration>,
     /// By default, [`holdfast_protocol::DECREES_KEPT`].
     pub decrees_kept: Option<usize>,
+    /// Let a restarted seat vote without having heard every other. A blackout then ends once most seats are back. It is
+    /// off since one old disk can then fork the cluster log; turn it on where no disk is ever restored from a backup or
+    /// a snapshot. See `journal/no-old-disk-votes.md`.
+    pub trust_disks: bool,
     /// Leave checkpoints unencrypted on the wire.
     pub plain_bulk: bool,
     /// By default, those that the agent may run on.

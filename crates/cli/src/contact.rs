@@ -180,7 +180,7 @@ impl Sight {
         if let Some(annals) = survey.annals().filter(|annals| annals.overtake(&self.lineage)) {
             (self.pool, self.lineage, self.history) = (Pool::clone(&annals.pool), annals.lineage, annals.recent);
         }
-        self.complaint = survey.complaint.map(|complaint| format!("{}: {complaint}", survey.name));
+        self.complaint = survey.complaint.map(|complaint| format!("{}: {complaint}", survey.respondent.name));
         match self.lineage.kinship(&survey.lineage) {
             Kinship::Agrees => self.in_touch = survey.in_touch,
             _ => return self.in_touch = false,
@@ -303,9 +303,9 @@ mod tests {
         let old = founded(Lineage::default(), 7 << 32);
         let (rebuilt, second) = (founded(old.clone(), 1), founded(Lineage::default(), 8 << 32));
         let answer = |lineage: &Lineage| {
-            let (name, lineage, decrees) = (String::new(), lineage.clone(), Vec::new());
+            let (respondent, lineage, decrees) = (Default::default(), lineage.clone(), Vec::new());
             Survey {
-                name,
+                respondent,
                 lineage,
                 from: 0,
                 decrees,

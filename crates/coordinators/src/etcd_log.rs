@@ -75,6 +75,9 @@ impl<'a> EtcdLog<'a> {
     pub async fn serve(self) -> Failure {
         let Err(failure) = self.try_serve().await;
         self.worker.set_serving(false);
+        if matches!(failure, Failure::Behind(_)) {
+            self.worker.is_behind();
+        }
         if matches!(failure, Failure::Behind(_) | Failure::Malformed | Failure::Unwritable(_) | Failure::Uncommitted) {
             self.worker.trouble(failure.to_string());
             sleep(PROBE_EVERY).await;

@@ -24,6 +24,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 
 pub use embedded::EmbeddedStore;
 use orders::{Orders, Origin};
+pub use seat::Wal;
 use worker::{Proposal, Worker};
 
 /// Appends that may wait for the worker. More are dropped, and their callers propose them again.
@@ -84,6 +85,8 @@ pub enum Event {
     Serving(bool),
     /// Something that an operator should read. The ledger keeps trying.
     Trouble(String),
+    /// The store has lost entries, and will never serve again. It is said again every second.
+    Behind,
     /// This agent's etcd waits for room on its disk. It is said again every half second.
     NoRoom,
 }

@@ -91,6 +91,10 @@ impl Worker {
         }
     }
 
+    pub fn is_behind(&self) {
+        (self.on_event)(Event::Behind);
+    }
+
     pub fn lacks_room(&self) {
         (self.on_event)(Event::NoRoom);
     }

@@ -16,6 +16,7 @@ pub mod manifest;
 pub mod marks;
 mod piggyback_cost;
 pub mod pool;
+pub mod resumption;
 pub mod seating;
 pub mod slack;
 pub mod survey;

@@ -1,7 +1,7 @@
 //! Which coordinators a machine follows, and when it may found, rebuild or restart them.
 //!
 //! A store cannot tell an old disk from a current one, or an emptied pool from a new one. So a seat is restarted only
-//! after its agent has asked around, its log is held against the most that the agent has heard of, and only an operator
+//! after its agent has heard all others (`resumption.rs`), its log is held against the most that the agent has heard of, and only an operator
 //! begins an era.
 
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use crate::lineage::Kinship;
 use crate::machine::{Machine, Standing};
 use crate::marks::mark;
 use crate::pool::Decree;
+use crate::resumption::{LogEnd, Respondent, Resumption, SeatState};
 use crate::survey::Survey;
 
 /// A machine restarts the seat on its disk after finding no living pool for this long. By then a living pool that it
@@ -20,6 +21,8 @@ const COLD_START_AFTER: Millis = 3_000;
 /// A search at random may miss the one witness that is on. So shortly before that it asks so many members at once.
 const SWEEP_AFTER: Millis = 2_200;
 const SWEEP_MAX: usize = 32;
+/// How often a seat without a majority asks all the others.
+const ASK_SEATS_EVERY: Millis = 500;
 /// How often a seat asks another machine whether the coordinators have been replaced.
 const PATROL_EVERY: Millis = 2_000;
 /// The machines that replaced coordinators gave up last are those that went on without them.
@@ -95,6 +98,12 @@ pub struct Seating {
     /// The `pool_seen_at` of the last sweep.
     swept_after: Option<Millis>,
     was_in_roster: bool,
+    resumption: Resumption,
+    next_asking: Millis,
+    log_end: Option<LogEnd>,
+    is_behind: bool,
+    is_retired: bool,
+    trusts_disks: bool,
 }
 
 impl Seating {
@@ -112,7 +121,75 @@ impl Seating {
             next_patrol: now,
             swept_after: None,
             was_in_roster: false,
+            resumption: Resumption::default(),
+            next_asking: now,
+            log_end: None,
+            is_behind: false,
+            is_retired: false,
+            trusts_disks: false,
         }
+    }
+
+    /// Takes the user's word that no disk ever goes back, so that a restarted seat waits for nobody.
+    pub fn trust_disks(&mut self) {
+        self.trusts_disks = true;
+    }
+
+    /// Where the seat's log on this disk ends, if there is one. Call it before a survey and before tending, while adrift.
+    pub fn handle_log_end(&mut self, end: Option<LogEnd>) {
+        self.log_end = end;
+    }
+
+    /// The store has failed an [`audit`].
+    pub fn handle_behind(&mut self) {
+        self.is_behind = true;
+    }
+
+    /// The user says that these machines will never return.
+    pub fn handle_destroyed(&mut self, machines: Vec<MachineId>) {
+        self.resumption.destroyed = machines;
+    }
+
+    /// Gives up this machine's part in coordinators that are about to be replaced, or says why not. The caller then
+    /// closes the ledger and wipes the seat, so that the old ones have no majority even if they never hear of the new.
+    pub fn retire(&mut self, machine: &Machine, now: Millis) -> Result<(), String> {
+        self.ensure_no_majority(machine, now)?;
+        (self.is_retired, self.has_old_seat, self.resumed) = (true, false, None);
+        Ok(())
+    }
+
+    /// Whether it has retired and heard of no majority since. Meanwhile it takes no seat.
+    pub fn is_retired(&self) -> bool {
+        self.is_retired
+    }
+
+    fn ensure_no_majority(&self, machine: &Machine, now: Millis) -> Result<(), String> {
+        if self.serving || !machine.is_adrift(now) {
+            return Err(format!("{} is in touch with a majority of the coordinators", machine.spec().name));
+        }
+        Ok(())
+    }
+
+    fn note_majority(&mut self, now: Millis) {
+        (self.pool_seen_at, self.resumption) = (now, Resumption::default());
+        (self.is_behind, self.is_retired) = (false, false);
+    }
+
+    fn respondent(&self, machine: &Machine) -> Respondent {
+        let seat = match self.log_end {
+            _ if self.is_behind => SeatState::Behind,
+            _ if self.store == Store::Site => SeatState::Site,
+            Some(end) => SeatState::Log { end, runs: !self.has_old_seat || self.resumed.is_some() },
+            None => SeatState::Empty,
+        };
+        let spec = machine.spec();
+        Respondent { disk: spec.disk, name: spec.name.clone(), address: spec.address.clone(), seat }
+    }
+
+    /// The seats that this one has not heard since the majority was lost.
+    pub fn awaited(&self, machine: &Machine, now: Millis) -> Vec<MachineId> {
+        let has_asked = self.log_end.is_some() && !self.sees_pool(now);
+        if has_asked { self.resumption.awaited(&machine.pool().members) } else { Vec::new() }
     }
 
     /// The era whose ledger is to be open.
@@ -140,7 +217,7 @@ impl Seating {
     pub fn survey(&self, machine: &Machine, known: View, now: Millis) -> Survey {
         let (from, decrees) = machine.excerpt(known);
         Survey {
-            name: machine.spec().name.clone(),
+            respondent: self.respondent(machine),
             lineage: machine.applied_lineage(),
             from,
             decrees: decrees.to_vec(),
@@ -164,7 +241,21 @@ impl Seating {
 
     /// Gives `machine` the decrees in an answer, if they continue its own.
     pub fn handle_survey(&mut self, machine: &mut Machine, survey: Survey, now: Millis) -> Finding {
-        let (era, name) = (survey.lineage.era(), survey.name);
+        let (era, respondent) = (survey.lineage.era(), survey.respondent.clone());
+        let (length, in_touch) = (survey.lineage.length(), survey.in_touch);
+        let finding = self.compare(machine, survey, now);
+        let is_ours = era == self.era && matches!(finding, Finding::Nothing | Finding::KnowsLess);
+        if !is_ours {
+            self.resumption.hear(Respondent { seat: SeatState::Empty, ..respondent }, now);
+        } else if length <= machine.pool().view && (!in_touch || finding == Finding::KnowsLess) {
+            // Otherwise it has decrees that may name other seats, or its log is still growing.
+            self.resumption.hear(respondent, now);
+        }
+        finding
+    }
+
+    fn compare(&mut self, machine: &mut Machine, survey: Survey, now: Millis) -> Finding {
+        let (era, name) = (survey.lineage.era(), survey.respondent.name);
         if self.has_outlived(era) {
             return Finding::Nothing;
         }
@@ -188,7 +279,7 @@ impl Seating {
                 return Finding::KnowsLess;
             }
             Kinship::Agrees if survey.in_touch => {
-                self.pool_seen_at = now;
+                self.note_majority(now);
                 return Finding::Nothing;
             }
             Kinship::Agrees | Kinship::Outdated
@@ -228,9 +319,7 @@ impl Seating {
         if machine.lineage().length() == 0 {
             return Err(format!("{name} is in no pool"));
         }
-        if self.serving || !machine.is_adrift(now) {
-            return Err(format!("{name} is in touch with a majority of the coordinators"));
-        }
+        self.ensure_no_majority(machine, now)?;
         // The founder must know its own id, and the log must be whole.
         if machine.lineage().length() > machine.pool().view || machine.standing() == Standing::Left {
             return Err(format!("the pool has just changed for {name}; try again"));
@@ -250,7 +339,11 @@ impl Seating {
         if machine.lineage().era() == self.era {
             return false;
         }
-        *self = Seating { floor: self.floor, ..Seating::new(self.store, machine, false, now) };
+        *self = Seating {
+            floor: self.floor,
+            trusts_disks: self.trusts_disks,
+            ..Seating::new(self.store, machine, false, now)
+        };
         machine.handle_serving(false, now);
         true
     }
@@ -265,28 +358,16 @@ impl Seating {
             (duties.forget_old_seat, self.resumed) = (self.resumed.is_some(), None);
         }
         if self.serving {
-            self.pool_seen_at = now;
+            self.note_majority(now);
             if now >= self.next_patrol && self.era.number > 0 {
                 self.next_patrol = now + PATROL_EVERY;
                 duties.visit.extend(patrol(machine, random()));
                 duties.search = duties.visit.is_empty();
             }
         } else if is_adrift {
-            duties.search = true;
-            // A site's store needs no disk of ours, so any machine can stand in for the seats.
-            let can_serve = self.has_old_seat || self.store == Store::Site && self.era.number > 0;
-            let may_resume = can_serve && self.resumed.is_none() && !duties.forget_old_seat;
-            if may_resume && now >= self.pool_seen_at + SWEEP_AFTER && self.swept_after != Some(self.pool_seen_at) {
-                self.swept_after = Some(self.pool_seen_at);
-                let ring = pool.members.live.range(me..).chain(pool.members.live.range(..me));
-                duties.visit.extend(ring.map(|(id, _)| *id).filter(|id| *id != me).take(SWEEP_MAX));
-            }
-            if may_resume && now >= self.pool_seen_at + COLD_START_AFTER {
-                mark("the ledger is resumed");
-                (self.resumed, duties.resume) = (Some(pool.view), true);
-            }
+            self.seek_majority(machine, now, &mut duties);
         } else {
-            self.pool_seen_at = now;
+            self.note_majority(now);
             // Nobody tells a machine that it has left, since it is then no member.
             duties.search = pool.members.live.get(&me).is_some_and(|member| member.draining) && pool.is_idle(me);
         }
@@ -296,6 +377,33 @@ impl Seating {
             (self.has_old_seat, self.resumed, duties.forget_old_seat) = (false, None, true);
         }
         duties
+    }
+
+    fn seek_majority(&mut self, machine: &Machine, now: Millis, duties: &mut Duties) {
+        let (pool, me) = (machine.pool(), machine.spec().id);
+        duties.search = true;
+        // A site's store needs no disk of ours, so any machine can stand in for the seats.
+        let can_serve = self.has_old_seat || self.store == Store::Site && self.era.number > 0;
+        let may_resume = can_serve && self.resumed.is_none() && !duties.forget_old_seat && !self.is_retired;
+        if may_resume && now >= self.pool_seen_at + SWEEP_AFTER && self.swept_after != Some(self.pool_seen_at) {
+            self.swept_after = Some(self.pool_seen_at);
+            let ring = pool.members.live.range(me..).chain(pool.members.live.range(..me));
+            duties.visit.extend(ring.map(|(id, _)| *id).filter(|id| *id != me).take(SWEEP_MAX));
+        }
+        if self.log_end.is_some() && now >= self.next_asking {
+            self.next_asking = now + ASK_SEATS_EVERY;
+            let is_other = |id: &MachineId| pool.members.live[id].spec.address != machine.spec().address;
+            duties.visit.extend(pool.members.judges().filter(is_other));
+        }
+        self.resumption.hear(self.respondent(machine), now);
+        let needs_nobody = self.trusts_disks || self.store == Store::Site;
+        if may_resume
+            && !self.sees_pool(now)
+            && (needs_nobody || self.resumption.is_turn_of(machine.spec().disk, &pool.members, now))
+        {
+            mark("the ledger is resumed");
+            (self.resumed, duties.resume) = (Some(pool.view), true);
+        }
     }
 }
 

@@ -7,12 +7,13 @@ use crate::annals::Annals;
 use crate::ids::{DiskId, View};
 use crate::lineage::Lineage;
 use crate::pool::{Decree, Pool};
+use crate::resumption::Respondent;
 
 /// One agent's knowledge.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Survey {
-    /// The machine's.
-    pub name: String,
+    /// The machine, and its seat.
+    pub respondent: Respondent,
     /// Which ledger it follows, up to the end of `decrees`.
     pub lineage: Lineage,
     /// The index of the first of `decrees`.
@@ -69,11 +70,11 @@ mod tests {
     fn answer(address: &str, known: usize) -> Answer {
         let (decrees, mut lineage) = (vec![Decree::Lost(MachineId(1)); known], Lineage::default());
         decrees.iter().for_each(|decree| lineage.push(decree));
-        let (name, in_touch, serving) = (address.into(), false, false);
+        let (respondent, in_touch, serving) = (Respondent::default(), false, false);
         (
             address.into(),
             Survey {
-                name,
+                respondent,
                 lineage,
                 from: 0,
                 decrees,

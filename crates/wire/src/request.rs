@@ -21,6 +21,10 @@ pub enum Request {
     Found,
     /// Begin new coordinators here with all that this agent knows, unless it is in touch with a majority of the old.
     Rebuild,
+    /// The user says that these machines will never return, so a restarted seat need not wait for them.
+    Destroyed(Vec<holdfast_protocol::MachineId>),
+    /// Never vote again among the present coordinators, unless in touch with a majority of them.
+    Retire,
     /// Put this to the coordinators, once. Survey to see whether it took effect.
     Propose(Decree),
     /// How the machine is doing.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug L114.
-"""The user rebuilds on the far side of a cut, while the old coordinators run the job on with its launcher. The cut heals, and
+"""On the far side of a cut the user declares the coordinators destroyed, while they run the job on with its launcher. The cut heals, and
 the job is cancelled from a computer without its records. The old side must be fenced: its launcher ends, and the pool is one."""
 import subprocess
 import sys
@@ -16,7 +16,7 @@ def scenario(pool):
     far = sorted(set(pool.alive) - {machine for machine, _ in job.places().values()})[0]
     pool.split_off([far])
     need("the far side to miss its majority", lambda: '"majority":false' in pool.ask_on(far, "status", "--json").stdout)
-    need("the rebuilding", lambda: pool.ask_on(far, "rebuild").returncode == 0)
+    need("the rebuilding", lambda: pool.ask_on(far, "rebuild", "--destroyed", ",".join(set(pool.alive) - {far})).returncode == 0)
     if not job.moves(30):
         raise Missed("the launcher's side does not run the job")
     pool.heal(far)

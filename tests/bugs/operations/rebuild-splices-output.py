@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug R6.
-"""A `rebuild` on the far side of a cut, and then the `attach` that the launcher advises. The job may stop or pause,
-but it must not end with code 0 and output that no execution could give. With the argument `finish` it must end with 0."""
+"""A false `rebuild --destroyed` on the far side of a cut, and then the `attach` that the launcher advises. The job may stop or pause,
+but it must not end with code 0 and output that no execution could give. With the argument `finish` nothing is declared, and it must end with 0."""
 import itertools
 import sys
 import time
@@ -25,17 +25,18 @@ def scenario(pool):
     pool.split_off(far)
     need("the far side to miss its majority", lambda: '"majority":false' in pool.ask_on(min(far), "status", "--json").stdout)
     time.sleep(2)
-    rebuilt = pool.ask_on(min(far), "rebuild")
+    declaration = [] if "finish" in sys.argv else ["--destroyed", ",".join(seats - far)]
+    rebuilt = pool.ask_on(min(far), "rebuild", *declaration)
     note(rebuilt.stderr.strip())
-    if rebuilt.returncode != 0:
-        return True, "the rebuilding was refused"
+    if declaration and rebuilt.returncode != 0:
+        raise Missed("the rebuilding was refused")
     time.sleep(3)
     if first.code() is not None or not first.moves(10):
         raise Missed("the launcher's side does not run the job")
     for name in far:
         pool.heal(name)
     last, text = first, ""
-    if first.wait(60) == 75:
+    if first.wait(60 if declaration else 200) == 75:
         note(f"after {first.lines()} lines the launcher says:", first.said(1))
         last, text = pool.attach("1"), first.text()
         last.wait(60)

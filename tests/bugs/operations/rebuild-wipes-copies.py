@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S5.
-"""Three machines, with three seats and all copies of some ranks, are cut off together. The user rebuilds, and the job then
+"""Three machines, with three seats and all copies of some ranks, are cut off together. The user declares them destroyed, and the job then
 asks for those machines. They come back unharmed, so the job must be able to go on.
 
 With the argument `control` nobody rebuilds. With `chain` the output depends on outcomes."""
@@ -27,7 +27,9 @@ def scenario(pool):
     pool.split_off(far)
     need("the launcher to miss the majority", lambda: any("majority" in e["reason"] for e in job.events("paused")))
     if "control" not in sys.argv:
-        note(pool.ask("rebuild").stderr.strip())
+        rebuilt = pool.ask("rebuild", "--destroyed", ",".join(far))
+        if rebuilt.returncode != 0:
+            raise Missed(rebuilt.stderr)
         time.sleep(3)
         note(pool.job())
     for name in far:

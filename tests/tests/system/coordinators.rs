@@ -94,6 +94,14 @@ fn runs_etcd(pool: &Pool, machine: &str) -> bool {
     pool.host(machine).processes().iter().any(|process| process.name == "etcd")
 }
 
+/// Waits until the machine's copy of the ledger names these seats.
+fn until_stored(pool: &Pool, machine: &str, seats: &[String]) {
+    wait::until("the ledger to reach the disk", || {
+        let history = fs::read(pool.disk(machine).join("history")).unwrap_or_default();
+        seats.iter().all(|seat| String::from_utf8_lossy(&history).contains(&address_of(seat).to_string()))
+    });
+}
+
 fn until_paused(trial: &mut Trial) {
     trial.job.until_events("it paused", |history| history.pause().is_some_and(|why| why.contains("majority")));
 }
@@ -156,9 +164,28 @@ fn newcomers_take_over_a_ledger_that_has_been_trimmed_and_restart_it_after_a_pow
 }
 
 #[test]
-fn a_bare_majority_of_seats_restarts_the_pool_and_the_rest_are_given_up() {
+fn after_a_blackout_the_seats_name_those_that_they_await_and_resume_once_those_are_declared_destroyed() {
     let lane = Lane::take();
-    let mut pool = small_pool(&lane, 9);
+    let mut pool = small_pool(&lane, 5);
+    let seats = until_whole(&pool);
+    seats.iter().for_each(|seat| until_stored(&pool, seat, &seats));
+    pool.power_off(&names(&seats));
+    seats[2..].iter().for_each(|seat| pool.power_on(seat));
+    let declaration = format!("--destroyed {}", seats[..2].join(","));
+    wait::until("status to say whom it awaits", || pool.holdfast("status", "").finish().stderr.contains(&declaration));
+    assert!(!seats[2..].iter().any(|seat| runs_etcd(&pool, seat)));
+    let outcome = pool.holdfast("rebuild", &declaration).finish().succeeded();
+    assert!(outcome.stderr.contains("have resumed"), "{}", outcome.stderr);
+    until_whole(&pool);
+    assert_works(&lane, &pool);
+}
+
+#[test]
+fn with_trusted_disks_a_bare_majority_of_seats_restarts_the_pool_and_the_rest_are_given_up() {
+    let lane = Lane::take();
+    let mut trusting = trial::hardware(&lane, SLOTS);
+    trusting.agent_options += " --trust-disks";
+    let mut pool = trial::pool(&lane, 9, trusting);
     let (seats, machines) = (until_whole(&pool), pool.machines());
     pool.power_off(&names(&machines));
     seats[2..].iter().for_each(|seat| pool.power_on(seat));
@@ -171,10 +198,7 @@ fn a_lone_machine_that_has_not_caught_up_says_so_with_its_exit_code() {
     let lane = Lane::take();
     let mut pool = small_pool(&lane, 3);
     let seats = until_whole(&pool);
-    wait::until("the ledger to reach the disk", || {
-        let history = fs::read(pool.disk(&seats[0]).join("history")).unwrap_or_default();
-        seats.iter().all(|seat| String::from_utf8_lossy(&history).contains(&address_of(seat).to_string()))
-    });
+    until_stored(&pool, &seats[0], &seats);
     pool.power_off(&names(&seats));
     pool.power_on(&seats[0]);
     let answer = wait::within(wait::PATIENCE, "the agent to answer", || {
@@ -311,7 +335,7 @@ fn with_most_seats_gone_for_good_one_command_lets_the_job_go_on() {
     let doomed = expendable_majority(&mut trial);
     trial.pool.destroy(&names(&doomed));
     until_paused(&mut trial);
-    let outcome = trial.pool.holdfast("rebuild", "").finish().succeeded();
+    let outcome = trial.pool.holdfast("rebuild", &format!("--destroyed {}", doomed.join(","))).finish().succeeded();
     assert!(outcome.stderr.contains("era 2"), "{}", outcome.stderr);
     trial.job.until_recovered_from(&names(&doomed));
     trial.assert_survivors_kept_their_processes();
@@ -324,7 +348,7 @@ fn an_old_majority_that_wakes_after_a_rebuilding_is_fenced_and_joins_as_newcomer
     let sleepers = expendable_majority(&mut trial);
     sleepers.iter().for_each(|machine| trial.pool.freeze(machine));
     until_paused(&mut trial);
-    trial.pool.holdfast("rebuild", "").finish().succeeded();
+    trial.pool.holdfast("rebuild", &format!("--destroyed {}", sleepers.join(","))).finish().succeeded();
     trial.job.until_recovered_from(&names(&sleepers));
 
     // They wake among themselves, give up all the others and so write a history of their own.

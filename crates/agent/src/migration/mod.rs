@@ -88,7 +88,7 @@ impl Migration {
         let (ours, theirs) = (machine.lineage(), &survey.lineage);
         let knows_no_more = (theirs.era(), theirs.length()) <= (ours.era(), ours.length());
         if is_pending(machine) && theirs.era().pool == ours.era().pool && knows_no_more {
-            self.upgraded.extend([address.into(), survey.name.clone()]);
+            self.upgraded.extend([address.into(), survey.respondent.name.clone()]);
         }
     }
 

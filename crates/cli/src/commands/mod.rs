@@ -67,7 +67,7 @@ pub enum Command {
     Init(init::Init),
     #[command(after_help = "Example:\n  holdfast drain --pool a:7400 m7 m8")]
     Drain(drain::Drain),
-    #[command(after_help = "Example:\n  holdfast rebuild --pool a:7400,b:7400")]
+    #[command(after_help = "Example:\n  holdfast rebuild --destroyed c,d,e --pool a:7400,b:7400")]
     Rebuild(rebuild::Rebuild),
     /// Print a script that completes this command in a shell
     #[command(

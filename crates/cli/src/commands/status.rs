@@ -28,8 +28,7 @@ impl Status {
         }
         print(if self.json { serde_json::to_string(&overview)? } else { overview.text() });
         if !sight.in_touch {
-            let advice =
-                "jobs resume when most coordinators are back; if those are gone for good, try `holdfast rebuild`";
+            let advice = "jobs resume when the coordinators are back; if some are gone for good, `holdfast rebuild` says what to do";
             say(sight.complaint.as_deref().unwrap_or(advice));
         }
         sight.ensure_caught_up()

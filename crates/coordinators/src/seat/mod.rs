@@ -12,6 +12,7 @@ mod plan;
 mod process;
 mod steward;
 mod tempo;
+mod wal;
 
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
@@ -32,6 +33,7 @@ use process::{Boot, Etcd, Exit};
 pub(crate) use process::{Settings, has_data, wipe};
 use steward::Steward;
 use tempo::Tempo;
+pub use wal::Wal;
 
 const PREFIX: &str = "holdfast";
 /// Between looks while the seats are changing. The pause grows if that goes on for long.

@@ -12,6 +12,7 @@ use super::address::Address;
 use super::credentials::Credentials;
 use super::log_lines;
 use super::tempo::Tempo;
+use super::wal;
 use crate::batch::ENTRY_BYTES_MAX;
 
 /// etcd's clock ticks at this rate even when nothing happens, so it sets the idle cost.
@@ -175,14 +176,14 @@ fn arguments(settings: &Settings, boot: &Boot, tempo: Tempo) -> Vec<String> {
 
 /// Whether etcd got far enough in `dir` to have taken part in a cluster.
 pub(crate) fn has_data(dir: &Path) -> bool {
-    dir.join("data/member/wal").is_dir()
+    dir.join(wal::FOLDER).is_dir()
 }
 
 /// Removes the seat's state and keys. Its log stays for the operator.
 pub(crate) fn wipe(dir: &Path) {
     // The rename is atomic, so a power cut cannot leave half a member to be resumed.
     let _ = fs::remove_dir_all(dir.join("wiped"));
-    let _ = fs::rename(dir.join("data"), dir.join("wiped"));
+    let _ = fs::rename(dir.join("data"), dir.join("wiped")).and_then(|()| File::open(dir)?.sync_all());
     let _ = fs::remove_dir_all(dir.join("wiped"));
     let _ = fs::remove_dir_all(dir.join("tls"));
 }

@@ -1,6 +1,6 @@
 //! The majority has gone, and comes back or does not.
 
-use holdfast_coordinators::{Event, Ledger, Seat};
+use holdfast_coordinators::{Event, Ledger, Seat, Wal};
 
 use crate::machine::*;
 
@@ -49,6 +49,18 @@ fn seats_that_the_systems_older_etcd_wrote_go_on_under_the_one_that_is_shipped()
     let machines: Vec<_> = hosts.into_iter().map(|host| resume(host, &roster, log.len())).collect();
     assert_one_log(&machines);
     assert!(machines[0].log().starts_with(&log));
+}
+
+#[test]
+fn the_end_of_the_log_is_read_from_the_disk_as_etcd_itself_gives_it() {
+    let machine = pool(1).remove(0);
+    let (mut wal, dir) = (Wal::default(), machine.host.seat_dir());
+    for length in 1..=8 {
+        machine.commit(&"x".repeat(length));
+        wait_until("both agree", || wal.end(&dir).map(|end| (end.term, end.index)) == Some(machine.term_and_index()));
+    }
+    machine.power_off().erase();
+    wait_until("there is no log", || wal.end(&dir).is_none());
 }
 
 #[test]

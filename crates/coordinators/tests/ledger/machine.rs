@@ -228,6 +228,11 @@ impl Machine {
         self.table("endpoint status")[0][1].clone()
     }
 
+    pub fn term_and_index(&self) -> (u64, u64) {
+        let status = &self.table("endpoint status")[0];
+        (status[6].parse().unwrap(), status[7].parse().unwrap())
+    }
+
     pub fn member_ids(&self) -> Vec<String> {
         self.table("member list").into_iter().map(|row| row[0].clone()).collect()
     }

@@ -62,7 +62,9 @@ impl World<'_> {
                 // Any seat may be elected whose log is as long as those of a majority.
                 let mut logs: Vec<_> = seats.iter().map(|it| self.sites[*it].disk.old_log.unwrap_or(whole)).collect();
                 logs.sort();
-                logs[self.rng.usize(self.ledger.voters.len() / 2..logs.len())]
+                let elected = logs[self.rng.usize(self.ledger.voters.len() / 2..logs.len())];
+                self.check_election(seats, elected);
+                elected
             }
         };
         let objects = seats.iter().any(|seat| audit(length, self.office(*seat).0.known).is_err());
@@ -77,6 +79,21 @@ impl World<'_> {
             (true, true) => {}
         }
         !objects
+    }
+
+    /// No seat that the electors know of, on or off, may have a longer log than the one that they have elected.
+    fn check_election(&mut self, electors: &[SiteId], elected: View) {
+        let is_known = |voter: SiteId, elector: &SiteId| {
+            self.machine(*elector).pool().members.seats.iter().any(|seat| self.directory[seat] == voter)
+        };
+        let is_outvoted =
+            |voter: &&SiteId| self.log_of(**voter) > Some(elected) && electors.iter().all(|it| is_known(**voter, it));
+        if let Some(voter) = self.ledger.voters.iter().find(is_outvoted) {
+            self.violate(
+                Promise::Returned,
+                format!("old disks elect a log of {elected} decrees, though seat {voter} has more"),
+            );
+        }
     }
 
     /// That is excused only if every witness is old too, or comes late.

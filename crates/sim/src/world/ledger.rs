@@ -36,6 +36,8 @@ pub(super) struct Ledger {
     election_called: bool,
     pub majority_at: Millis,
     pub doubt: Doubt,
+    /// When the operator last began a `holdfast rebuild`.
+    pub declared_at: Millis,
     /// Until when a site's etcd does not answer.
     pub out_until: Millis,
     /// When machines were declared lost; and when they died, if that was earlier.

@@ -1,6 +1,7 @@
 //! `holdfast init` and `holdfast rebuild`, in scenarios that have a store.
 
 use holdfast_protocol::pool::Decree;
+use holdfast_protocol::resumption::{could_resume, silent};
 use holdfast_protocol::seating::Store;
 use holdfast_protocol::survey::{Answer, choose_founder, choose_rebuilder};
 use holdfast_protocol::{Millis, View};
@@ -11,6 +12,8 @@ use crate::check::Promise;
 
 /// The operator acts when there has been no majority for this long, and jobs must have paused.
 const NOTICES_AFTER: Millis = 17_000;
+/// So long does the command wait for seats that have their logs.
+const RESUMES_WITHIN: Millis = 9_000;
 
 impl World<'_> {
     fn survey_all(&mut self) -> Vec<Answer> {
@@ -67,6 +70,9 @@ impl World<'_> {
         }
         let (answers, random) = (self.survey_all(), self.rng.u64(..));
         let Some(site) = choose_rebuilder(&answers).ok().flatten().map(site_of) else { return };
+        if self.declare_destroyed(site, &answers) {
+            return;
+        }
         let (office, machine, now) = self.office(site);
         let Ok(founding) = office.seating.rebuild(machine, random, now) else { return };
         let length = machine.lineage().length();
@@ -88,6 +94,23 @@ impl World<'_> {
         };
         self.mark(site, name);
         self.begin_era(site, founding);
+    }
+
+    /// Names the seats that `site` knows of and that do not answer. True while the others may yet resume.
+    fn declare_destroyed(&mut self, site: SiteId, answers: &[Answer]) -> bool {
+        let (members, heard) = (&self.machine(site).pool().members, answers.iter().map(|(_, it)| &it.respondent));
+        let (destroyed, could_resume) = (silent(members, heard.clone()), could_resume(members, heard));
+        if !could_resume || self.ledger.doubt == Doubt::Behind {
+            return false;
+        }
+        if self.ledger.declared_at <= self.ledger.majority_at {
+            self.ledger.declared_at = self.now;
+            self.mark(site, "the operator lets the seats resume without the destroyed");
+        }
+        for other in self.running_machines() {
+            self.office(other).0.seating.handle_destroyed(destroyed.clone());
+        }
+        self.now < self.ledger.declared_at + RESUMES_WITHIN
     }
 
     /// A run ends unjudged only if the decrees are really gone, and not if an agent has merely forgotten them.

@@ -1,5 +1,6 @@
 //! Drives each agent's [`Seating`] as a real agent does, in scenarios that have a store.
 
+use holdfast_protocol::resumption::LogEnd;
 use holdfast_protocol::seating::{Finding, Seating, Store};
 use holdfast_protocol::survey::Survey;
 use holdfast_protocol::{Machine, Millis, View};
@@ -32,11 +33,20 @@ impl World<'_> {
     }
 
     pub(super) fn office(&mut self, site: SiteId) -> (&mut Office, &mut Machine, Millis) {
-        let (now, place) = (self.clock(site), &mut self.sites[site]);
+        let (now, log, place) = (self.clock(site), self.log_of(site), &mut self.sites[site]);
         match (&mut place.office, &mut place.node) {
-            (Some(office), Some(Node { role: Role::Agent(machine), .. })) => (office, machine, now),
+            (Some(office), Some(Node { role: Role::Agent(machine), .. })) => {
+                office.seating.handle_log_end(log.map(|index| LogEnd { term: 1, index }));
+                (office, machine, now)
+            }
             _ => unreachable!("only running agents have one"),
         }
+    }
+
+    /// The length of the seat's log on that disk.
+    pub(super) fn log_of(&self, site: SiteId) -> Option<View> {
+        let disk = &self.sites[site].disk;
+        disk.has_seat.then(|| disk.old_log.unwrap_or(self.ledger.decrees.len() as View))
     }
 
     pub(super) fn open_office(&mut self, site: SiteId, machine: &mut Machine) {

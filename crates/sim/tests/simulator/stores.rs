@@ -34,6 +34,22 @@ fn a_witness_that_old_seats_have_never_heard_of_stops_them() {
 }
 
 #[test]
+fn old_disks_that_boot_first_do_not_outvote_a_seat_that_boots_late() {
+    assert_mostly(&["a restarted seat awaits another", "a cold start finds the ledger whole"], |seed| {
+        pool(seed, 5, Store::Seats).with(At(5_900), ColdStart { old_seats: 60, old_others: 0, lasting: 10_000 })
+    });
+}
+
+#[test]
+fn a_blackout_that_destroys_a_seat_ends_on_the_operators_word() {
+    assert_mostly(&["the operator lets the seats resume without the destroyed", "the ledger is resumed"], |seed| {
+        let mut scenario = pool(seed, 5, Store::Seats).with(At(5_000), Burst(vec![Destroy(Any(0)), PowerCut(100)]));
+        scenario.jobs[0].min_machines = 4;
+        scenario
+    });
+}
+
+#[test]
 fn emptied_machines_that_know_only_each_other_are_found_by_a_survivor() {
     for store in [Store::Seats, Store::Site] {
         assert_mostly(&["a witness makes itself known"], |seed| {

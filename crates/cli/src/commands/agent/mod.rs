@@ -67,6 +67,9 @@ pub struct Agent {
     /// How many of the ledger's last entries to remember; a machine that misses more goes on as if restarted
     #[arg(long, value_name = "N", default_value_t = DECREES_KEPT, value_parser = RangedU64ValueParser::<usize>::new().range(8..1 << 32))]
     keep_decrees: usize,
+    /// Vouch that no --data-dir ever goes back to an earlier state; most coordinators then end a blackout, without the rest
+    #[arg(long)]
+    trust_disks: bool,
     /// Do not encrypt checkpoints on the wire; for a trusted network
     #[arg(long)]
     plain_bulk: bool,
@@ -127,6 +130,7 @@ impl Agent {
             log_budget: self.log_budget,
             patience: self.patience,
             decrees_kept: Some(self.keep_decrees),
+            trust_disks: self.trust_disks,
             plain_bulk: self.plain_bulk,
             cores: self.cores,
             memory: self.memory,

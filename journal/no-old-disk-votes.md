@@ -1,0 +1,63 @@
+# The cluster log never forks: every coordinator answers, or is declared destroyed (R10, S5, R6)
+
+**The problem.** Three open bugs had one cause: some machines went on while others, unheard, knew more.
+An old disk made a majority with a seat that had been off ([R10](r10-answers-from-an-old-disk.md)). And `rebuild` on the far side of a cut superseded
+the side that ran the job ([S5](s5-copies-of-another-history.md), [R6](r6-spliced-output.md)).
+
+**The rule** (`protocol/src/resumption.rs`). Once no majority lives, a restarted seat votes, and `rebuild` acts, only when every seat has answered or the user has declared it destroyed.
+An answer brings that seat's decrees, which may name further seats to wait for. Seats that were only paused or cut off keep their votes, as before.
+
+## Why no fewer will do
+
+Take seats A to E, and two runs.
+
+1. All five lose power at time t. A is destroyed. B to E return with their own disks.
+2. D and E lose power at t. A, B and C are a majority and must go on: they save a checkpoint and publish output. Then they lose power.
+   B and C return with their disks of time t, D and E with their own, and A is slow to boot.
+
+B to E have the same bytes and hear the same in both. Whatever they do in the first they do in the second, where going on forks the log, although a sound disk has it all.
+So no rule both ends the first by itself and is safe in the second. With three seats it takes one old disk. If D and E were cut off instead, and never restarted, the same holds:
+so the rule covers every restart without a majority, and not only a total outage.
+
+| Considered | Why not |
+| --- | --- |
+| Skipping all terms in which an old disk may have voted | It stops a second vote, but run 2 has none. What is forgotten there is entries. |
+| Four of five vouch for each other | Safe against one old disk, and forks in run 2. Disks tend to go back together, from one backup. |
+| Entering a decree only on all seats | No seat could be lost. Striking D and E off first is itself what B and C forget. |
+| A counter outside the disk | `/run` does not outlast a blackout. A TPM or a cloud's store is not everywhere; a site's etcd already is that choice. |
+
+The old behaviour is kept as `agent --trust-disks`, for sites where run 2 cannot happen.
+
+## Hearing everybody is not enough
+
+The first design only waited. But with all three back, the old disk and the seat that was off can still elect one of themselves, and overwrite the third's log.
+The audit would notice only if the third's copy of the ledger had the entry, and that is written a second late.
+
+So each answer says where the seat's Raft log ends, read from etcd's write-ahead log (`coordinators/src/seat/wal.rs`). Seats with the longest start at once. Of the others at most a minority runs,
+counting first those that never stopped. Every majority then has a longest log in it, and Raft elects nobody whose log is shorter than a voter's.
+The rest join as learners. They start 2 s apart, longest first, and only while there is no majority. That also covers the moments in which etcd has fewer voters than the ledger has seats,
+though there only by timing, with the audit behind it. A unit test tries every case of up to five seats and three lengths.
+
+Keeping the shorter logs from standing for election, by a long timeout, was dropped: etcd reads that only at its start, so seats that never stopped would have to be restarted.
+
+## `rebuild`
+
+To ask that most seats be declared is too little and too much: an undeclared silent one may have the last entries, and a blackout that destroys one seat needs a way on too.
+So it asks for exactly the silent ones. If most still have logs, they resume in the same era, which keeps the last second's entries.
+Otherwise every agent that answered wipes its seat before the new era is founded. Each old seat is then wiped or declared, so the old era has no majority even if it never hears of the new.
+
+## What is left, and why no system could do better
+
+- **Every disk that had an entry goes back,** or every seat of some earlier time returns to that time while the later ones are unheard. Those seats are then, byte for byte, a whole pool after a blackout at that time, which must resume.
+- **A false declaration.** To the machines that answer, a destroyed majority and one behind a cut look alike; that is why the user is asked. To that majority, the rest look lost, and it must go on.
+  Both then run. Output that one side has published from a clock reading cannot be recalled, nor continued by the other. When they meet, the old side ends its ranks.
+
+## Cost
+
+A blackout, or a restart of most seats, in which one seat is destroyed now waits for the user. So does one with a dead link between two of three seats, since surveys are not relayed.
+A running pool pays nothing. Without a majority each seat asks the others twice a second.
+
+## Tests
+
+The simulator's `check_election` objects if a log is elected while a known seat has a longer one, on or off. Such runs used to end unjudged, as "the witness comes late".
+On real processes: `tests/bugs/run.py R10 S5 R6 L114`, and `after_a_blackout_the_seats_name_…`.
