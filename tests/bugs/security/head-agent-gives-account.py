@@ -14,7 +14,7 @@ def test(lab):
     there = dict(uid=uid, cwd=home, env={"HOME": str(home)})
     for name in ("m1", "m2"):
         need("has left" in lab.run("drain", *pool, name, **there), "a machine did not drain")
-    job = lab.start("run", *pool, "-n", 1, "--allow-read", lab.key.parent, "--allow-write", lab.profile, lab.probe,
+    job = lab.start("run", *pool, "-n", 1, "--allow-write", home, "--allow-read", lab.key.parent, "--allow-write", lab.profile, lab.probe,
                     "child", f"cat {lab.key}; echo changed >> {lab.profile}", **there)
     until(lambda: job.poll() is not None, 15)
     return (["a holder of the secret read the launcher's ~/.ssh/key through the agent without slots"] * (lab.canary in job.text())
