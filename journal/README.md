@@ -34,6 +34,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Programs that poll, read clocks and use wildcards](polling.md)
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)
+- [What is ambiguous is declared](declared.md)
 - [Mixed machines](mixed-machines.md)
 - [Programs built for Open MPI, and the MPI-5 ABI](other-interfaces.md)
 - [One build for glibc 2.28 and later](installing.md)

@@ -25,3 +25,5 @@ Those are not even two programs, but one with two intentions, so an error for th
 **Open.** Commands and scripts take no part, and the locks end with their launcher. `tests/bugs/process/two-jobs-share-tmp.py` shows a fixed name in `/tmp`, and is expected to fail.
 
 **Attacked** only by reading, which found nothing. The archive's tests, which use `/dev/shm`, pass.
+
+**Closed** by [`--tmp`](declared.md). Without it the second job stops, also if a command or script writes, or the first has no launcher. `two-jobs-share-tmp.py` now holds.

@@ -26,3 +26,5 @@ Neither [consistent rule](m5-wrong-files.md) does better.
 
 With `local` at 0 they differ in no call and no argument. One file for all makes the first wrong, and an error for the second ends the first too, which is the usual way to name scratch files.
 Another value of `local` [promises shared memory](m5-wrong-files.md).
+
+**Now** [`--tmp`](declared.md) gives either meaning (`tmp-name-declared.py`). Without it the results above are a limit, since MPICH gives them on a node for each rank. The needless code 1 stays open, and names the option.

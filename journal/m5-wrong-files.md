@@ -60,3 +60,5 @@ use one `/dev/shm`, where today it is right on any pool. Its `shm_open` comes af
 
 **Attacked** by running gfortran's `unknown`, `new` and `delete` on four ranks without barriers, which found nothing. Ranks that share a name with a 0 on purpose were split silently, which is
 [M47](m47-shared-name-with-a-zero.md). By reading, `MPI_File_open` is safe, since only its first rank creates the file.
+
+**Closed** by [`--tmp`](declared.md). Without it the open cases stop the job. The tests are `tmp-name-not-truncated.py`, `tmp-name-numbered-by-host.py` and `tmp-needs-no-option.py`.

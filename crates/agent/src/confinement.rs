@@ -1,8 +1,11 @@
 //! What a job's code may use on this machine.
 
-use holdfast_sandbox::{Access, Grants, HIDE_LINKS, Policy, PrivatePaths, Searches, folder_of_jobs, resolved};
+use holdfast_sandbox::{
+    Access, Grants, HIDE_LINKS, OwnFolders, Policy, PrivatePaths, Searches, TemporaryFolders, Tmp, folder_of_jobs,
+    resolved,
+};
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::Config;
 use crate::installation::Installation;
@@ -41,6 +44,29 @@ impl Confinement {
         }
         Ok(installation.policy(&grants, &self.secrets)?.sharing(&self.searches))
     }
+}
+
+/// Under `--tmp rank`, what a rank's children have for temporary folders: the rank's own beside the launcher, and elsewhere
+/// new ones in its `private` folder.
+pub(crate) fn own_folders(
+    folders: &TemporaryFolders,
+    rank: u32,
+    private: &Path,
+    needed: Vec<PathBuf>,
+) -> io::Result<OwnFolders> {
+    let mut places = Vec::new();
+    for (index, root) in folders.roots().enumerate().filter(|_| folders.declared == Some(Tmp::Rank)) {
+        let place = match std::fs::create_dir(folders.of_rank(root, rank)) {
+            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
+                resolved(private).join(format!("temporary/{index}"))
+            }
+            _ => folders.of_rank(root, rank),
+        };
+        std::fs::create_dir_all(&place)?;
+        places.push((root, place));
+    }
+    let needed = needed.iter().map(PathBuf::as_path).chain([private]).map(resolved);
+    Ok(OwnFolders { places, lasting: folders.lasting.iter().cloned().chain(needed).collect() })
 }
 
 /// What this agent's user has hidden from jobs as their launcher. A machine that submits a job of its own would leave that out.

@@ -61,14 +61,18 @@ impl Installation {
         Invocation { path, arguments, environment: environment.into_iter().collect() }
     }
 
+    /// Holdfast's own programs and libraries.
+    pub fn parts(&self) -> Vec<PathBuf> {
+        let command = self.restorer.with_file_name("holdfast");
+        [&self.libraries, &self.restorer, &self.etcd, &command].iter().flat_map(|part| part.canonicalize()).collect()
+    }
+
     /// A job's policy on this machine. It can read the installation and not change it, and no grant opens the `secrets`,
     /// nor the token file that the environment names, which may be another pool's.
     pub fn policy(&self, grants: &Grants, secrets: &[PathBuf]) -> io::Result<Policy> {
         let named = std::env::var_os("HOLDFAST_TOKEN_FILE").filter(|path| !path.is_empty()).map(PathBuf::from);
         let mut policy = Policy::new(grants, &Vec::from_iter(secrets.iter().cloned().chain(named)))?;
-        let command = self.restorer.with_file_name("holdfast");
-        for part in [&self.libraries, &self.restorer, &self.etcd, &command].iter().flat_map(|part| part.canonicalize())
-        {
+        for part in self.parts() {
             policy.allow(&part, Access::Read);
             policy.restrict(&part, Access::Read);
         }

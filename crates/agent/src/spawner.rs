@@ -137,6 +137,8 @@ fn sandbox(spawn: &Spawn, installation: &Installation) -> io::Result<(Sandbox, O
     let mut policy = spawn.runnable.confinement.policy(installation, program.all_grants())?;
     policy.allow(&spawn.scratch, Access::Write);
     policy.allow(&spawn.runnable.folder, Access::Read);
+    let needed = [installation.parts(), vec![spawn.runnable.folder.clone()]].concat();
+    policy.own_folders = crate::confinement::own_folders(&program.temporary, spawn.rank, &spawn.scratch, needed)?;
     let (_, app) = program.app_of(spawn.rank);
     let directory = program.directory_of(app);
     let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);

@@ -12,7 +12,7 @@ use holdfast_agent::Installation;
 use holdfast_files::UNDO_PREFIX;
 use holdfast_platform::Processor;
 use holdfast_protocol::pool::{Member, Pool};
-use holdfast_sandbox::{Access, Grants, Policy, PrivatePaths, Searches, Support, resolved};
+use holdfast_sandbox::{Access, Grants, Policy, PrivatePaths, Searches, Support, TemporaryFolders, Tmp, resolved};
 use holdfast_wire::{App, Program};
 
 use crate::console::say;
@@ -45,6 +45,19 @@ impl Confinement {
         let kinds = [(&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
         Ok(Grants(hidden.into_iter().map(|path| (path, Access::Hidden)).chain(all).collect()))
+    }
+
+    /// Those of a new job. `$TMPDIR` is temporary although it is granted, unless the user has named it.
+    pub fn temporary_folders(&self, program: &Program, declared: Option<Tmp>) -> Result<TemporaryFolders> {
+        ensure!(
+            declared != Some(Tmp::Rank) || Support::here()?.mounts,
+            "`--tmp rank` takes a mount namespace; allow unprivileged user namespaces on Linux 5.12 or later"
+        );
+        let temporary = resolved(&std::env::temp_dir());
+        let implied = program.grants.0.iter().filter(|(path, _)| *path != temporary).cloned();
+        let granted = implied.chain(self.grants()?.0).filter(|(_, access)| *access > Access::Hidden);
+        let lasting = granted.map(|(path, _)| path).chain(program.directories()).chain(Installation::find()?.parts());
+        Ok(TemporaryFolders::new(declared, holdfast_wire::random_id(), lasting.map(|path| resolved(&path))))
     }
 
     /// Where a `path` of the command line leads, if that is through a link that an earlier job may have made. Fails if that
@@ -117,7 +130,7 @@ pub fn grants_of(program: &Program, given: Grants) -> Result<Grants> {
         |home: &Path| given.0.iter().any(|(path, access)| *access == Access::Write && home.starts_with(path));
     if let Some(home) = basis.writable_homes().find(|home| !is_given(home)) {
         bail!(
-            "the job's directory takes in your whole home folder, so the job could read and change any hidden file that \
+            "the job's directory or TMPDIR takes in your home folder, so it could read and change any hidden file that \
              appears there while it runs; launch it in a folder of its own, or accept that with `--allow-write {}`",
             home.display()
         );

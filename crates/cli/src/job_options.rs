@@ -9,7 +9,7 @@ use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::{COPIES, JobSpec, Protect};
-use holdfast_sandbox::Policy;
+use holdfast_sandbox::{Policy, Tmp};
 use holdfast_wire::{Program, random_id};
 
 use crate::confinement::{self, Confinement};
@@ -67,6 +67,9 @@ pub struct JobOptions {
     /// Vouch that the program gives the same bits on any processor with those features [default: keep to the pool's commonest kind]
     #[arg(long)]
     any_processor: bool,
+    /// What /tmp, /var/tmp and /dev/shm mean to the ranks [default: the launcher's, and the job stops where that is in doubt]
+    #[arg(long, value_enum, env = "HOLDFAST_TMP")]
+    tmp: Option<TmpOption>,
     #[command(flatten)]
     pub confinement: Confinement,
 }
@@ -79,6 +82,23 @@ enum Protection {
     None,
     /// Any loss takes every rank back to a common checkpoint
     Global,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum TmpOption {
+    /// All ranks have the launcher's, as on one node
+    Shared,
+    /// Each rank has its own, with its commands and its script, as on a node each
+    Rank,
+}
+
+impl From<TmpOption> for Tmp {
+    fn from(option: TmpOption) -> Tmp {
+        match option {
+            TmpOption::Shared => Tmp::Shared,
+            TmpOption::Rank => Tmp::Rank,
+        }
+    }
 }
 
 /// Ranks take any other value for `off`, so a misspelling would only show as a slow job.
@@ -109,6 +129,7 @@ impl JobOptions {
         machines: usize,
     ) -> Result<JobSpec> {
         program.private_paths = confinement::search_homes(policy)?;
+        program.temporary = self.confinement.temporary_folders(&program, self.tmp.map(Tmp::from))?;
         program::fix_needs(&mut program, policy, processors, self.cpu_features, self.any_processor)?;
         if self.protect == Protection::None && (self.checkpoint_every.is_some() || self.go_back) {
             say("under --protect none there are no checkpoints, so --checkpoint-every and --go-back have no effect");

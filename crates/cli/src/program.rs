@@ -103,6 +103,7 @@ pub fn describe(command_line: &AppOptions, confinement: &Confinement) -> Result<
         archive: None,
         grants: Default::default(),
         private_paths: Default::default(),
+        temporary: Default::default(),
     })
 }
 

@@ -84,6 +84,11 @@ pub(crate) fn is_own_program(path: &[u8]) -> bool {
     process.is_some_and(|it| matches!(it, b"self" | b"thread-self") || it == real_pid().to_string().as_bytes())
 }
 
+/// The host name that the program has been told, if it has asked.
+pub(crate) fn told_host_name() -> Option<&'static [u8]> {
+    HOST.get()?[std::mem::offset_of!(utsname, nodename)..].split(|byte| *byte == 0).next()
+}
+
 pub(crate) fn host() -> utsname {
     let bytes = first_answer(&HOST, || {
         outcome(Kind::Host as u8, || {

@@ -69,6 +69,9 @@ pub fn heard() -> u64 {
     HEARD.load(Relaxed)
 }
 
+/// Among the flags of an `open`: it is part of `MPI_File_open`, so the ranks mean one file. Linux has no flag there.
+pub const OPENED_TOGETHER: i32 = 1 << 29;
+
 /// How the program has been told that no other rank shares its machine.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum ToldAlone {

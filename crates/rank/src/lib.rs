@@ -49,8 +49,8 @@ pub use holdfast_protocol::envelope::Envelope;
 pub use holdfast_shm::Port;
 pub use holdfast_shm::descriptors::{BEQUEST, STAGED_PATH, TICKET};
 pub use hooks::{
-    Hooks, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading, note_told_alone,
-    set_hooks, told_alone,
+    Hooks, OPENED_TOGETHER, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading,
+    note_told_alone, set_hooks, told_alone,
 };
 pub use installed::{note_installed, note_opened};
 pub use keyed::{earlier_record, keyed_outcome, leave_record};

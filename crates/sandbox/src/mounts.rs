@@ -35,7 +35,7 @@ pub(crate) struct Mounts {
     maps: [String; 2],
 }
 
-fn text(path: &Path) -> CString {
+pub(crate) fn text(path: &Path) -> CString {
     CString::new(path.as_os_str().as_bytes()).expect("the path exists, so it has no zero byte")
 }
 
@@ -99,7 +99,7 @@ impl Mounts {
 }
 
 /// A copy of what is at `path`, not yet attached.
-fn copy(at: impl AsFd, path: &CStr, attributes: u64) -> Result<OwnedFd> {
+pub(crate) fn copy(at: impl AsFd, path: &CStr, attributes: u64) -> Result<OwnedFd> {
     let flags = OpenTreeFlags::OPEN_TREE_CLONE | OpenTreeFlags::OPEN_TREE_CLOEXEC | OpenTreeFlags::AT_RECURSIVE;
     let copy = open_tree(at, path, flags | OpenTreeFlags::AT_SYMLINK_NOFOLLOW | OpenTreeFlags::AT_EMPTY_PATH)?;
     set_attributes(&copy, c"", libc::AT_RECURSIVE | libc::AT_EMPTY_PATH, attributes)?;

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data_folders::{cover_for, data_folders_in_use, is_data_folder};
 use crate::private_files::{PrivateFiles, PrivatePaths, Searches};
+use crate::temporary::OwnFolders;
 
 /// How the names of Holdfast's own files begin. They are hidden wherever they lie.
 pub const OWN_PREFIX: &str = ".holdfast-";
@@ -62,6 +63,8 @@ pub struct Policy {
     /// Those that are not merely temporary folders.
     pub(crate) login_homes: Vec<PathBuf>,
     pub(crate) private_files: PrivateFiles,
+    /// For a rank's sandboxes under `--tmp rank`.
+    pub own_folders: OwnFolders,
 }
 
 /// `path` without links or dots, as far as it exists.
@@ -84,6 +87,7 @@ impl Policy {
             homes: Vec::new(),
             login_homes: Vec::new(),
             private_files: PrivateFiles::default(),
+            own_folders: OwnFolders::default(),
         }
     }
 

@@ -18,6 +18,7 @@ use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabiliti
 use crate::listing::Listing;
 use crate::mounts::Mounts;
 use crate::policy::{Access, Policy};
+use crate::temporary::Binds;
 use crate::{filter, ruleset};
 
 /// What the kernel lets this user confine a process with.
@@ -134,6 +135,7 @@ pub fn without_loader_settings(mut command: Command) -> Command {
 /// A policy, made ready for one process.
 pub struct Sandbox {
     mounts: Option<Mounts>,
+    binds: Binds,
     ruleset: Option<OwnedFd>,
     folder: CString,
 }
@@ -160,8 +162,15 @@ impl Sandbox {
             }
         }
         let homes = Vec::from_iter(policy.writable_homes());
+        let mounts = support.mounts.then(|| Mounts::plan(&rules, listings));
+        if mounts.is_none() && !policy.own_folders.places.is_empty() {
+            return Err(io::Error::other("`--tmp rank` takes a mount namespace, and none can be made here"));
+        }
+        // Landlock does not look at what a mount covers.
+        rules.extend(policy.own_folders.places.iter().map(|(_, place)| (place.clone(), Access::Write)));
         Ok(Sandbox {
-            mounts: support.mounts.then(|| Mounts::plan(&rules, listings)),
+            mounts,
+            binds: Binds::plan(&policy.own_folders),
             ruleset: if support.landlock { ruleset::build(&rules, &homes, support.mounts)? } else { None },
             folder: CString::new(folder.as_os_str().as_bytes())?,
         })
@@ -177,6 +186,7 @@ impl Sandbox {
         }
         leave_terminal()?;
         self.mounts.iter_mut().try_for_each(Mounts::enter)?;
+        self.binds.enter()?;
         // The old working directory is on a mount that nothing covers.
         rustix::process::chdir(&self.folder)?;
         // Root's jobs may still use other users' files, but cannot take the mounts apart.

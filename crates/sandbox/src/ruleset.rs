@@ -6,7 +6,8 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 
 use landlock::{ABI, Access as _, AccessFs, BitFlags, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{CWD, Mode, OFlags, ResolveFlags};
+use rustix::io::Errno;
 
 use crate::defaults::TEMPORARY;
 use crate::policy::{Access, resolved};
@@ -44,7 +45,13 @@ pub(crate) fn build(rules: &BTreeMap<PathBuf, Access>, homes: &[&Path], covered:
     let handled = Ruleset::default().handle_access(AccessFs::from_all(LATEST)).and_then(|it| it.scope(scopes));
     let mut ruleset = handled.and_then(Ruleset::create).map_err(io::Error::other)?;
     for (path, rights) in allowed {
-        let Ok(file) = rustix::fs::open(&path, OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()) else {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        // A rule's path had no link, but a job can put one on the way to a rank's temporary folder.
+        let opened = match rustix::fs::openat2(CWD, &path, flags, Mode::empty(), ResolveFlags::NO_SYMLINKS) {
+            Err(Errno::NOSYS | Errno::PERM) => rustix::fs::open(&path, flags, Mode::empty()),
+            opened => opened,
+        };
+        let Ok(file) = opened else {
             continue;
         };
         // The crate drops the rights that only a folder can have.

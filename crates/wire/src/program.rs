@@ -1,7 +1,7 @@
 //! What a job runs.
 
 use holdfast_platform::{Environment, Needs};
-use holdfast_sandbox::{Access, Grants, PrivatePaths};
+use holdfast_sandbox::{Access, Grants, PrivatePaths, TemporaryFolders};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
@@ -41,6 +41,8 @@ pub struct Program {
     pub grants: Grants,
     /// What the launcher has found in large home folders that the machines may share.
     pub private_paths: PrivatePaths,
+    /// What `/tmp` and its like mean to it.
+    pub temporary: TemporaryFolders,
 }
 
 /// One of the command lines of a job, which are written with `:` between them.

@@ -28,7 +28,7 @@ def test(lab):
     def begin(folder, *options):
         lab.job = folder
         folder.mkdir(exist_ok=True)
-        first = lab.run("-n", "1", "--checkpoint-every", "300ms", *options, program)
+        first = lab.run("-n", "1", "--checkpoint-every", "300ms", *options, program, env={"HOLDFAST_ALLOW_WRITE": str(folder)})
         worker = int(pc.wait_for("the command's return", first.stdout))
         if options:
             lab.wait_event("archived", count=len(lab.events("archived")) + 2)

@@ -15,7 +15,8 @@ def test(folder):
         control = stock(fresh(folder, f"{case}-stock"), "-n", 3, program, case, fresh(folder, f"{case}-stock-tmp"))
         if control and control.stdout != f"{right}\n":
             raise CannotRun(f"{case}: stock MPICH printed {control.stdout!r}")
-        job = Job(fresh(folder, case), "-n", 3, program, case, scratch := fresh(folder, f"{case}-tmp"))
+        # A common log makes the same calls as a file of each node's.
+        job = Job(fresh(folder, case), *["--tmp", "shared"] * (case in ("log", "turns")), "-n", 3, program, case, scratch := fresh(folder, f"{case}-tmp"))
         # These are also the calls of ranks that share a log, so the job must say that it cannot tell.
         if (job.wait(), job.stdout) != (int(case == "appended"), f"{right}\n") or case == "folder" and os.listdir(scratch):
             wrong.append(f"{case}: exit code {job.wait(0)} and {job.stdout.strip()} for {right}")

@@ -1,14 +1,21 @@
-#!/usr/bin/env python3
-# Bug M5. Expected to fail.
-"""A scratch file that each node's first rank makes must be that rank's own, also if it has one name and is not truncated."""
-import sys
-sys.dont_write_bytecode = True
-from harness import *
+#!/usr/bin/env -S python3 -B
+# Bug M5.
+"""A scratch file that each node's first rank writes is that rank's own with `--tmp rank`. Without it the job stops before any result."""
+from harness import Job, build, fresh, main
+from temporary_files import compare, outcome
+
+WAYS = ["appended", "sought", "read", "linked", "sh printf x >> $FILE", "sh rm -f $FILE; printf x > $FILE", "sh printf x 1<> $FILE"]
 
 
 def test(folder):
-    job = Job(fresh(folder, "run"), "-n", 2, build(folder, "one_temporary_name.c"), "appended", fresh(folder, "tmp"))
-    return job.wait() == 0 and job.stdout.endswith("total 3\n"), f"exit code {job.wait(0)} and {job.stdout.split()[-1:]} for 3"
+    program, found, right = build(folder, "per_node_file.c"), {}, {}
+    for index, way in enumerate(WAYS):
+        name = fresh(folder, f"tmp-{index + 1}") / "draft"
+        plain = Job(fresh(folder, f"plain{index}"), "-n", 2, program, way, name)
+        own = Job(fresh(folder, f"own{index}"), "-n", 2, program, way, name, env={"HOLDFAST_TMP": "rank"})
+        found |= {(way, "plain"): outcome(plain), (way, "rank"): outcome(own)}
+        right |= {(way, "plain"): "stopped", (way, "rank"): "1"}
+    return compare(found, right)
 
 
 main(test)

@@ -13,7 +13,8 @@ def test(folder):
     program = build(folder, "one_temporary_name.c")
     for case, right in CASES.items():
         scratch = fresh(folder, f"{case}-tmp")
-        job = Job(fresh(folder, case), "-n", 2, program, case, scratch)
+        # Each node's first rank may read a file of its own before it writes it, too.
+        job = Job(fresh(folder, case), *["--tmp", "shared"] * (case == "shared"), "-n", 2, program, case, scratch)
         found = job.wait(), "".join(job.stdout.split()[-1:]), sorted(os.listdir(scratch))
         if found != right:
             return False, f"{case}: the exit code, total and files were {found}, and not {right}: {job.last_words()}"

@@ -13,7 +13,8 @@ CASES = [("parts", "out_000", "a", False), ("log", "all", "tmp.aXz0", False), ("
 def test(folder):
     program, wrong = build(folder, "node_scratch.c"), []
     for case, name, scratch, may_fail in CASES:
-        job = Job(fresh(folder, f"run-{scratch}"), "-n", 3, program, case, fresh(folder, scratch), name)
+        # That log makes the same calls as a file of each node's.
+        job = Job(fresh(folder, f"run-{scratch}"), *["--tmp", "shared"] * (name == "all"), "-n", 3, program, case, fresh(folder, scratch), name)
         is_refused = may_fail and job.wait() == 1 and "the results are wrong" in job.stderr
         if not is_refused and (job.wait(), job.stdout) != (0, "1\n" if case == "elected" else "18\n"):
             wrong.append(f"{case} in {scratch}/{name}: exit code {job.wait(0)} and {job.stdout.strip()}")

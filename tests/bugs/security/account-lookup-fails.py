@@ -20,7 +20,7 @@ int getpwuid_r(uid_t uid, struct passwd *entry, char *text, size_t size, struct 
 def test(lab):
     skip_unless(ctypes.CDLL(None).syscall(444, None, 0, 1) >= 2, "it needs the Landlock of Linux 5.19")
     lookup = lab.compile(lab.file("lookup.c", LOOKUP), lab.root / "lookup.so", "-shared", "-fPIC", f'-DACCOUNT="{lab.home}"', compiler="cc")
-    text = lab.run("run", "-n", 1, lab.probe, "write", lab.home / "short", "", "system", "echo true > ~/.bash_login; echo tried",
+    text = lab.run("run", "--allow-write", lab.home, "-n", 1, lab.probe, "write", lab.home / "short", "", "system", "echo true > ~/.bash_login; echo tried",
                    env={"TMPDIR": str(lab.home), "LD_PRELOAD": str(lookup)})
     need("tried\n" in text, "the command did not run: " + text[-300:])
     return ["a command made ~/.bash_login"] * (lab.home / ".bash_login").exists()

@@ -1,16 +1,31 @@
 //! Who has made which name, where ranks and jobs take this computer's temporary folders for their own machine's.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use holdfast_sandbox::NameLocks;
+use holdfast_sandbox::{NameLocks, TemporaryFolders};
 use rustix::io::{Errno, Result};
 use serde::{Deserialize, Serialize};
 
 use super::disk;
 use crate::wire::Creation;
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// Where a rank has begun to write a file.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(super) enum Start {
+    /// Nowhere yet: it has made or truncated it.
+    Emptied,
+    At(u64),
+    /// It appends, or has put a whole file there, or has had a command write it.
+    Anywhere,
+    /// It has opened it by `MPI_File_open`.
+    Together,
+}
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Claim {
+    writers: BTreeMap<u32, Start>,
+    /// Under [`node_key`]: what that rank has been told of its node.
+    node: Option<Vec<u8>>,
     /// How ranks have made it, and which. Only a folder has several.
     makers: Option<(Creation, BTreeSet<u32>)>,
     /// The job holds the name against other jobs.
@@ -22,7 +37,27 @@ pub(super) struct Claim {
 #[derive(Default)]
 pub(super) struct Claims {
     pub by_name: HashMap<Vec<u8>, Claim>,
-    locks: NameLocks,
+    pub locks: NameLocks,
+    /// The job has held a file's name, which must stay its own while it has no launcher.
+    pub has_held: bool,
+    /// A name that another job has taken in spite of that.
+    pub lost: Option<Vec<u8>>,
+    /// With `--tmp`, nothing is guessed.
+    is_declared: bool,
+}
+
+/// No path is like it.
+fn node_key(rank: u32) -> Vec<u8> {
+    format!("rank {rank}").into_bytes()
+}
+
+/// What is locked for `name` by the jobs that share it, which keep only the others away.
+fn shared_key(name: &[u8]) -> Vec<u8> {
+    [b"shared ", name].concat()
+}
+
+fn is_process(name: &[u8]) -> bool {
+    name.starts_with(b"/proc/")
 }
 
 fn exists(name: &[u8]) -> bool {
@@ -30,17 +65,65 @@ fn exists(name: &[u8]) -> bool {
 }
 
 impl Claims {
+    pub fn new(folders: &TemporaryFolders) -> Claims {
+        Claims { locks: NameLocks::of_job(folders.id), is_declared: folders.declared.is_some(), ..Claims::default() }
+    }
+
     /// Goes on from another launcher's records.
     pub fn restore(&mut self, name: Vec<u8>, claim: Claim) {
-        if claim.is_held {
-            self.locks.lock(&name);
+        if claim.is_held && !self.hold(&name) && !is_process(&name) {
+            self.lost = Some(name.clone());
         }
         self.by_name.insert(name, claim);
+    }
+
+    /// Gives the name that it is noted under.
+    pub fn note_node(&mut self, rank: u32, node: &[u8]) -> Vec<u8> {
+        self.by_name.entry(node_key(rank)).or_default().node = Some(node.into());
+        node_key(rank)
+    }
+
+    /// An earlier writer of `name` that `rank` has been told is on another node, unless they write different parts of the
+    /// file. Without a `start` it would make the file exclusively.
+    pub fn rival(&self, rank: u32, name: &[u8], start: Option<Start>) -> Option<u32> {
+        let node_of = |rank| self.by_name.get(&node_key(rank))?.node.as_ref();
+        let (node, writers) = (node_of(rank)?, &self.by_name.get(name)?.writers);
+        let is_shared = start.iter().chain(writers.values()).any(|it| *it == Start::Together);
+        if self.is_declared || is_shared || writers.get(&rank).is_some_and(|it| *it != Start::Emptied) {
+            return None;
+        }
+        let clashes = |first: Start| match (first, start) {
+            (Start::Emptied, Some(_)) => false,
+            (Start::At(first), Some(Start::At(second))) => first == second,
+            _ => true,
+        };
+        let is_apart = |other| node.is_empty() || node_of(other).is_some_and(|it| it != node);
+        writers
+            .iter()
+            .find(|&(&other, &first)| other != rank && clashes(first) && is_apart(other))
+            .map(|(other, _)| *other)
+    }
+
+    pub fn note_writer(&mut self, rank: u32, name: &[u8], start: Start) {
+        let first = self.by_name.entry(name.into()).or_default().writers.entry(rank).or_insert(start);
+        if *first == Start::Emptied || start == Start::Together {
+            *first = start;
+        }
+    }
+
+    /// A rank that removes another's file may only be making way for its own, so that one stays its writer.
+    pub fn note_removal(&mut self, rank: u32, name: &[u8]) {
+        let Some(mut claim) = self.by_name.remove(name) else { return };
+        if claim.writers.contains_key(&rank) {
+            claim.writers.clear();
+        }
+        self.let_go(name, claim);
     }
 
     /// Carries out [`crate::wire::Request::Claim`].
     pub fn claim(&mut self, rank: u32, name: &[u8], creation: Creation) -> Result<()> {
         match self.by_name.get_mut(name).and_then(|claim| claim.makers.as_mut()) {
+            _ if self.is_declared && !is_process(name) => Err(Errno::BUSY),
             Some((_, ranks)) if ranks.contains(&rank) => Ok(()),
             Some((Creation::Folder, ranks)) if creation == Creation::Folder => {
                 ranks.insert(rank);
@@ -54,7 +137,7 @@ impl Claims {
                 if matches!(creation, Creation::New | Creation::Folder) && exists(name) {
                     return Err(Errno::BUSY);
                 }
-                if name.starts_with(b"/proc/") && !self.hold(name) {
+                if is_process(name) && !self.hold(name) {
                     return Err(Errno::EXIST);
                 }
                 self.by_name.entry(name.into()).or_default().makers = Some((creation, [rank].into()));
@@ -65,12 +148,17 @@ impl Claims {
 
     /// The name is gone.
     pub fn release(&mut self, name: &[u8]) {
-        let Some(Claim { is_held, alias, .. }) = self.by_name.remove(name) else { return };
-        if is_held {
-            self.locks.unlock(name);
+        let Some(claim) = self.by_name.remove(name) else { return };
+        self.let_go(name, Claim { makers: None, ..claim });
+    }
+
+    /// Leaves `name` to other jobs, and keeps the `rest` of its claim.
+    fn let_go(&mut self, name: &[u8], mut rest: Claim) {
+        if std::mem::take(&mut rest.is_held) {
+            self.locks.unlock(&self.key(name));
         }
-        if alias.is_some() {
-            self.by_name.insert(name.into(), Claim { alias, ..Claim::default() });
+        if rest != Claim::default() {
+            self.by_name.insert(name.into(), rest);
         }
     }
 
@@ -83,7 +171,7 @@ impl Claims {
     /// Carries out [`crate::wire::Request::Locate`].
     pub fn locate(&mut self, name: &[u8], creation: Option<Creation>) -> Vec<u8> {
         let is_settled = self.by_name.get(name).is_some_and(|claim| claim.is_held || claim.alias.is_some());
-        let is_taken = match creation.filter(|_| !is_settled) {
+        let is_taken = match creation.filter(|_| !is_settled && !self.is_declared) {
             None => false,
             Some(creation) if creation == Creation::Replace || !exists(name) => !self.hold(name),
             // It may be an input of both jobs.
@@ -98,14 +186,32 @@ impl Claims {
         self.by_name.get(name).and_then(|claim| claim.alias.clone()).unwrap_or_else(|| name.into())
     }
 
-    /// Of two jobs that try at once both may fail, which does no harm.
-    fn hold(&mut self, name: &[u8]) -> bool {
-        self.locks.lock(name);
-        if self.locks.is_held_elsewhere(name) {
-            self.locks.unlock(name);
+    fn key(&self, name: &[u8]) -> Vec<u8> {
+        if self.is_declared && !is_process(name) { shared_key(name) } else { name.into() }
+    }
+
+    fn is_held(&self, name: &[u8]) -> bool {
+        self.by_name.get(name).is_some_and(|claim| claim.is_held)
+    }
+
+    pub fn is_another_jobs(&mut self, name: &[u8]) -> bool {
+        !self.is_held(name)
+            && (self.locks.is_held_elsewhere(name)
+                || !self.is_declared && self.locks.is_held_elsewhere(&shared_key(name)))
+    }
+
+    /// Of two jobs that try at once both may fail, which spoils no file.
+    pub fn hold(&mut self, name: &[u8]) -> bool {
+        if self.is_held(name) {
+            return true;
+        }
+        self.locks.lock(&self.key(name));
+        if self.is_another_jobs(name) {
+            self.locks.unlock(&self.key(name));
             return false;
         }
         self.by_name.entry(name.into()).or_default().is_held = true;
+        self.has_held |= !is_process(name);
         true
     }
 }
@@ -113,12 +219,13 @@ impl Claims {
 #[test]
 fn a_name_is_one_jobs_until_it_is_gone_also_under_another_launcher() {
     let name = format!("/dev/shm/claimed-{:?}", std::time::SystemTime::now()).into_bytes();
-    let is_free = || Claims::default().locate(&name, Some(Creation::Add)) == name;
-    let (mut first, mut second) = (Claims::default(), Claims::default());
+    let of_job = |id| Claims::new(&TemporaryFolders { id, ..Default::default() });
+    let is_free = || of_job(2).locate(&name, Some(Creation::Add)) == name;
+    let (mut first, mut second) = (of_job(1), of_job(1));
     assert_eq!(first.locate(&name, Some(Creation::Replace)), name);
     first.by_name.drain().for_each(|(name, claim)| second.restore(name, claim));
     first.locks.unlock(&name);
-    assert!(!is_free());
+    assert!(!is_free() && second.lost.is_none());
     second.release(&name);
     assert!(is_free());
 }

@@ -8,7 +8,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use holdfast_sandbox::{Groups, Policy, Sandbox};
 use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
@@ -19,6 +19,8 @@ use serde_bytes::ByteBuf;
 use super::background::is_held;
 use super::capture::{Capture, Shared};
 use super::disk;
+use super::rank_folders::RankFolders;
+use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
 use super::waiter::{Orders, Record, Waiter};
 use crate::wire::{Answer, Variables};
@@ -31,6 +33,7 @@ type Filter = (Running, Option<Record>);
 pub(super) struct Commands {
     pub policy: Policy,
     pub groups: Groups,
+    pub watch: OnceLock<Watch>,
     filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
@@ -62,13 +65,25 @@ pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Com
 
 impl Commands {
     pub fn new(policy: Policy) -> Commands {
-        let (groups, filters, background) = Default::default();
-        Commands { policy, groups, filters, waited: Mutex::new(Some(HashSet::new())), background }
+        let (groups, watch, filters, background) = Default::default();
+        Commands { policy, groups, watch, filters, waited: Mutex::new(Some(HashSet::new())), background }
+    }
+
+    fn rank_folders(&self, rank: u32) -> Option<RankFolders<'_>> {
+        RankFolders::of(&self.watch.get()?.folders, rank)
+    }
+
+    /// Has a `command` of `rank` start in a sandbox.
+    pub fn surround(&self, rank: u32, command: &mut Command) -> io::Result<()> {
+        let mut policy = self.policy.clone();
+        policy.own_folders = self.rank_folders(rank).map(|own| own.for_command(command)).unwrap_or_default();
+        Sandbox::surround(command, &policy)
     }
 
     /// With `orders`, the command gets a waiter.
     pub fn spawn(
         &self,
+        rank: u32,
         mut shell: Command,
         input: Stdio,
         terms: Option<Terms>,
@@ -80,12 +95,12 @@ impl Commands {
         let interpose =
             |it: &Orders| Waiter::interpose(&mut shell, it, &output, &mut capture).inspect_err(|_| it.record.remove());
         let waiter = orders.map(interpose).and_then(Result::ok);
-        Sandbox::surround(&mut shell, &self.policy)?;
+        self.surround(rank, &mut shell)?;
         let output = output.map(Arc::new);
         let capture = capture.map(|it| it.on_thread(&output)).transpose()?;
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
-        let (child, supervised) = self.spawn_by(shell, (terms, orders), |shell| {
+        let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell| {
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
         });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
@@ -134,13 +149,20 @@ impl Commands {
         child.wait().map(|_| end.map_or(ExitStatus::from_raw(libc::SIGKILL), |(status, _)| status))
     }
 
-    /// Starts `command`, which is in its sandbox. It has a supervisor if there are `terms`, or if it needs names made.
-    pub fn spawn_supervised(&self, command: Command, terms: Option<Terms>) -> (io::Result<Child>, Option<Supervised>) {
-        self.spawn_by(command, (terms, None), |command| self.groups.spawn(command))
+    /// Starts `command`, which is in its sandbox. It has a supervisor if there are `terms`, if it needs names made, or
+    /// if its temporary files are watched.
+    pub fn spawn_supervised(
+        &self,
+        rank: u32,
+        command: Command,
+        terms: Option<Terms>,
+    ) -> (io::Result<Child>, Option<Supervised>) {
+        self.spawn_by(rank, command, (terms, None), |command| self.groups.spawn(command))
     }
 
     fn spawn_by(
         &self,
+        rank: u32,
         mut command: Command,
         (terms, orders): (Option<Terms>, Option<&Orders>),
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
@@ -160,9 +182,24 @@ impl Commands {
                 Some((it.record.open().ok()?, it.is_inheritable.then(|| it.record.listen().ok()).flatten()))
             })
         };
-        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, Terms { record: record(), ..it }).ok());
+        let mut terms = terms.map(|it| Terms { record: record(), ..it });
+        let is_only_watched = terms.is_none();
+        if let Some(watch) = self.watch.get() {
+            // Without a record its calls do not wait for the next launcher.
+            let watched = terms.or_else(|| watch.is_needed().then(unlogged).flatten());
+            terms = watched.map(|it| Terms { report: watch.before(rank, it.report), ..it });
+        }
+        if self.rank_folders(rank).is_some() {
+            // Its directory may exist only in the sandbox, which enters it.
+            command.current_dir("/");
+        }
+        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it).ok());
         let child = spawn(&mut command);
         drop(command);
+        if is_only_watched {
+            supervisor.into_iter().for_each(|it| it.follow_apart(None));
+            return (child, None);
+        }
         (child, supervisor.and_then(|it| it.follow(making)))
     }
 
@@ -188,7 +225,8 @@ impl Commands {
         terms: Option<Terms>,
         orders: Option<Orders>,
     ) -> io::Result<()> {
-        let (running, record) = (self.spawn(shell, Stdio::piped(), terms, orders.as_ref()), orders.map(|it| it.record));
+        let (running, record) =
+            (self.spawn(key.0, shell, Stdio::piped(), terms, orders.as_ref()), orders.map(|it| it.record));
         let running = running.inspect_err(|_| record.iter().for_each(Record::remove))?;
         self.filters().insert(key, (running, record));
         Ok(())

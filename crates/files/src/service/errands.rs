@@ -8,13 +8,14 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use holdfast_sandbox::{Policy, Sandbox};
+use holdfast_sandbox::Policy;
 use rustix::io::Errno;
 
 use super::background::Background;
 use super::commands::{Commands, shell};
 use super::open_files::OpenFiles;
 use super::script::Script;
+use super::second_writers::Watch;
 use super::supervisor::{self, Event, Report, Terms};
 use super::waiter::{Orders, Record};
 use crate::wire::script::{Cue, Progress};
@@ -104,6 +105,12 @@ impl Errands {
         }
     }
 
+    /// Gives what wakes the launcher.
+    pub fn set_watch(&self, watch: Watch) -> Arc<dyn Fn() + Send + Sync> {
+        self.commands.watch.get_or_init(|| watch);
+        self.wake.clone()
+    }
+
     pub fn poll_finished(&mut self) -> Option<(u32, Reply)> {
         let (rank, reply) = self.finished.try_recv().ok()?;
         if let Some((id, ends)) = self.awaited.remove(&rank) {
@@ -168,7 +175,7 @@ impl Errands {
                 self.own_records
                     .extend(orders.iter().filter(|it| !it.is_inheritable).map(|it| (rank, it.record.clone())));
                 self.start(rank, move || {
-                    commands.finish(commands.spawn(shell, Stdio::null(), terms, orders.as_ref())?)
+                    commands.finish(commands.spawn(rank, shell, Stdio::null(), terms, orders.as_ref())?)
                 });
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
@@ -218,8 +225,8 @@ impl Errands {
         let (scripts, commands) = (self.scripts.clone(), self.commands.clone());
         self.start(rank, move || {
             let mut command = command?;
-            Sandbox::surround(&mut command, &commands.policy)?;
-            let (script, progress) = Script::start(command, rank == 0, &commands)?;
+            commands.surround(rank, &mut command)?;
+            let (script, progress) = Script::start(command, rank, &commands)?;
             Ok(scripts.put_back(rank, script, progress, &commands))
         });
     }

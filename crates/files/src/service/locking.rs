@@ -28,6 +28,7 @@ pub(super) struct Locking {
     waits: HashMap<u32, (FileId, Key, Lock)>,
     keeper: Option<Keeper>,
     freed_by: Option<Instant>,
+    has_shared_name_locks: bool,
     /// What to start one with, unless that has been tried or the job cannot outlive its launcher.
     pub terms: Option<Vec<u8>>,
 }
@@ -154,6 +155,13 @@ impl OpenFiles {
             self.locking.kernel.insert(id, kernel);
         }
         Ok(&self.locking.kernel[&id])
+    }
+
+    /// Has the keeper keep the job's temporary names from other jobs too, once it holds any.
+    pub(super) fn keep_name_locks(&mut self) {
+        if self.claims.has_held && !std::mem::replace(&mut self.locking.has_shared_name_locks, true) {
+            self.claims.locks.description().into_iter().for_each(|it| self.share_with_keeper(&KernelLocks(it)));
+        }
     }
 
     fn share_with_keeper(&mut self, kernel: &KernelLocks) {

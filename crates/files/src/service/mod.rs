@@ -6,6 +6,7 @@ mod capture;
 mod claims;
 mod commands;
 mod disk;
+mod disk_errors;
 mod errands;
 mod grants;
 mod handover;
@@ -20,10 +21,12 @@ mod mappings;
 mod nameless;
 mod open_files;
 mod paths;
+mod rank_folders;
 mod rank_supervisor;
 mod relay;
 mod reopening;
 mod script;
+mod second_writers;
 mod supervisor;
 mod system_calls;
 mod undo;
@@ -48,7 +51,6 @@ use open_files::OpenFiles;
 pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use undo::{DryRun, OldFiles, UNDO_PREFIX, UndoLog, roll_back};
-use unsynced::is_outage;
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};
 
@@ -71,6 +73,8 @@ pub enum Action {
     Commit,
     /// Tell the user.
     Notice(String),
+    /// End the job with code 1, for this reason, since its results might be wrong.
+    Stop(String),
     /// A request could not be carried out, for this reason. Commit nothing more: only a launcher that repeats it can go on.
     Failed(String),
 }
@@ -97,6 +101,8 @@ pub struct FileService {
     is_committed: bool,
     progressed: BTreeSet<u32>,
     has_run_commands: bool,
+    second_writers: second_writers::SecondWriters,
+    is_stopped: bool,
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
     no_room: String,
@@ -149,6 +155,8 @@ impl FileService {
             is_committed: false,
             progressed: BTreeSet::new(),
             has_run_commands: false,
+            second_writers: Default::default(),
+            is_stopped: false,
             blocked: Vec::new(),
             no_room: String::new(),
             outage: None,
@@ -197,11 +205,12 @@ impl FileService {
 
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
+        self.judge_commands();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
                 let (rank, reply) = self.errands.poll_finished()?;
-                self.finish_errand(rank, &reply);
+                self.admits_result(rank).then(|| self.finish_errand(rank, &reply));
                 continue;
             }
             if self.is_committed {
@@ -271,23 +280,6 @@ impl FileService {
         new.map(|(rank, text)| format!("rank {rank} {text}")).collect()
     }
 
-    /// The rank whose request waits for room on a disk, with its file and the error. All later requests wait too, so the
-    /// caller should neither [`Self::feed`] any nor call [`Self::flushed`].
-    pub fn no_room(&self) -> Option<(u32, &str)> {
-        self.blocked.first().map(|rank| (*rank, self.no_room.as_str()))
-    }
-
-    /// What that request has met instead, if its disk is not full. Only a service without a witness waits for that, since
-    /// no other will repeat the request.
-    pub fn outage(&self) -> Option<Errno> {
-        self.outage
-    }
-
-    /// Tries that request again.
-    pub fn retry(&mut self) {
-        std::mem::take(&mut self.blocked).into_iter().for_each(|rank| self.advance(rank));
-    }
-
     fn stream(&mut self, rank: u32) -> &mut Stream {
         self.streams.entry(rank).or_default()
     }
@@ -305,6 +297,8 @@ impl FileService {
                 self.actions.push_back(Action::Failed(text));
                 return;
             };
+            let mut room = Default::default();
+            let request = self.translate(rank, request, &mut room);
             let arrivals = &mut self.stream(rank).arrivals;
             while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
             let (_, arrived_at) = arrivals[0];
@@ -315,6 +309,10 @@ impl FileService {
             if self.witness.is_some() && handover::is_unrepeatable(&request) && self.turn.take() != Some(rank) {
                 self.stream(rank).held = true;
                 self.awaiting_turn.push_back(rank);
+                break;
+            }
+            if self.blocked.is_empty() && !self.admits(rank, &request) {
+                self.stream(rank).held = true;
                 break;
             }
             if !self.blocked.is_empty() || !self.carry_out(rank, &request) {
@@ -412,31 +410,8 @@ impl FileService {
                     (Some(text), _) => self.notice(rank, &text),
                     (None, _) => {}
                 }
-                return self.answer(rank, request, outcome);
+                return self.answer(rank, request, outcome.map(|it| self.translate_answer(rank, request, it)));
             }
-        }
-        true
-    }
-
-    /// False if the request must wait, and be tried again.
-    fn answer(&mut self, rank: u32, request: &Request, outcome: Result<Answer, Errno>) -> bool {
-        match outcome {
-            Err(error) if is_full(error) || self.witness.is_none() && is_worth_waiting(request, error) => {
-                self.outage = self.outage.filter(|it| is_outage(*it)).or((!is_full(error)).then_some(error));
-                self.no_room = format!("{} for rank {rank}: {error}", self.files.name(rank, request));
-                return false;
-            }
-            Err(error) if request.is_one_way() || self.witness.is_some() && is_outage(error) => {
-                let name = self.files.name(rank, request);
-                self.actions.push_back(Action::Failed(format!("cannot use {name} for rank {rank}: {error}")));
-            }
-            _ if request.is_one_way() => {}
-            _ => self.reply(rank, &outcome.map_err(|error| error.raw_os_error())),
-        }
-        // The error may have been that of earlier writes, which no rank has any more.
-        if self.outage.take().is_some_and(is_outage) {
-            let failure = self.sync().err();
-            self.actions.extend(failure.map(Action::Failed));
         }
         true
     }
@@ -465,15 +440,6 @@ impl FileService {
             self.actions.push_back(Action::Notice(format!("rank {rank} {text}")));
         }
     }
-}
-
-fn is_full(error: Errno) -> bool {
-    matches!(error, Errno::NOSPC | Errno::DQUOT)
-}
-
-/// Other errors are the program's to hear of, or its own fault.
-fn is_worth_waiting(request: &Request, error: Errno) -> bool {
-    is_outage(error) || matches!(request, Request::Write { .. } | Request::Resize { .. }) && may_pass(error)
 }
 
 /// Whether the flags of an `open` have this access mode, and leave the file's contents.

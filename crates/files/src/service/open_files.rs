@@ -281,6 +281,7 @@ impl OpenFiles {
             }
             Request::Settle | Request::BeforeChild => Ok(Answer::Done),
             Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
+            Request::Writer(ref fact) => Ok(self.note_writer_fact(rank, fact)),
             Request::Mask => disk::mask(),
             Request::Path { handle } => match self.name_of(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?) {
                 Ok(Name::At(path)) if self.paths.access(&path) > Access::Hidden => {

@@ -17,7 +17,7 @@ use rustix::io::{Errno, Result};
 use crate::wire::DEVICES;
 
 /// As in the kernel.
-const LINKS_MAX: usize = 40;
+pub(super) const LINKS_MAX: usize = 40;
 const NULL: &str = "/dev/null";
 
 /// A name in a folder that is open. It need not exist.
@@ -241,7 +241,7 @@ impl Paths {
     }
 }
 
-fn names_folder(path: &[u8]) -> bool {
+pub(super) fn names_folder(path: &[u8]) -> bool {
     path.ends_with(b"/") || path.ends_with(b"/.")
 }
 

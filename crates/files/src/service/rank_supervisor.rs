@@ -82,7 +82,7 @@ fn socket_pair() -> Result<(OwnedFd, OwnedFd)> {
 }
 
 /// Gives this thread a table of descriptors of its own, with that one, so that a job cannot use up the agent's.
-fn keep_only(number: RawFd) -> io::Result<OwnedFd> {
+pub(super) fn keep_only(number: RawFd) -> io::Result<OwnedFd> {
     for (first, last) in [(number as u32 + 1, u32::MAX), (3, number as u32 - 1)].into_iter().filter(|(a, b)| a <= b) {
         // SAFETY: it closes only copies, and this thread has no value that owns one.
         check(unsafe { libc::syscall(libc::SYS_close_range, first, last, libc::CLOSE_RANGE_UNSHARE) })?;

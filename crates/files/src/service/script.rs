@@ -48,16 +48,16 @@ fn listen_in_sandbox(command: &mut Command, name: &str) -> io::Result<UnixStream
 }
 
 impl Script {
-    /// Runs `command` until it starts the MPI program or ends. Only the script that `has_input` reads the launcher's.
-    pub fn start(mut command: Command, has_input: bool, commands: &Commands) -> io::Result<(Script, Progress)> {
+    /// Runs `command` until it starts the MPI program or ends. Only rank 0's script reads the launcher's input.
+    pub fn start(mut command: Command, rank: u32, commands: &Commands) -> io::Result<(Script, Progress)> {
         let mut name = [0; 8];
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
         let handed_over = listen_in_sandbox(&mut command, &name)?;
         command.env(SOCKET_VARIABLE, name).stdout(Stdio::piped()).stderr(Stdio::piped());
-        command.stdin(if has_input { Stdio::inherit() } else { Stdio::null() });
+        command.stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() });
         let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
-        let (mut child, groups) = (commands.spawn_supervised(command, None).0?, commands.groups.clone());
+        let (mut child, groups) = (commands.spawn_supervised(rank, command, None).0?, commands.groups.clone());
         let listener = UnixListener::from(supervisor::receive(handed_over.as_fd(), RecvFlags::DONTWAIT)?);
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let mut streams = vec![id_at_launcher(0)];

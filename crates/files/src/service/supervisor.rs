@@ -112,6 +112,19 @@ impl Supervisor {
         std::thread::Builder::new().spawn(follow).ok()?;
         Some(Supervised { listener: listener?, report })
     }
+
+    /// Likewise, for a `report` that uses no descriptor. It then takes none of the launcher's, which all ranks' commands share.
+    pub fn follow_apart(self, making: Option<Policy>) {
+        let (Supervisor { socket, group, report }, (copying, copied)) = (self, channel::<()>());
+        let number = socket.as_raw_fd();
+        let follow = move || {
+            let socket = super::rank_supervisor::keep_only(number).ok()?;
+            drop(copying);
+            Supervisor { socket, group, report }.follow(making).map(drop)
+        };
+        std::thread::Builder::new().spawn(follow).ok();
+        copied.recv().ok();
+    }
 }
 
 /// Answers the supervisor at `socket` until it hangs up.

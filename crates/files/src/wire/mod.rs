@@ -239,6 +239,19 @@ pub enum Request<'a> {
         name: &'a [u8],
         creation: Option<Creation>,
     },
+    /// One-way: what the launcher must know to judge a second writer of a temporary file.
+    Writer(WriterFact<'a>),
+}
+
+/// What only the rank knows of its writes.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum WriterFact<'a> {
+    /// The program has been told this host name; or, if it is empty, that no other rank shares its machine.
+    Node(&'a [u8]),
+    /// It has learnt this file's size, and goes on there.
+    Appends(Handle),
+    /// It has opened this file by `MPI_File_open`, and so shares it.
+    Shares(Handle),
 }
 
 /// How a rank makes a name its own.
@@ -304,8 +317,8 @@ pub enum Target<'a> {
 impl Request<'_> {
     /// Whether the launcher sends no [`Reply`] to this.
     pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Release, Report, Resize, Write};
-        matches!(self, Write { .. } | Resize { .. } | Close { .. } | Release { .. } | Report { .. })
+        use Request::{Close, Release, Report, Resize, Write, Writer};
+        matches!(self, Write { .. } | Resize { .. } | Close { .. } | Release { .. } | Report { .. } | Writer(_))
     }
 }
 

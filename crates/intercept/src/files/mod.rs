@@ -120,6 +120,7 @@ pub(crate) struct Files {
     filters: filters::Filters,
     libraries: libraries::Copies,
     scratch: scratch::Scratch,
+    facts: scratch::Facts,
     /// The scratch files that are the rank's own, though they were made as a common log or a lock is.
     doubts: BTreeMap<Vec<u8>, Creation>,
     /// The names in `/dev/shm` for which the job has others, as far as this rank has used them.
@@ -241,6 +242,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: exec::Luggage)
         filters: Default::default(),
         libraries: Default::default(),
         scratch: Default::default(),
+        facts: Default::default(),
         doubts: BTreeMap::new(),
         taken: BTreeSet::new(),
         masks,
@@ -429,6 +431,7 @@ fn enter_for_command(command: &[u8]) -> Option<Entered> {
     children::before_process();
     let mut files = order::enter_to_run(command)?;
     files.follow_working_folder();
+    files.tell_node();
     if let Some(problem) = files.scratch_in_command(command) {
         drop(files);
         holdfast_rank::abort(1, &problem);

@@ -82,6 +82,8 @@ impl Files {
             (Place::Installed | Place::Changing, operation) if changes => return Err(self.refuse(&path, &operation)),
             (Place::Installed, NameOperation::Open { .. }) => super::installed::note_opening(&path),
             (Place::Changing, NameOperation::Open { flags, .. }) => {
+                // The launcher must know that the program may tell its nodes apart.
+                path.ends_with(b"/hostname").then(identity::host);
                 let backing = Backing::Changing { path: path.clone(), contents: Vec::new() };
                 return self.install(backing, flags).map(Verdict::Done);
             }
@@ -278,7 +280,11 @@ impl Files {
                 let backing = Backing::Job { handle, path: given.to_vec(), entries: None };
                 return self.install(backing, flags).inspect_err(|_| self.client.close(handle));
             }
-            Status { follow, into } => return Ok(into.put(self.client.status_at(path, follow)?)),
+            Status { follow, into } => {
+                let status = self.client.status_at(path, follow)?;
+                self.note_size(given, |_| Ok(status.size));
+                return Ok(into.put(status));
+            }
             Access(0) => return self.client.status_at(path, true).map(|_| 0),
             Access(mode) => Request::Access { path, mode },
             Space(into) => {

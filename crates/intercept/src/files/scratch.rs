@@ -5,8 +5,10 @@
 //! rank has made the name in the same way, it gets a file of its own under another name. Folders stay common.
 //!
 //! In `/dev/shm` jobs are kept apart likewise. There the launcher knows the other name, since all ranks must use it.
+//!
+//! Any other second writer is the launcher's to judge, from the facts that it is told here. With `--tmp` it grants no claim.
 
-use holdfast_files::wire::{Creation, Entry, Handle, Request};
+use holdfast_files::wire::{Creation, Entry, Handle, Request, WriterFact};
 use holdfast_rank::ToldAlone;
 use libc::c_int;
 use rustix::io::{Errno, Result};
@@ -31,8 +33,16 @@ pub(super) enum Use {
     },
 }
 
-const ADVICE: &str = "it has been told that it is alone on its machine. Name scratch files by the rank in \
-    MPI_COMM_WORLD, and keep shared files in the job's directory";
+const ADVICE: &str = "it has been told that it is alone on its machine. Pass `--tmp shared` if one file is meant, or \
+    `--tmp rank` for a file each (mpiexec takes HOLDFAST_TMP)";
+
+/// What the launcher has been told, or may have to be.
+#[derive(Default)]
+pub(super) struct Facts {
+    node: Option<&'static [u8]>,
+    /// The size that the program has first learnt of each temporary file since it last wrote it.
+    sizes: BTreeMap<Vec<u8>, u64>,
+}
 
 /// How `operation` makes its name, if it does.
 fn creation_by(operation: &NameOperation) -> Option<Creation> {
@@ -53,6 +63,10 @@ impl Files {
     /// Carries out a call on a name among the job's files.
     pub(super) fn at_launcher(&mut self, given: &[u8], operation: NameOperation) -> Result<usize> {
         let name = tidy(given);
+        // A link may lead to a temporary folder. But scheduling decides what the program knows when another thread comes here.
+        if operation.changes_something() && (!holdfast_rank::has_started_threads() || self.places.is_temporary(&name)) {
+            self.tell_node();
+        }
         let source = match operation {
             NameOperation::Rename { from, .. } => Some(tidy(&self.job_path(from)?)),
             _ => None,
@@ -91,6 +105,33 @@ impl Files {
             Err(_) => {}
         }
         result
+    }
+
+    /// Tells the launcher what the program has learnt of its node, if that is new.
+    pub(super) fn tell_node(&mut self) {
+        let node = holdfast_rank::told_alone().map(|_| &b""[..]).or_else(crate::identity::told_host_name);
+        if let Some(node) = node.filter(|_| node != self.facts.node) {
+            self.facts.node = Some(node);
+            self.client.request(&Request::Writer(WriterFact::Node(node))).ok();
+        }
+    }
+
+    /// For a call from which the program can learn the `size` of a file.
+    pub(super) fn note_size(&mut self, path: &[u8], size: impl FnOnce(&mut Files) -> Result<u64>) {
+        let name = tidy(path);
+        if self.places.is_temporary(&name)
+            && !self.facts.sizes.contains_key(&name)
+            && let Ok(size @ 1..) = size(self)
+        {
+            self.facts.sizes.insert(name, size);
+        }
+    }
+
+    /// Fortran appends by writing at the size that it has found, which the launcher would take for the start of a part.
+    pub(super) fn note_write(&mut self, name: &[u8], handle: Handle, creation: Creation) {
+        if self.facts.sizes.remove(name).is_some_and(|size| creation == Creation::WriteAt(size)) {
+            self.client.request(&Request::Writer(WriterFact::Appends(handle))).ok();
+        }
     }
 
     /// Whether the program may expect no other rank to make `name` so. Many open one file to write their parts of it, or make
@@ -134,6 +175,7 @@ impl Files {
 
     /// For a file that is about to be changed. Ranks that write their parts of one file begin at different offsets.
     pub(super) fn before_change(&mut self, name: &[u8], creation: Creation) {
+        self.scratch.contains_key(name).then(|| self.tell_node());
         let Some(&Use::Opened(made)) = self.scratch.get(name) else { return };
         // A rank that goes on at the end of what it has found has used that.
         let starts_afresh = made.is_some_and(|(_, size)| size == 0 || creation != Creation::WriteAt(size));
@@ -170,6 +212,14 @@ impl Files {
     pub(super) fn note_opened(&mut self, path: &[u8], handle: Handle, flags: c_int, mode: u32) {
         let name = tidy(path);
         let before = self.scratch.get(&name).copied();
+        if flags & libc::O_ACCMODE != libc::O_RDONLY && self.places.is_temporary(&name) {
+            if flags & holdfast_rank::OPENED_TOGETHER != 0 {
+                self.client.request(&Request::Writer(WriterFact::Shares(handle))).ok();
+            }
+            if self.facts.sizes.remove(&name).is_some() {
+                self.note_size(path, |files| files.client.status(handle).map(|it| it.size));
+            }
+        }
         if !self.places.is_temporary(&name) || !matches!(before, None | Some(Use::Opened(_))) {
             return;
         }
@@ -201,6 +251,7 @@ impl Files {
 
     fn note_gone(&mut self, name: &[u8]) {
         let own = self.ranks_name(name);
+        self.facts.sizes.remove(name);
         if self.scratch.remove(name) == Some(Use::Claimed) || self.places.is_in_memory(name) {
             self.client.request(&Request::Unclaim { name: &own }).ok();
         }
@@ -227,7 +278,7 @@ impl Files {
         let is_named = |path: &str| shown(command).contains(path.rsplit('/').next().unwrap_or(path));
         let named = |path| Some(shown(path)).filter(|path| is_named(path));
         if let Some(path) = self.taken.iter().find_map(|path| named(path)) {
-            let advice = "give files in /dev/shm names that differ from job to job";
+            let advice = "pass `--tmp rank` to keep the jobs apart (mpiexec takes HOLDFAST_TMP)";
             return Some(format!(
                 "rank {} runs a command on {path}, which another job has made too; {advice}",
                 self.rank

@@ -90,6 +90,7 @@ impl Files {
 
     /// Lets the script go on after the program, and gives the code that the rank ends with.
     pub(super) fn finish_script(&mut self, code: c_int) -> c_int {
+        self.script.is_some().then(|| self.tell_node());
         match self.script.is_some().then(|| self.cue(Cue::Exit { code })) {
             Some(Some(Reached::End { code })) => return code,
             Some(_) if self.script.as_ref().is_some_and(|script| script.is_last) => {}

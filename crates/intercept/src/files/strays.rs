@@ -10,7 +10,7 @@ use super::names::shown;
 use super::places::is_bytecode;
 
 /// Holdfast's own names in that folder.
-const OWN: [&[u8]; 4] = [b".", b"..", b"program", b"joining"];
+const OWN: [&[u8]; 5] = [b".", b"..", b"temporary", b"program", b"joining"];
 
 /// Whether this very process has found [`Files::stray`], so that a later look can show that it has been removed.
 static IS_HERE: AtomicBool = AtomicBool::new(false);

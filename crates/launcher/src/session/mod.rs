@@ -191,6 +191,8 @@ impl Session {
             Task::Attach { job, legacy, .. } => (None, Some(job), legacy),
         };
         let known = spec.as_ref().or_else(|| Some(&*settings.annals.pool.jobs.get(&wanted?)?.spec));
+        let program = known.and_then(|spec| holdfast_wire::decode::<holdfast_wire::Program>(&spec.program));
+        program.into_iter().try_for_each(|program| files.set_temporary_folders(program.temporary))?;
         let start = |spec| Archivist::start(spec, (&mut files, &mut legacy), &settings.secret, remote.clone());
         let archivist = known.map(start).transpose()?.flatten();
         let (me, errand) = legacy.errand(spec, wanted);
@@ -262,6 +264,7 @@ impl Session {
         };
         if let Parting::Ended(ending) = &parting {
             self.leave_files(ending);
+            self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
         }
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();

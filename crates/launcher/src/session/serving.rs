@@ -36,6 +36,7 @@ impl Session {
                 Action::StartScript { rank } => scripts.push(rank),
                 Action::Commit => self.commit(),
                 Action::Notice(text) => self.chronicle.warn(text),
+                Action::Stop(reason) => self.end(Ending::failure(reason)),
                 Action::Failed(reason) => self.give_up(reason),
             }
         }

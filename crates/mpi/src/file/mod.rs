@@ -107,8 +107,13 @@ pub fn delete(name: &[u8]) -> Result {
     fs::remove_file(&path).map_err(failure(&path))
 }
 
-fn options(mode: i32) -> fs::OpenOptions {
-    fs::File::options().read(mode & mode::WRONLY == 0).write(mode & mode::RDONLY == 0).clone()
+fn options(mode: i32, ranks: usize) -> fs::OpenOptions {
+    let mut options = fs::File::options();
+    std::os::unix::fs::OpenOptionsExt::custom_flags(
+        &mut options,
+        holdfast_rank::OPENED_TOGETHER * i32::from(ranks > 1),
+    );
+    options.read(mode & mode::WRONLY == 0).write(mode & mode::RDONLY == 0).clone()
 }
 
 /// Gives every rank the values of all, or else the failure of the lowest that has one.
@@ -141,7 +146,8 @@ impl File {
         let comm = creation::of_known(comm, comm.local.clone().into())?.expect("this rank is in its own communicator");
         let (path, mut descriptor) = (path_of(name)?, None);
         let mut open = |creates: bool| {
-            let opened = options(mode).create(creates).create_new(creates && has(mode::EXCL)).open(&path);
+            let opened =
+                options(mode, comm.local.size()).create(creates).create_new(creates && has(mode::EXCL)).open(&path);
             let opened = descriptor.insert(opened.map_err(failure(&path))?);
             if has(mode::APPEND) { opened.seek(SeekFrom::End(0)).map_err(failure(&path)) } else { Ok(0) }
         };

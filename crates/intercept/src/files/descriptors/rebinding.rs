@@ -26,13 +26,26 @@ impl Files {
         description: &RefCell<Description>,
     ) {
         let Description { flags, position, .. } = *description.borrow();
+        let Some((handle, path)) = self
+            .handle_of(descriptor)
+            .filter(|_| flags & libc::O_ACCMODE != libc::O_RDONLY)
+            .and_then(|it| Some((it, self.path_of(descriptor)?)))
+        else {
+            return;
+        };
         let creation = match *operation {
             Operation::Write { .. } if flags & libc::O_APPEND != 0 => Creation::Append,
             Operation::Write { at, .. } => at.map(|at| at as u64).or(position).map_or(Creation::Add, Creation::WriteAt),
             Operation::Resize { .. } => Creation::Add,
+            Operation::Status(_) | Operation::Read { .. } | Operation::Seek { from: libc::SEEK_END, .. } => {
+                return self.note_size(&path, |files| files.client.status(handle).map(|it| it.size));
+            }
             _ => return,
         };
-        self.path_of(descriptor).inspect(|path| self.before_change(&tidy(path), creation));
+        let name = tidy(&path);
+        self.before_change(&name, creation);
+        // It may have another file by now.
+        self.handle_of(descriptor).inspect(|handle| self.note_write(&name, *handle, creation));
     }
 
     /// Makes each descriptor of a file in `/dev/shm`, or of an early one, the kernel's.

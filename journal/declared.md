@@ -1,0 +1,46 @@
+# What is ambiguous is declared
+
+## The problem
+
+[M5](m5-wrong-files.md), [M47](m47-shared-name-with-a-zero.md), [M32](m32-two-jobs-share-shm.md) and [X643](x643-system-v-memory.md) each have two programs that make the same calls and need different answers.
+Every guess that mended one broke the other, with code 0. So the user says which is meant, and a job that meets the question without an answer stops.
+[X111](x111-later-hidden-file-in-home.md) and [L17](l17-nobody-fences.md) are risks that cannot be removed, and now take consent.
+
+## What stock MPICH does
+
+Four ranks on one computer, as 1, 2 or 4 nodes (`MPIR_CVAR_NUM_CLIQUES`) with a temporary folder each. All call `MPI_Comm_split_type`. The last four programs are in `tests/bugs/process/node_scratch.c`.
+
+| Program | MPICH on 1, 2, 4 nodes | No option | `--tmp rank` |
+| --- | --- | --- | --- |
+| Each node's first rank appends a byte; the size | 1, 1, 1 | stops | 1 |
+| Every rank does | 4, 2, 1 | stops | 1 |
+| All write their rank at the start of `f.0` | 3, 2, 0 | 0 | 0 |
+| All truncate `scratch.0` (`probed`) | 16, 14, 10 | 10 | 10 |
+| All append to it (`appended`) | 40, 20, 10 | 10, code 1 | 10 |
+| All make it exclusively (`elected`) | 1, 2, 4 | 4, code 1 | 4 |
+| `mkdir` by the rank on the node (`folder`) | 10, 10, 10 | 10 | 10 |
+
+So where the old guesses give each rank a file, the result is MPICH's with a node for each. M47's wrong answer is a limit, and only its needless code 1 is a bug.
+With four nodes and one folder, MPICH gave the first program 4: there too a rank finds what another node's has written. And when a shell appended to the file of a job under MPICH, that printed 2 for 1.
+
+## Without an option
+
+The launcher notes each rank's first write to a temporary name (`files/src/service/second_writers.rs`). It judges writes, not opens, since Fortran opens its inputs for update; and real paths, since links lead to `/tmp`.
+Ranks tell it, without waiting, what the program has learnt of its node. Two ranks that were told one host name, or nothing, may be on one node for all they know, so they share.
+
+- **Parts or appends.** Ranks that write their parts in turn each begin at the file's end, and so does Fortran's `position='append'`. The only difference is whether the program has asked for the size, so that decides.
+  Fortran always asks, so its parts may stop needlessly. To let both pass would have left M5 open for Fortran.
+- **Commands and scripts** now always have the supervisor that an archive gave them. An open for update counts if the file's time has moved when the rank gets the result.
+  `inotify` does not say who wrote, and a preloaded library misses static programs.
+- **Other jobs.** A job locks each temporary name that it has written, as it did in `/dev/shm`. `keep-locks` keeps those locks without a launcher, so each job has a byte of its own for a name, and no launcher meets its forerunner's.
+
+**Cost.** A process for each running command or script, a wait for each call of theirs that changes a file, and [L112](l112-command-calls-interrupted.md) without an archive too. Either option spares all that.
+The kernel searches the locks in a list, so a job that keeps tens of thousands of temporary files should take `--tmp rank`. A common log in `/tmp` needs `--tmp shared` once its writers have asked for their node.
+Ranks' children are not judged.
+
+## `--tmp rank`
+
+Each rank's folders are plain folders at the launcher (`files/src/service/rank_folders.rs`), so `attach` and the undo log need nothing new. Sandboxes mount them in place, after all covers (`sandbox/src/temporary.rs`).
+
+Rejected without a trial: an overlay over the real `/tmp`, which would have shown ranks its files. The launcher would write its upper layer while a script has it mounted, which the kernel leaves undefined.
+And translating paths in the rank, which cannot see that a link in the job's directory leads to `/tmp`.
