@@ -51,7 +51,9 @@ def test(folder):
         if how == "outside":
             job.until("it has mapped", (cwd / "mapped").exists)
             subprocess.run("printf 2 1<> table; touch written", shell=True, cwd=cwd, check=True)
-        job.until("its result", lambda: "result" in job.stdout)
+        job.until("its result", lambda: "result" in job.stdout or job.wait(0) is not None)
+        if "result" not in job.stdout:
+            return False, f"{how}: exit code {job.wait(0)} ({job.last_words()})"
         job.kill_rank(0)
         (cwd / "go").touch()
         if (job.wait(), job.stdout) != (0, "result 2\n"):

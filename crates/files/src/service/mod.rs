@@ -30,6 +30,7 @@ mod second_writers;
 mod supervisor;
 mod system_calls;
 mod undo;
+mod unfollowed;
 mod unsynced;
 mod waiter;
 
@@ -205,6 +206,7 @@ impl FileService {
 
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
+        self.check_unfollowed(None);
         self.judge_commands();
         self.follow_commands();
         while self.actions.is_empty() {

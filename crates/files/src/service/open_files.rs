@@ -39,6 +39,7 @@ pub(super) struct OpenFiles {
     pub aliases: Aliases,
     pub locking: Locking,
     pub mappings: Mappings,
+    pub unfollowed: super::unfollowed::Unfollowed,
     pub undo_log: Option<UndoLog>,
     pub unlogged: super::undo::Unlogged,
     /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
@@ -109,6 +110,7 @@ impl OpenFiles {
             aliases: Aliases::default(),
             locking: Locking::default(),
             mappings: Mappings::default(),
+            unfollowed: Default::default(),
             undo_log: None,
             unlogged: Default::default(),
             records: None,
@@ -282,6 +284,8 @@ impl OpenFiles {
             Request::Settle | Request::BeforeChild => Ok(Answer::Done),
             Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
             Request::Writer(ref fact) => Ok(self.note_writer_fact(rank, fact)),
+            Request::Unfollowed { handle, copied } => self.add_unfollowed((rank, handle), copied),
+            Request::Unmapped { id } => Ok(self.remove_unfollowed(rank, id)),
             Request::Mask => disk::mask(),
             Request::Path { handle } => match self.name_of(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?) {
                 Ok(Name::At(path)) if self.paths.access(&path) > Access::Hidden => {
@@ -393,7 +397,7 @@ impl OpenFiles {
             u64::from(usage.last_seen.is_some_and(|seen| seen.0 == usage.changes && seen.1 != status.modified));
         usage.last_seen = Some((usage.changes, status.modified));
         let has_other_writer = usage.users.iter().any(|(other, user)| *other != rank && user.writable_handles > 0);
-        let alone = usage.users.len() == 1;
+        let alone = usage.users.len() == 1 && !self.unfollowed.files.contains_key(&opened.id);
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
         let changed = user.changes_seen != usage.changes;
         let wanted = !status.is_folder() && (changed || !if_changed);

@@ -30,6 +30,8 @@ pub(super) struct Closed {
     files: HashMap<FileId, Usage>,
     /// None for a claim that has been given up.
     claims: HashMap<Vec<u8>, Option<Claim>>,
+    /// None for a file that has been unmapped.
+    unfollowed: HashMap<FileId, Option<super::unfollowed::MappedFile>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +82,7 @@ pub(super) struct Unrecorded {
     pub handles: HashSet<Key>,
     pub files: HashSet<FileId>,
     pub claims: HashSet<Vec<u8>>,
+    pub unfollowed: HashSet<FileId>,
 }
 
 impl Closed {
@@ -88,6 +91,7 @@ impl Closed {
         self.handles.extend(later.handles);
         self.files.extend(later.files);
         self.claims.extend(later.claims);
+        self.unfollowed.extend(later.unfollowed);
     }
 
     /// Leaves out all but the files that are being written directly.
@@ -181,6 +185,8 @@ impl OpenFiles {
         }
         let claims = closed.claims.into_iter().filter_map(|(name, claim)| Some((name, claim?)));
         claims.for_each(|(name, claim)| self.claims.restore(name, claim));
+        let mapped = closed.unfollowed.into_iter().filter_map(|(id, file)| Some((id, file?)));
+        mapped.for_each(|(id, file)| self.restore_unfollowed(id, file));
         self.remove_unused_kept();
         Ok(replaced)
     }
@@ -230,15 +236,22 @@ impl OpenFiles {
     pub fn closed(&self) -> Closed {
         let handles = self.handles.keys().map(|key| (*key, self.closed_handle(key))).collect();
         let claims = self.claims.by_name.iter().map(|(name, claim)| (name.clone(), Some(claim.clone()))).collect();
-        Closed { handles, files: self.files.clone(), claims }
+        let unfollowed = self.unfollowed.files.iter().map(|(id, file)| (*id, Some(file.clone()))).collect();
+        Closed { handles, files: self.files.clone(), claims, unfollowed }
     }
 
     /// What has changed since the last call.
     pub fn take_changes(&mut self) -> Closed {
-        let Unrecorded { handles, files, claims } = std::mem::take(&mut self.unrecorded);
+        let Unrecorded { handles, files, claims, unfollowed } = std::mem::take(&mut self.unrecorded);
+        let unfollowed = unfollowed.into_iter().map(|id| (id, self.unfollowed.files.get(&id).cloned())).collect();
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
         let claims = claims.iter().map(|name| (name.clone(), self.claims.by_name.get(name).cloned())).collect();
-        Closed { handles: handles.into_iter().map(|key| (key, self.closed_handle(&key))).collect(), files, claims }
+        Closed {
+            handles: handles.into_iter().map(|key| (key, self.closed_handle(&key))).collect(),
+            files,
+            claims,
+            unfollowed,
+        }
     }
 
     /// Any open file may have another path now.
@@ -255,6 +268,7 @@ impl OpenFiles {
     pub fn closed_for_rollback(&self) -> io::Result<Closed> {
         let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
         let mut closed = self.closed();
+        closed.unfollowed.values_mut().flatten().for_each(super::unfollowed::MappedFile::forget_state);
         for (key, handle) in closed.handles.iter_mut().filter_map(|(key, handle)| Some((key, handle.as_mut()?))) {
             let file = &self.handles[key].file;
             let name = self.name_of(&self.handles[key])?;

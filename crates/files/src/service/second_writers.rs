@@ -166,6 +166,7 @@ impl FileService {
 
     /// Whether `request` may be carried out.
     pub(super) fn admits(&mut self, rank: u32, request: &Request) -> bool {
+        self.check_unfollowed(Some((rank, request)));
         let effects = self.effects_of(rank, request);
         let verdict = effects.iter().try_for_each(|(name, effect)| self.files.judge(rank, name, *effect));
         verdict.map_err(|what| self.stop(format!("rank {rank} {what}"))).is_ok()
@@ -245,6 +246,7 @@ impl FileService {
                 self.judge_command(rank, &name, Effect::Write(Start::Anywhere));
             }
         }
+        self.check_unfollowed(None);
         !self.is_stopped
     }
 

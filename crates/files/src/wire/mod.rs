@@ -239,6 +239,16 @@ pub enum Request<'a> {
         name: &'a [u8],
         creation: Option<Creation>,
     },
+    /// The rank has a shared mapping of this file that it does not refresh, so the job must stop if the file changes. It was
+    /// `copied` at this size and time of modification; or else it takes the rank's own writes.
+    Unfollowed {
+        handle: Handle,
+        copied: Option<(u64, Timestamp)>,
+    },
+    /// One such mapping is gone.
+    Unmapped {
+        id: FileId,
+    },
     /// One-way: what the launcher must know to judge a second writer of a temporary file.
     Writer(WriterFact<'a>),
 }

@@ -350,7 +350,7 @@ impl Files {
                 let (start, copy) =
                     map_copy(address, length, access, flags, |into| self.client.read(handle, offset, into))?;
                 if flags & libc::MAP_SHARED != 0 {
-                    self.follow_writes(handle, path, offset..offset + length as u64, &copy);
+                    self.follow_writes(handle, path, start, offset..offset + length as u64, &copy);
                 }
                 return Ok(start);
             }

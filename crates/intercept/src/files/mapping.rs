@@ -1,18 +1,21 @@
 //! A mapping of one of the job's files is of a copy. A shared one follows the writes to the file: the rank's own at once, and
 //! others' at the next message, or reply to a file call or command. After a message it asks the launcher only while
-//! it knows of a writer, or once messages are marked.
+//! it knows of a writer, or once messages are marked. The launcher is told of one that cannot be followed so, and stops
+//! the job if its file changes.
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
-use holdfast_files::wire::{FileId, Handle, MAPPED, OPEN_FILES};
+use holdfast_files::wire::{FileId, Handle, MAPPED, OPEN_FILES, Request};
 use libc::c_int;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::Files;
-use crate::{Kind, kernel};
+use crate::Kind;
+use crate::kernel::{self, interpose};
 
 const PAGE: usize = 4096;
 const PIECE: u64 = 1 << 20;
@@ -25,15 +28,38 @@ const POLLED_MAX: usize = 16;
 /// After so many such waits the user is told of them.
 const WAITS_UNSAID: u64 = 4096;
 
+/// Whether any mapping has ever been one of [`Unfollowed`].
+static HAS_UNFOLLOWED: AtomicBool = AtomicBool::new(false);
+/// Whether a reply has said that a mapped file may have changed. Unlike a marked message, that has its place among file calls.
+pub(super) static IS_MARKED_BY_REPLY: AtomicBool = AtomicBool::new(false);
+
+/// The addresses and files of the shared mappings that others' writes do not reach.
+pub(super) type Unfollowed = Vec<(Range<usize>, FileId)>;
+
+interpose! {
+    fn munmap(start: usize, length: usize) -> c_int = |real| {
+        if HAS_UNFOLLOWED.load(Relaxed) && start.is_multiple_of(PAGE) {
+            before_unmapping(start..start.saturating_add(length.checked_next_multiple_of(PAGE).unwrap_or(0)));
+        }
+        real(start, length)
+    };
+}
+
+/// Allocators unmap memory as often as timing has it, so only a call that ends such a mapping is a file call.
+fn before_unmapping(gone: Range<usize>) {
+    let is_gone = |range: &Range<usize>| gone.start <= range.start && range.end <= gone.end;
+    if super::order::enter_out_of_turn().is_some_and(|files| files.unfollowed.iter().any(|it| is_gone(&it.0))) {
+        super::enter().into_iter().for_each(|mut files| files.end_unfollowed(is_gone));
+    }
+}
+
 /// A shared mapping whose file may change.
 pub(super) struct Followed {
     id: FileId,
     range: Range<u64>,
     copy: OwnedFd,
-    /// While others may write the file, a handle to watch it by, and the count of changes that the copy has.
+    /// Unless it takes only the rank's own writes, a handle to watch it by, and the count of changes that the copy has.
     watched: Option<(Handle, u64)>,
-    /// It is watched even while no other rank has the file open for writing.
-    expects_writers: bool,
     /// It is looked at after a file call even if no reply has said that a mapped file may have changed.
     is_polled: bool,
     /// The last view has found another writer, or a change that the copy lacks. That writer may not mark its messages.
@@ -84,24 +110,53 @@ pub(super) fn map_copy(
 }
 
 impl Files {
-    pub(super) fn follow_writes(&mut self, handle: Handle, path: &[u8], range: Range<u64>, copy: &OwnedFd) {
+    /// For a shared mapping, at `start`, of that `range` of the file.
+    pub(super) fn follow_writes(
+        &mut self,
+        handle: Handle,
+        path: &[u8],
+        start: usize,
+        range: Range<u64>,
+        copy: &OwnedFd,
+    ) {
+        let (id, addresses) = (self.client.id_of(handle), start..start + (range.end - range.start) as usize);
+        let followed = self.follow(handle, path, range, copy);
+        if followed.as_ref().is_none_or(|it| it.watched.is_none())
+            && let Ok(status) = self.client.status(handle)
+            && status.links > 0
+        {
+            let copied = followed.is_none().then_some((status.size, status.modified));
+            self.client.request(&Request::Unfollowed { handle, copied }).ok();
+            self.unfollowed.push((addresses, id));
+            HAS_UNFOLLOWED.store(true, Relaxed);
+        }
+        self.mappings.extend(followed);
+    }
+
+    /// Tells the launcher of those that are gone.
+    pub(super) fn end_unfollowed(&mut self, is_gone: impl Fn(&Range<usize>) -> bool) {
+        for (_, id) in self.unfollowed.extract_if(.., |it| is_gone(&it.0)) {
+            self.client.request(&Request::Unmapped { id }).ok();
+        }
+    }
+
+    fn follow(&mut self, handle: Handle, path: &[u8], range: Range<u64>, copy: &OwnedFd) -> Option<Followed> {
         let (id, (changes, has_writer)) = (self.client.id_of(handle), self.client.others_at(handle));
         // On another thread, scheduling would decide after which message the looks begin.
         let may_change = holdfast_rank::recording();
         if !may_change && !has_writer && !self.client.writes(id) {
-            return;
+            return None;
         }
         self.forget_unmapped();
-        let expects_writers = may_change && self.mappings.iter().filter(|it| it.expects_writers).count() < WATCHED_MAX;
+        let expects_writers =
+            may_change && self.mappings.iter().filter(|it| it.watched.is_some()).count() < WATCHED_MAX;
         if !expects_writers && !has_writer && !self.client.writes(id) {
-            return self.report(format!("has over {WATCHED_MAX} files mapped; the further ones miss later writes"));
+            return None;
         }
         let is_polled = expects_writers
             && self.mappings.iter().filter(|it| it.is_polled).count() < POLLED_MAX
             && self.client.status(handle).is_ok_and(|it| it.mode & 0o222 != 0);
-        let Ok(copy) = rustix::io::fcntl_dupfd_cloexec(copy, COPIES_FROM) else {
-            return self.report("has mappings that miss later writes to their files; raise `ulimit -n`".into());
-        };
+        let copy = rustix::io::fcntl_dupfd_cloexec(copy, COPIES_FROM).ok()?;
         let path = (has_writer || expects_writers).then(|| self.launchers_name(path));
         let mut watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32 | MAPPED, 0).ok());
         // The name may be another file's by now.
@@ -116,17 +171,7 @@ impl Files {
         watched.inspect(|_| holdfast_rank::arm_after_receive());
         let is_due = !expects_writers || self.client.others_at(handle) != (changes, false);
         let watched = watched.map(|handle| (handle, changes));
-        self.mappings.push(Followed {
-            id,
-            range,
-            copy,
-            watched,
-            expects_writers,
-            is_polled,
-            is_due,
-            looks: 0,
-            waits: 0,
-        });
+        Some(Followed { id, range, copy, watched, is_polled, is_due, looks: 0, waits: 0 })
     }
 
     /// That is recorded, since any thread may have unmapped them.
@@ -149,6 +194,7 @@ impl Files {
     }
 
     pub(super) fn stop_following(&mut self) {
+        self.end_unfollowed(|_| true);
         self.mappings.drain(..).filter_map(|it| it.watched).for_each(|(handle, _)| self.client.close_own(handle));
     }
 
@@ -191,14 +237,24 @@ impl Files {
         self.refresh_mappings(is_marked, false);
     }
 
+    /// Ranks may order themselves by files and locks, so any reply may tell the program that a mapped file has changed.
+    pub(super) fn refresh_after_reply(&mut self) {
+        if holdfast_rank::recording() {
+            self.refresh_mappings(holdfast_rank::marks_messages(), true);
+        } else if IS_MARKED_BY_REPLY.load(Relaxed) {
+            self.refresh_mappings(true, true);
+        }
+    }
+
     /// It asks about the files that have a writer; `and_polled` about those too; and about all if any `may_have_changed`.
     pub(super) fn refresh_mappings(&mut self, may_have_changed: bool, and_polled: bool) {
-        if self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
+        let is_recorded = holdfast_rank::recording();
+        if is_recorded && self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
             self.forget_unmapped();
         }
-        for Followed { range, copy, watched, expects_writers, is_polled, is_due, looks, .. } in &mut self.mappings {
+        for Followed { range, copy, watched, is_polled, is_due, looks, .. } in &mut self.mappings {
             let Some((handle, seen)) = *watched else { continue };
-            *looks += 1;
+            *looks += u64::from(is_recorded);
             if !(*is_due || may_have_changed || and_polled && *is_polled) {
                 holdfast_rank::arm_after_receive();
                 continue;
@@ -211,8 +267,8 @@ impl Files {
                 rustix::io::pwrite(&*copy, &piece[..length], offset - range.start).ok();
             }
             *is_due = has_writer;
-            *watched = (has_writer || *expects_writers).then_some((handle, changes));
-            if watched.is_some() { holdfast_rank::arm_after_receive() } else { self.client.close_own(handle) }
+            *watched = Some((handle, changes));
+            holdfast_rank::arm_after_receive();
         }
     }
 }

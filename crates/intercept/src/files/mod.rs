@@ -89,6 +89,7 @@ impl Link for Launcher {
     }
 
     fn mark_messages(&mut self) {
+        mapping::IS_MARKED_BY_REPLY.store(true, Relaxed);
         holdfast_rank::mark_messages();
     }
 }
@@ -128,6 +129,7 @@ pub(crate) struct Files {
     /// The program's `umask` and the launcher's, once the program has set one.
     masks: Option<(u32, u32)>,
     mappings: Vec<mapping::Followed>,
+    unfollowed: mapping::Unfollowed,
     /// The launcher's files that a replay has put back as they were when it first mapped them for writing.
     rewound: BTreeSet<Vec<u8>>,
     script: Option<script::Awaiting>,
@@ -198,11 +200,8 @@ impl DerefMut for Entered {
 
 impl Drop for Entered {
     fn drop(&mut self) {
-        // Ranks may order themselves by files and locks, so any reply may tell the program that a mapped file has changed.
-        if self.replies.is_some_and(|before| before != self.client.replies() && !self.mappings.is_empty())
-            && holdfast_rank::recording()
-        {
-            self.refresh_mappings(holdfast_rank::marks_messages(), true);
+        if self.replies.is_some_and(|before| before != self.client.replies() && !self.mappings.is_empty()) {
+            self.refresh_after_reply();
         }
         match self.files.as_mut().filter(|files| self.is_in_order && files.client.is_unsettled()) {
             // Scheduling would decide which send finds this thread's writes.
@@ -247,6 +246,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: exec::Luggage)
         taken: BTreeSet::new(),
         masks,
         mappings: Vec::new(),
+        unfollowed: Vec::new(),
         rewound: BTreeSet::new(),
         script: None,
         stray: Vec::new(),
@@ -371,6 +371,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     let code = enter().map_or(code, |mut files| {
         let code = if code == 0 && !(files.finish_scratch() && files.finish_strays()) { 1 } else { code };
         files.client.unlock_all();
+        files.end_unfollowed(|_| true);
         let code = if !files.finish_for_wrapper() && code == 0 { 1 } else { code };
         files.finish_script(code)
     });
