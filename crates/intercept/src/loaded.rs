@@ -7,6 +7,7 @@ use std::ops::Range;
 
 const PAGE: usize = 4096;
 const DT_STRTAB: u64 = 5;
+const DT_SYMTAB: u64 = 6;
 
 /// Calls `test` with each object and its headers until it holds, and says whether it did.
 fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) -> bool {
@@ -102,6 +103,69 @@ pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
     })
 }
 
+/// An object's dynamic symbols.
+pub(crate) struct Symbols<'a> {
+    table: &'a [libc::Elf64_Sym],
+    /// Imports lie before this index.
+    hashed_from: usize,
+    strings: u64,
+}
+
+impl<'a> Symbols<'a> {
+    fn of(object: &'a dl_phdr_info, headers: &[Elf64_Phdr]) -> Option<Self> {
+        const DT_HASH: u64 = 4;
+        const DT_GNU_HASH: u64 = 0x6fff_fef5;
+        let entries = dynamic_entries(object, headers);
+        let address = |tag| address_of(object, &entries, tag);
+        // SAFETY: the tables are mapped. Only a hash table tells how many symbols there are: the old kind in its second
+        // word, and GNU's by the end of its last chain, which follows four words, a Bloom filter and the buckets.
+        unsafe {
+            let (hashed_from, count) = if let Some(hash) = address(DT_GNU_HASH).map(|it| it as *const u32) {
+                let [buckets, first, filter] = [0, 1, 2].map(|index| hash.add(index).read() as usize);
+                let starts = std::slice::from_raw_parts(hash.add(4 + 2 * filter), buckets);
+                let ends_chain = |index: &usize| starts.as_ptr().add(buckets + index - first).read() & 1 == 1;
+                let last_chain =
+                    starts.iter().map(|start| *start as usize).max().filter(|start| *start >= first.max(1));
+                (first, last_chain.and_then(|start| (start..).find(ends_chain)).map_or(first, |last| last + 1))
+            } else {
+                let count = (address(DT_HASH)? as *const u32).add(1).read() as usize;
+                (count, count)
+            };
+            let table = std::slice::from_raw_parts(address(DT_SYMTAB)? as _, count);
+            Some(Symbols { table, hashed_from, strings: address(DT_STRTAB)? })
+        }
+    }
+
+    fn name(&self, symbol: &libc::Elf64_Sym) -> &'a [u8] {
+        // SAFETY: a symbol's name is an offset into the strings.
+        unsafe { CStr::from_ptr((self.strings + u64::from(symbol.st_name)) as _) }.to_bytes()
+    }
+
+    pub fn imported(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.table[..self.hashed_from].iter().filter(|it| it.st_shndx == 0).map(|it| self.name(it))
+    }
+
+    pub fn defined(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.table.iter().filter(|it| it.st_shndx != 0).map(|it| self.name(it))
+    }
+}
+
+/// The paths of the libraries that were loaded after this one, and pass the `test`.
+pub(crate) fn later_libraries(test: impl Fn(&[u8], &Symbols) -> bool) -> Vec<Vec<u8>> {
+    let own = segment_around(own_folder as *const () as usize).expect("this library is loaded").start as u64;
+    let (mut is_later, mut found) = (false, Vec::new());
+    any_object(&mut |object, headers| {
+        // SAFETY: the loader gives each object's name as a C string.
+        let path = unsafe { CStr::from_ptr(object.dlpi_name) }.to_bytes();
+        if is_later && Symbols::of(object, headers).is_some_and(|symbols| test(path, &symbols)) {
+            found.push(path.to_vec());
+        }
+        is_later |= headers.iter().any(|header| object.dlpi_addr + header.p_vaddr == own);
+        false
+    });
+    found
+}
+
 /// An entry of an object's global offset table, for a symbol that it does not define.
 pub(crate) struct Import {
     pub name: CString,
@@ -128,7 +192,6 @@ impl Import {
 
 /// Those of each object, the program's first.
 pub(crate) fn imports() -> Vec<Vec<Import>> {
-    const DT_SYMTAB: u64 = 6;
     /// `DT_JMPREL` and `DT_RELA`, with the tags of their sizes.
     const TABLES: [[u64; 2]; 2] = [[23, 2], [7, 8]];
     /// `R_X86_64_GLOB_DAT` and `R_X86_64_JUMP_SLOT`.

@@ -260,6 +260,7 @@ pub(crate) unsafe fn write_jumps(jumps: &[(usize, usize)]) -> Result<(), String>
             slot[10..12].copy_from_slice(&[0xff, 0xe0]);
             (entry as *mut __m128i).write_volatile(_mm_loadu_si128(slot.as_ptr().cast()));
         }
+        holdfast_rank::valgrind::discard_translations(start, length);
         mprotect(start as _, length, code).map_err(refused)
     }
 }

@@ -13,7 +13,7 @@ use std::os::unix::net::{SocketAddr, UnixStream};
 use std::sync::OnceLock;
 
 use crate::files::{borrowed, write_all};
-use crate::loaded;
+use crate::{loaded, script_tools};
 
 const READ_MAX: usize = 1 << 20;
 
@@ -32,6 +32,7 @@ pub(crate) fn prepare() -> bool {
 /// Never returns, unless the script's one MPI program has been started already.
 pub(crate) fn stand_in(late: bool) {
     let Some((address, greeting)) = GREETING.get() else { return };
+    script_tools::refuse_watchers();
     let Ok(launcher) = UnixStream::connect_addr(address) else { return };
     if !rustix::net::sockopt::socket_peercred(&launcher).is_ok_and(|peer| peer.uid == process::geteuid()) {
         return;
@@ -93,13 +94,14 @@ fn greeting() -> io::Result<Greeting> {
         let bytes = std::fs::read(path)?;
         Ok(bytes.split_inclusive(|&byte| byte == 0).map(|text| text[..text.len() - 1].to_vec().into()).collect())
     };
-    let invocation = Invocation {
+    let mut invocation = Invocation {
         executable: std::env::current_exe()?.into_os_string().into_vec().into(),
         arguments: strings("/proc/self/cmdline")?,
         environment: strings("/proc/self/environ")?,
         libraries: loaded::own_folder().into(),
         stack_limit: process::getrlimit(Resource::Stack).current,
     };
+    script_tools::add_valgrind(&mut invocation);
     let listing = holdfast_rank::open(c"/proc/self/fd", OFlags::CLOEXEC, rustix::fs::Mode::empty())?;
     let numbers =
         rustix::fs::Dir::new(listing)?.filter_map(|entry| entry.ok()?.file_name().to_str().ok()?.parse().ok());

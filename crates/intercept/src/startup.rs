@@ -4,7 +4,7 @@
 //! as it is loaded, since programs read clocks and open files before `MPI_Init`. `files::joining` says how its place passes on.
 
 use holdfast_files::wire::script::Setting;
-use holdfast_rank::{Hooks, World, stack};
+use holdfast_rank::{Hooks, World, stack, valgrind};
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -12,7 +12,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use crate::files::joining;
 use crate::kernel::hidden;
 use crate::other_interfaces::{self, LAYERS};
-use crate::{Kind, children, clocks, files, loaded, openmp, python, random, redirect, staged, stand_in, wrappers};
+use crate::{
+    Kind, children, clocks, files, loaded, openmp, preloading, python, random, redirect, script_tools, staged,
+    stand_in, wrappers,
+};
 
 /// What a script at the launcher arranged for this program.
 static SETTING: OnceLock<Setting> = OnceLock::new();
@@ -31,8 +34,9 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     if std::env::var_os("HOLDFAST_RANK").is_none() {
         return;
     }
-    other_interfaces::put_layer_first(command_line);
-    stack::use_second_stacks();
+    script_tools::leave_valgrind(command_line);
+    preloading::put_wrappers_first(command_line);
+    (!valgrind::is_running()).then(stack::use_second_stacks);
     holdfast_rank::set_hooks(Hooks {
         before_attach,
         after_attach,
@@ -97,6 +101,7 @@ fn before_attach() {
 
 fn when_attached() {
     other_interfaces::refuse_unserved();
+    preloading::refuse_late_tools();
     if joining::confirm() | HAS_RUN_UNRECORDED.swap(false, Relaxed) {
         holdfast_rank::demand_checkpoint();
         holdfast_rank::await_demanded_checkpoint();
@@ -130,7 +135,8 @@ static LOADERS_DEPTH: AtomicUsize = AtomicUsize::new(0);
 /// Returns libc's `__libc_start_main`.
 static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usize| {
     if let Some(launched) = holdfast_rank::launched() {
-        LOADERS_DEPTH.store(128 << 10, Relaxed);
+        // Valgrind would report every write beyond the red zone.
+        LOADERS_DEPTH.store(if valgrind::is_running() { 64 } else { 128 << 10 }, Relaxed);
         // Every protected function leaves the stack protector's canary behind, so it must be the job's, not the process's.
         let canary = random::mix((random::jobs_key(), launched.to_bits())) << 8;
         // SAFETY: the ABI keeps the canary there, and no function that will check it has been entered.

@@ -63,7 +63,9 @@ pub(crate) fn report() {
 
 /// The setting that the script gave the program, if this process is what [`meet`] made of the shell.
 pub(crate) fn setting() -> Option<Setting> {
-    script::receive(&holdfast_rank::luggage()?[..]).ok()
+    // Valgrind's launcher leaves it to the program.
+    let is_valgrind = || std::env::current_exe().is_ok_and(|path| path.file_stem().is_some_and(|it| it == "valgrind"));
+    script::receive(&holdfast_rank::luggage()?[..]).ok().filter(|_| !is_valgrind())
 }
 
 fn hand_to_launcher() -> ! {

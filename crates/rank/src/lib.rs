@@ -31,6 +31,7 @@ mod streams;
 mod takeovers;
 mod turns;
 mod unnumbered;
+pub mod valgrind;
 mod waiting;
 
 pub use demands::{await_demanded_checkpoint, checkpoint_demands, demand_checkpoint};

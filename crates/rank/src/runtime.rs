@@ -122,7 +122,8 @@ pub fn attach() -> World {
         hooks::run(|hooks| (hooks.before_attach)());
         let world = join();
         // Any snapshot tries again, and reports a failure.
-        let _ = holdfast_image::detach_from_files(&enter().link.ticket.staged);
+        // Valgrind knows code by its files.
+        (!crate::valgrind::is_running()).then(|| holdfast_image::detach_from_files(&enter().link.ticket.staged));
         hooks::run(|hooks| (hooks.after_attach)(world));
         world
     });

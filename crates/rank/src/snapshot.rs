@@ -75,6 +75,9 @@ impl Runtime {
     }
 
     fn snapshot(&mut self) {
+        if crate::valgrind::is_running() {
+            return self.give_up_snapshot("it runs under Valgrind".into());
+        }
         self.record_repetitions();
         hooks::run(|hooks| (hooks.before_snapshot)());
         let descriptors: Vec<_> =
@@ -100,12 +103,14 @@ impl Runtime {
                 // The image that a move takes along is saved nowhere.
                 (is_demanded && self.link.ticket.is_moved).then(crate::demand_checkpoint);
             }
-            Err(error) => {
-                self.link.berth().demands.set_awaited(false);
-                self.link.note(&Note::CannotSnapshot(error.to_string()));
-            }
+            Err(error) => self.give_up_snapshot(error.to_string()),
         }
         lock_order::set_captured(false);
+    }
+
+    fn give_up_snapshot(&mut self, reason: String) {
+        self.link.berth().demands.set_awaited(false);
+        self.link.note(&Note::CannotSnapshot(reason));
     }
 
     /// Any lock but that of the private heap may be held by a thread that is stopped.

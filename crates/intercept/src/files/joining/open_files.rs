@@ -80,6 +80,7 @@ fn link_of(descriptor: c_int) -> String {
 
 /// None unless it is a regular file with a name.
 fn path_of(descriptor: c_int) -> Option<Vec<u8>> {
+    (!holdfast_rank::valgrind::owns(descriptor)).then_some(())?;
     let status = borrowed(descriptor).and_then(rustix::fs::fstat).ok()?;
     (FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink > 0).then_some(())?;
     Some(rustix::fs::readlink(link_of(descriptor), []).ok()?.into_bytes())

@@ -1,0 +1,78 @@
+//! Libraries that must get the program's MPI calls before this one, which is preloaded: tools that wrap those calls, and
+//! the layer for [other interfaces](crate::other_interfaces).
+//!
+//! Only the loader knows which a program has, so the process starts again with them preloaded first.
+
+use std::ffi::{CString, OsStr, c_char};
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+
+use crate::{kernel, loaded, other_interfaces};
+
+/// While a process starts again, what `LD_PRELOAD` is to be afterwards. A program's tools are not its children's.
+const FOR_CHILDREN: &str = "HOLDFAST_PRELOAD";
+
+/// Returns only if none needs to come first. Then nothing of the process may have used its environment yet.
+pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
+    if let Some(preloaded) = std::env::var_os(FOR_CHILDREN) {
+        // SAFETY: the process is being loaded, and has one thread.
+        unsafe {
+            std::env::set_var("LD_PRELOAD", preloaded);
+            std::env::remove_var(FOR_CHILDREN);
+        }
+        return;
+    }
+    let preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default().into_vec();
+    let (mut first, layer) = (bypassed_tools(), other_interfaces::missing_layer(&preloaded));
+    if preloaded.is_empty() || first.is_empty() && layer.is_none() {
+        return;
+    }
+    let for_children = [layer.unwrap_or_default(), preloaded].concat();
+    first.push(for_children.clone());
+    let list = first.join(&b':');
+    if holdfast_rank::valgrind::is_running() {
+        let problem = "Valgrind cannot follow a program with a PMPI tool, or one that is built for another MPI";
+        eprintln!("holdfast: {problem}; build it with Holdfast's compilers and without the tool");
+        std::process::exit(1);
+    }
+    start_again(arguments, &[("LD_PRELOAD", &list), (FOR_CHILDREN, &for_children)]);
+}
+
+/// Executes the program anew, with these variables set.
+pub(crate) fn start_again(arguments: *const *const c_char, changed: &[(&str, &[u8])]) -> ! {
+    let kept = std::env::vars_os().filter(|(name, _)| changed.iter().all(|(other, _)| name != other));
+    let all = kept.chain(changed.iter().map(|(name, value)| (name.into(), OsStr::from_bytes(value).into())));
+    let text = |bytes| CString::new(bytes).expect("made of C strings");
+    let variables = Vec::from_iter(all.map(|(name, value)| text([name, value].join(OsStr::new("=")).into_vec())));
+    let list = Vec::from_iter(variables.iter().map(|it| it.as_ptr()).chain([std::ptr::null()]));
+    // By its own path, or the process would be named `exe`.
+    let program = text(std::fs::read_link("/proc/self/exe").unwrap_or_default().into_os_string().into_vec());
+    // SAFETY: both lists are of C strings that outlive the call, and end with a null.
+    let failure =
+        unsafe { kernel::call(libc::SYS_execve, [program.as_ptr() as _, arguments as _, list.as_ptr() as _, 0, 0, 0]) };
+    eprintln!("holdfast: cannot start {program:?} again: {failure:?}");
+    std::process::exit(1);
+}
+
+/// In `MPI_Init`. A tool that the program has loaded as it ran would see none of its calls.
+pub(crate) fn refuse_late_tools() {
+    if let Some(tool) = bypassed_tools().first().map(|path| String::from_utf8_lossy(path)) {
+        let problem = format!("the program loads {tool}, which wraps MPI calls, too late for it to see them");
+        holdfast_rank::abort(1, &format!("{problem}; give `--env LD_PRELOAD={tool}`"));
+    }
+}
+
+/// The libraries after this one that define some MPI call, and have a way to pass it on.
+fn bypassed_tools() -> Vec<Vec<u8>> {
+    loaded::later_libraries(|path, symbols| {
+        let is_call = |name: &[u8]| matches!(name, [b'M', b'P', b'I', b'_', _, b'a'..=b'z', ..]);
+        let passes_on = |name: &[u8]| name == b"dlsym" || name.strip_prefix(b"P").is_some_and(is_call);
+        !is_part_of_an_mpi(path) && symbols.imported().any(passes_on) && symbols.defined().any(is_call)
+    })
+}
+
+fn is_part_of_an_mpi(path: &[u8]) -> bool {
+    let name = path.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+    let stem = name.split(|byte| b".-_".contains(byte)).next().unwrap_or_default();
+    let binding = stem.strip_prefix(b"libmpich").or(stem.strip_prefix(b"libmpi"));
+    matches!(binding, Some(b"" | b"fort" | b"f90" | b"cxx"))
+}
