@@ -25,8 +25,6 @@ The attempt above showed that. So *t* is given. Only running a rank's threads on
 **Rejected.** Holding such a thread's clock at the next recorded reading would cover a helper that is merely late. But the deadlines that it works out would come early, and a sleep would seem shorter than it was,
 in programs that are right today.
 
-**Test.** `tests/bugs/process/unrecorded-thread-goes-back.py` is expected to fail.
-
 ## Checked by somebody who wrote neither the code nor the proof
 
 **It is no limit, and stays a known issue.** The three cases are complete for that program, once a replay begins before the race: no rule for clocks lets every such job finish rightly.
@@ -59,3 +57,14 @@ and a deadline that is worked out from a clamped time comes early unless the wai
 
 **Which programs may meet it.** In one process, a shared clock (any but a thread's own processor time) is read for the program both by a thread that is not recorded at that moment, and by one that is.
 `MPI_Wtime` counts. The library sees both without a fault, so `holdfast check` could name the rank, the clock and the caller. Whether the program compares the times cannot be seen, and a helper that reads no clock in the trial is missed.
+
+## The rule that was built: clamp and floor, in replays only
+
+`crates/rank/src/unnumbered/unrecorded.rs`. Outside a replay such a thread pays one load of a flag. In one, it is given at most the next recorded reading, and no recorded thread is later given less than it has had.
+Its deadlines are moved by as much as its last reading was held back. It is let go once the rank has neither sent, received nor slept in MPI for 10 s, beyond 16 times what the first run took between the two readings.
+The recorded reading is then raised, and the replay check stops the job if that time was published.
+
+Readings are not recorded, for the cost above. So a helper that is late in a replay, and then watches the clock for longer than the first run had to spare, stops the job.
+A recorded thread's own tight loop still repeats a reading for up to 20 µs, as in any run.
+
+**Tests.** `unrecorded-thread-goes-back.py` now passes unchanged. `unrecorded-thread-is-held.py` has the spinner and a wait for a deadline, on two clocks. `unrecorded-thread-awaits-clock.py` is the proof's program, and shows the stop.

@@ -16,6 +16,10 @@ pub(crate) fn until<T>(
     deadline: Option<&timespec>,
     wait: impl FnOnce(clockid_t, *const timespec) -> T,
 ) -> T {
+    // A replay may have held back the reading that the deadline is worked out from.
+    let lag = if from_program() { holdfast_rank::lag(clock) } else { 0 };
+    let moved = deadline.filter(|_| lag > 0).map(|it| to_timespec(from_timespec(*it).saturating_add(lag)));
+    let deadline = moved.as_ref().or(deadline);
     let translatable = matches!(clock, libc::CLOCK_MONOTONIC | libc::CLOCK_BOOTTIME) && from_program();
     let Some(deadline) = deadline.filter(|deadline| translatable && (0..SECOND).contains(&deadline.tv_nsec)) else {
         return wait(clock, deadline.map_or(std::ptr::null(), std::ptr::from_ref));
@@ -81,6 +85,12 @@ interpose! {
     fn pthread_clockjoin_np(
         thread: libc::pthread_t, result: *mut *mut c_void, clock: clockid_t, end: *const timespec
     ) -> c_int = |real| until(clock, end.as_ref(), |clock, end| real(thread, result, clock, end));
+
+    fn sem_timedwait(semaphore: *mut sem_t, end: *const timespec) -> c_int =
+        |real| until(CLOCK_REALTIME, end.as_ref(), |_, end| real(semaphore, end));
+
+    fn pthread_mutex_timedlock(mutex: *mut pthread_mutex_t, end: *const timespec) -> c_int =
+        |real| until(CLOCK_REALTIME, end.as_ref(), |_, end| real(mutex, end));
 
     fn sem_clockwait(semaphore: *mut sem_t, clock: clockid_t, end: *const timespec) -> c_int =
         |real| until(clock, end.as_ref(), |clock, end| real(semaphore, clock, end));

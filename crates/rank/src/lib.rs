@@ -62,6 +62,7 @@ pub use snapshot::defer_snapshots;
 pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
 pub use turns::{Call, allow_threads, among_threads, wait_among_threads, wait_for_room_among_threads};
 pub use unnumbered::Clock;
+pub use unnumbered::unrecorded::lag;
 
 use holdfast_protocol::Rank;
 use holdfast_shm::{Note, descriptors};
@@ -264,7 +265,9 @@ pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
         }
         return visit().read_clock_unnumbered(clock, place as u16, live);
     }
-    let Some(mut runtime) = try_enter() else { return live() };
+    let Some(mut runtime) = try_enter() else {
+        return if caller() == Caller::OtherThread { unnumbered::unrecorded::read(clock, live) } else { live() };
+    };
     let own = runtime.read_clock(clock.kind, clock.number, live);
     runtime.as_in_first_run(clock.kind, clock.number, own)
 }

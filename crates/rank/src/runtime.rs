@@ -240,7 +240,7 @@ pub(crate) struct Entered {
 pub(crate) fn visit() -> Entered {
     assert!(under_agent(), "MPI was used in a forked child, or before MPI_Init");
     if !try_to_get_in() {
-        wait_to_get_in();
+        wait_to_get_in(&|| true);
     }
     // SAFETY: `busy` has just been taken.
     Entered { runtime: unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached"), turn: None }
@@ -253,18 +253,26 @@ pub(crate) fn visit_if_free() -> Option<Entered> {
     (under_agent() && try_to_get_in()).then(enter)
 }
 
+/// As [`visit`], for as long as that is `wanted`.
+pub(crate) fn visit_while(wanted: impl Fn() -> bool) -> Option<Entered> {
+    // SAFETY: `busy` has just been taken.
+    let enter = || Entered { runtime: unsafe { &mut *SHARED.runtime.get() }.as_mut().expect("attached"), turn: None };
+    (wanted() && wait_to_get_in(&|| wanted() && under_agent())).then(enter)
+}
+
 #[inline]
 fn try_to_get_in() -> bool {
     SHARED.busy.compare_exchange(0, this_thread(), Acquire, Relaxed).is_ok()
 }
 
+/// False if that is no longer `wanted`.
 #[cold]
-fn wait_to_get_in() {
+fn wait_to_get_in(wanted: &dyn Fn() -> bool) -> bool {
     if is_held_here() {
         signals::take_over();
     }
     SHARED.visitors.fetch_add(1, SeqCst);
-    while !try_to_get_in() {
+    while !try_to_get_in() && wanted() {
         if let futex @ 1.. = SHARED.futex.load(Relaxed) {
             // SAFETY: waking a futex touches no memory, so it does no harm if a restore has left the address unmapped.
             unsafe { libc::syscall(libc::SYS_futex, futex, libc::FUTEX_WAKE, 1) };
@@ -272,6 +280,7 @@ fn wait_to_get_in() {
         rustix::thread::sched_yield();
     }
     SHARED.visitors.fetch_sub(1, SeqCst);
+    is_held_here()
 }
 
 /// Whether some thread waits to get in, or a signal handler of the caller's.

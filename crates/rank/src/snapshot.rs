@@ -79,6 +79,7 @@ impl Runtime {
             return self.give_up_snapshot("it runs under Valgrind".into());
         }
         self.record_repetitions();
+        crate::unnumbered::unrecorded::expect_replay();
         hooks::run(|hooks| (hooks.before_snapshot)());
         let descriptors: Vec<_> =
             descriptors::ALL.into_iter().chain([descriptors::STAGED]).chain(self.direct.descriptors()).collect();

@@ -12,6 +12,7 @@
 mod after_polls;
 mod holding;
 mod in_order;
+pub(crate) mod unrecorded;
 
 use holding::{Held, Holding};
 pub(crate) use in_order::read_in_order;
@@ -105,7 +106,10 @@ pub(crate) struct Unnumbered {
     repeated: BTreeMap<(u8, i32), Record>,
     /// Of the [`MPI_THREAD`].
     reader: Reader,
+    shown: unrecorded::Shown,
     pub messages: u64,
+    /// How often the rank has slept for a message or a reply.
+    pub sleeps: u64,
 }
 
 /// What one thread has read.
@@ -297,6 +301,7 @@ impl Runtime {
             let latest = latest.get(&(clock.kind, clock.number)).copied();
             let last = latest.map_or(i64::MIN, |(value, _)| i64::from_le_bytes(value));
             let floor = if clock.is_shared { last } else { i64::MIN };
+            let shown = runtime.unnumbered.shown.floor(clock);
             let value = if runtime.read_again(key, run, floor) {
                 // A thread that takes more of a loop than at first runs ahead, into its readings of later steps.
                 let gives_way = !HAS_COMMUNICATED.get() && holdfast_image::thread_name() != FIRST_THREAD;
@@ -312,7 +317,7 @@ impl Runtime {
                 let behind = clock.later.zip(latest).map(|(later, (value, at))| later(value, since(at)));
                 runtime.read_afresh(key, run, || {
                     let value = i64::from_le_bytes(behind.unwrap_or_else(live)).min(ceiling.unwrap_or(i64::MAX));
-                    value.max(floor).to_le_bytes()
+                    value.max(floor).max(shown).to_le_bytes()
                 });
                 if run.value != previous {
                     run.held = Held::new(now);
@@ -321,7 +326,8 @@ impl Runtime {
                 }
                 i64::from_le_bytes(run.value)
             };
-            let value = value.max(floor).to_le_bytes();
+            // A repetition was behind the other threads in the first run too.
+            let value = value.max(if run.was_repeated { floor } else { floor.max(shown) }).to_le_bytes();
             run.made += 1;
             reader.made += 1;
             let latest = if clock.is_shared { &mut runtime.unnumbered.latest } else { &mut reader.latest };

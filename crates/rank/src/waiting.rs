@@ -154,6 +154,8 @@ impl Runtime {
         let tape: Option<TapeId> = source.and_then(|at| self.ports.sources.all[at].cursor).map(|cursor| cursor.tape);
         let port = source.map(|at| self.ports.sources.all[at].port);
         let is_awaited = |other| port.is_none_or(|port| port == other);
+        self.unnumbered.sleeps += 1;
+        self.release_unrecorded();
         self.receive_all(&is_awaited);
         let (peers, mut notes) = (self.silent_peers(&is_awaited), self.link.ticket.notes);
         self.link.note_waiting();
