@@ -23,6 +23,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Which etcd is shipped, and how entries are numbered](etcd-version.md)
 - [The archive](archive.md)
 - [Format numbers, and upgrades](formats.md)
+- [What cannot be shown to be current is refreshed or refused](current-or-refused.md)
 
 **Inside a rank**
 

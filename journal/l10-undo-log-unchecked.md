@@ -31,3 +31,5 @@ The copy was read likewise. It shares a sync with the length, but is used only i
 **Attacked.** By reading, and with the review's scripts of L5, L6 and L8 to L11, which hold. Nothing was found in the repair from parity.
 
 **Attacked** after the fix for hard links, with a job that links, overwrites and removes its files in turns, through 15 power cuts and restarts. No sound copy was called damaged, and the files were right.
+
+**Since then,** what was open here has come under [one rule](current-or-refused.md).

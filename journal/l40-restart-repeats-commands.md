@@ -43,3 +43,5 @@ That found [L110](l110-restart-undoes-users-edits.md), [L111](l111-restart-remov
 
 **Attacked.** A job with one long command is not archived, and is told so. One whose ranks' commands overlap for 30 s is archived and told, but `restart` needs `--force`
 even if they only rewrite their own output. Such a job needed none before. That stays, since a command's calls do not tell whether it may run twice.
+
+**Since then,** what was open here has come under [one rule](current-or-refused.md).

@@ -10,3 +10,5 @@
 
 **Open. No fix has been built.** Mounts' ids cannot go into the record, since they differ between mount namespaces, and any new mount would make `attach` refuse. What may work is for the command's waiter
 to keep each writable file system open, and to sync them before it records the end. That would keep them from being unmounted meanwhile.
+
+**Since then,** what was open here has come under [one rule](current-or-refused.md).

@@ -34,3 +34,5 @@ Nor does `attach` refuse a locked file that has changed meanwhile: the last laun
 The kernel's locks, `EDEADLK` and `EINTR` were attacked only by reading, which found nothing.
 The keeper was attacked with the job's end, Ctrl-C, `cancel` without a launcher, `restart` on a new pool and a local one, `attach --force` past a stopped launcher that then wakes, and a local run that is killed and repeated.
 Each time the lock was held while a rank had it, and no keeper was left. A job whose rank crashes without a launcher pauses, and so keeps its locks until `attach` or `cancel`.
+
+**Since then,** what was open here has come under [one rule](current-or-refused.md).

@@ -27,3 +27,5 @@ The other rest is the cost of M580.
 
 **Attacked** after the second fix, with three ranks whose folders were swapped, nested anew, copied or replaced by links before `attach`, and with a copy of the job's directory. Each file was right.
 A folder that was born before 1970 crashed the launcher ([L720](l720-folder-born-before-1970.md)).
+
+**Since then,** what was open here has come under [one rule](current-or-refused.md).

@@ -303,3 +303,26 @@ fn a_file_gets_a_checksum_as_it_loses_the_last_of_its_names() {
         assert!(dry_run(&logs, &checkpoint).unwrap_err().contains("damaged"));
     }
 }
+
+#[test]
+fn damage_to_a_file_with_hard_links_is_found_and_is_repaired_unless_somebody_has_a_name_for_it() {
+    let (open, remove_a, remove_b) = ((0, 0, 0), (11, 0, 2), (11, 1, 2));
+    for requests in [&[remove_a][..], &[remove_a, remove_b], &[open, remove_a, remove_b]] {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (work, logs) = (root.path().join("work"), [root.path().join("undo/1")]);
+        fs::create_dir(&work).and_then(|()| fs::write(work.join("a"), "old")).unwrap();
+        fs::hard_link(work.join("a"), work.join("b")).unwrap();
+        let mut service = service_in(&work);
+        service.log_changes(UndoLog::create(&logs[0], &[]).unwrap());
+        let (checkpoint, kept) = (service.checkpoint().unwrap(), logs[0].join("kept-0"));
+        (0..).zip(requests).for_each(|(serial, request)| carry_out(&mut service, &work, serial, *request));
+        let time = kept.metadata().unwrap().modified().unwrap();
+        fs::write(&kept, "odd").and_then(|()| fs::File::open(&kept)?.set_modified(time)).unwrap();
+        assert!(dry_run(&logs, &checkpoint).unwrap_err().contains("damaged"), "{requests:?}");
+        assert_eq!(UndoLog::repair(&logs[0]), requests.contains(&remove_b));
+        assert_eq!(
+            dry_run(&logs, &checkpoint).is_ok() && fs::read(&kept).unwrap() == b"old",
+            requests.contains(&remove_b)
+        );
+    }
+}

@@ -41,15 +41,16 @@ pub struct Legacy {
     /// Set if the records may be forged: the archives that the user has named.
     pub named_archives: Option<Vec<holdfast_wire::Place>>,
     sound_length: u64,
+    is_forced: bool,
     pub(crate) relied_on: Reliance,
 }
 
 impl Legacy {
-    /// Reads a diary. With `force`, a request that may or may not have been carried out is repeated.
+    /// Reads a diary. With `force`, a request that may or may not have been carried out is repeated, and files are taken as they are.
     pub fn read(path: &Path, force: bool) -> Result<Legacy, TakeoverError> {
         let unreadable = |error| TakeoverError::Unreadable(path.into(), error);
         let file = records::open(path, fs::File::options().read(true)).map_err(unreadable)?;
-        let mut legacy = Legacy::default();
+        let mut legacy = Legacy { is_forced: force, ..Legacy::default() };
         while let Some(body) = frames::read(&file, &mut legacy.sound_length).map_err(unreadable)? {
             match holdfast_format::from_stored(&body).map_err(|cause| unreadable(cause.into()))? {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
@@ -94,6 +95,7 @@ impl Legacy {
 
     /// Takes back the appends that will be repeated, and opens the job's files again.
     pub(crate) fn restore_files(&self, files: &mut FileService) -> Result<(), TakeoverError> {
+        files.set_forced(self.is_forced);
         files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)
     }
 
@@ -105,7 +107,8 @@ impl Legacy {
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
         let Checkpoint { cut, replies, files, .. } = Checkpoint::read(folder, set)?;
-        let mut legacy = Legacy { files: vec![files], ..Legacy::default() };
+        // A restart checks the files before it rolls them back.
+        let mut legacy = Legacy { files: vec![files], is_forced: true, ..Legacy::default() };
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
         let (requests, printed) = cut.received.into_iter().partition(|(stream, _)| stream.lane == Lane::Files);
         legacy.printed = printed;

@@ -223,9 +223,19 @@ impl UndoFolder {
     /// Copies the files that [`Self::roll_back`] would destroy and that others may have changed, to a folder that outlasts
     /// this one. Returns the path of each, and of its copy.
     pub fn copy_later_files(&self, set: u64, policy: &Policy) -> io::Result<Vec<(PathBuf, PathBuf)>> {
-        let folder = self.0.with_added_extension(format!("removed-{:08x}", holdfast_wire::random_id() as u32));
+        let folder = self.folder_for_copies();
         let dry_run = self.dry_run(set, policy)?;
         dry_run.note_left_appends(&self.0).and_then(|()| dry_run.copy_later_files(&folder))
+    }
+
+    /// Likewise for what it would take back as commands' appends. Returns that folder, and the files that they are from.
+    pub fn keep_appended(&self, set: u64, policy: &Policy) -> io::Result<(PathBuf, Vec<PathBuf>)> {
+        let folder = self.folder_for_copies();
+        self.dry_run(set, policy)?.keep_appended(&folder).map(|paths| (folder, paths))
+    }
+
+    fn folder_for_copies(&self) -> PathBuf {
+        self.0.with_added_extension(format!("removed-{:08x}", holdfast_wire::random_id() as u32))
     }
 
     fn dry_run(&self, set: u64, policy: &Policy) -> io::Result<DryRun> {

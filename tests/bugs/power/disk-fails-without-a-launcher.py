@@ -1,6 +1,10 @@
 #!/usr/bin/env -S python3 -B
-# Bug L821. Expected to fail.
-"""A disk loses a command's write, and is mounted again, while the job has no launcher. `attach` must not end with 0 without that write."""
+# Bug L821.
+"""A disk loses a command's write, and is mounted again, while the job has no launcher. `attach` must not end with 0 without that write.
+
+With an argument the launcher stays, and must not either."""
+import sys
+
 import powercut as pc
 
 SOURCE = """#include <mpi.h>
@@ -16,12 +20,14 @@ def test(lab):
     lab.start_pool(1, disks=False)
     first = lab.run("-n", "1", lab.compile(str(source)), f"echo kept > {note}; until [ -e go ]; do sleep 0.05; done")
     pc.wait_for("the command's write", lambda: pc.read(note))
-    first.process.kill(), first.process.wait()
+    if not sys.argv[1:]:
+        first.process.kill(), first.process.wait()
     disk.shut_down()
     disk.remount()
     (lab.job / "go").touch()
-    code = lab.launch("attach").wait(60)
-    return code != 0 or pc.read(note) == b"kept\n", f"the code is {code}, and the file has {pc.read(note)}"
+    last = first if sys.argv[1:] else lab.launch("attach")
+    code = last.wait(60)
+    return code not in (0, None) and f"{disk.path} may be lost" in last.stderr() or pc.read(note) == b"kept\n", f"the code is {code}, and the file has {pc.read(note)}"
 
 
 pc.main(test)

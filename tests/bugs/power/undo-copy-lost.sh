@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug L10. Expected to fail.
-exec "$(dirname "$0")/undo-log-damage-unseen.py" repair kept lost
+# Bug L10.
+exec "$(dirname "$0")/undo-log-damage-unseen.py" kept lost

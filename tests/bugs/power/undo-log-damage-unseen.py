@@ -9,6 +9,10 @@ import sys
 import powercut as pc
 
 
+def files(folder):
+    return {it: it.read_bytes() for it in folder.iterdir() if it.is_file()}
+
+
 def test(lab):
     job, archive = ["-n", "3", lab.compile("scribbler.c"), "120", "ar" if "kept" in sys.argv else "a"], lab.folder / "archive"
     expected, _ = lab.undisturbed(*job)
@@ -30,8 +34,11 @@ def test(lab):
     if "lost" in sys.argv:
         logs[0].unlink()
     lab.boot(lab.desk)
+    before = files(lab.job)
     restart = lab.launch("restart", archive, pool=False)
     code, wrong = restart.wait(60), pc.differences(expected, lab.job)
+    if "lost" in sys.argv:
+        return code == 1 and "lacks its copy" in restart.last_words() and files(lab.job) == before, f"code {code}: {restart.last_words()}"
     return code not in (0, None) and "repair" not in sys.argv or not wrong, f"restart exited with {code}; {wrong if code == 0 else restart.last_words()}"
 
 

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # Bug M11.
-"""If `attach` finds that another program has a rank's lock, the job must not end with 0, not even under a later launcher."""
+"""If `attach` finds that another program has a rank's lock, it must refuse. After `--force` the job must not end with 0, not even
+under a later launcher."""
 import fcntl
 import select
 import sys
@@ -24,10 +25,10 @@ def test(folder):
     job = Job(fresh(folder, "run"), "-n", 1, PYTHON, "-c", PROGRAM, pool=pool)
     job.until("it has the lock", lambda: "asks" in job.stdout)
 
-    def attach(number):
+    def attach(number, *options):
         (job.cwd / f"question{number}").touch()
         with open(folder / "said", "ab") as said:
-            process = subprocess.Popen([HOLDFAST, "attach", "--pool", pool.addresses()], cwd=job.cwd, env=pool.env,
+            process = subprocess.Popen([HOLDFAST, "attach", *options, "--pool", pool.addresses()], cwd=job.cwd, env=pool.env,
                                        stdin=subprocess.DEVNULL, stdout=said, stderr=said, start_new_session=True)
         cleanups.append(lambda: stop(process))
         return process
@@ -42,7 +43,9 @@ def test(folder):
         select.select([process], [], [])
     with open(job.cwd / "locked") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
-        launcher = attach(0)
+        if attach(0).wait(60) != 1 or "another process has a rank's lock" not in (folder / "said").read_text():
+            return False, "`attach` did not refuse: " + (folder / "said").read_text()
+        launcher = attach(0, "--force")
         wait_for("the new launcher", lambda: "asks 1" in (folder / "said").read_text())
     launcher.kill()
     launcher.wait()

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 # Bug M11.
-"""A rank's lock must exclude other programs while its job has no launcher."""
+"""A rank's lock must exclude other programs while its job has no launcher.
+
+With "changes", it is enough that `attach` refuses after another program has used the lapse."""
 import fcntl
 import select
 import sys
@@ -28,6 +30,13 @@ def test(folder):
         fcntl.lockf(open(job.cwd / "locked", "r+"), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except BlockingIOError:
         return True, "the lock was refused"
+    if "changes" in sys.argv:
+        (job.cwd / "locked").write_text("an update")
+        hold.unlink()
+        tries = [pool.ask("attach") for _ in range(2)]
+        has_refused = all(it.returncode == 1 and "locked has changed while" in it.stderr for it in tries)
+        is_kept = (job.cwd / "locked").read_text() == "an update"
+        return has_refused and is_kept and pool.ask("attach", "--force").returncode == 0, f"`attach` said: {tries[-1].stderr}"
     return False, "another program has taken the lock"
 
 

@@ -26,7 +26,7 @@ use crate::{archived_jobs, archiving, earlier_release};
 const CHECKED_AT_ONCE: usize = 256;
 /// In bytes a second. The launcher reads a rank itself if a machine is slower than this.
 const SLOWEST_CHECK: u64 = 4 << 20;
-const COMMANDS_NAMED: usize = 3;
+const NAMED: usize = 3;
 const STILL_RUNS: &str = "the job's launcher still runs, or another restart; cancel the job first, or pass --force";
 
 /// Go on with a job that has stopped, from the last sound set of checkpoints in its archive
@@ -314,6 +314,16 @@ fn newest_sound_set(
 }
 
 fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
+    let (kept, cut) =
+        folder.keep_appended(set, policy).context("cannot keep what commands have appended; restart again")?;
+    if !cut.is_empty() {
+        say(format!(
+            "what commands have appended to {} is taken back, with whatever another program added while they ran; those \
+             bytes are kept below {}",
+            name_some(cut.iter().map(|path| path.display().to_string())),
+            kept.display()
+        ));
+    }
     let copies = folder.copy_later_files(set, policy);
     for (path, copy) in
         copies.context("cannot keep a copy of a file that has changed since the job stopped; restart again")?
@@ -327,16 +337,15 @@ fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
          back there too, but for lines that come out the same again"
     ));
     if !commands.is_empty() {
-        let named: Vec<_> = commands.iter().take(COMMANDS_NAMED).map(|command| format!("`{command}`")).collect();
-        let more = if commands.len() > named.len() {
-            format!(" and {} more", commands.len() - named.len())
-        } else {
-            "".into()
-        };
         say(format!(
-            "these commands ran after that moment, and may run again; only their changes to files are undone: {}{more}",
-            named.join(", ")
+            "these commands ran after that moment, and may run again; only their changes to files are undone: {}",
+            name_some(commands.iter().map(|command| format!("`{command}`")))
         ));
     }
     Ok(())
+}
+
+fn name_some(mut names: impl ExactSizeIterator<Item = String>) -> String {
+    let named = Vec::from_iter(names.by_ref().take(NAMED)).join(", ");
+    if names.len() > 0 { format!("{named} and {} more", names.len()) } else { named }
 }

@@ -17,6 +17,7 @@ use serde_bytes::ByteBuf;
 use super::background::Background;
 use super::input::Position;
 use super::mappings::Mapped;
+use super::mounts::Mounts;
 use super::open_files::OpenFiles;
 use super::reopening::Closed;
 use super::supervisor::Event;
@@ -41,8 +42,8 @@ pub enum Doubt {
     Done(u32),
     /// Only the user can tell. The text reads "rank 0 was running make".
     Unrepeatable(String),
-    /// Likewise, unless the record with this `id` tells.
-    Command { rank: u32, id: u64, text: String },
+    /// Likewise, unless the record with this `id` tells, and the `mounts` that it may write to have lasted.
+    Command { rank: u32, id: u64, text: String, mounts: Mounts },
 }
 
 impl Doubt {
@@ -52,13 +53,14 @@ impl Doubt {
         // Taking back a rank's appends could take a command's with them.
         let cuts_back = doubts.iter().any(|doubt| matches!(doubt, Doubt::Append { .. }));
         let mut unknown = None;
-        doubts.retain(|doubt| {
+        doubts.retain_mut(|doubt| {
             let text = match doubt {
                 Doubt::Unrepeatable(text) => text,
-                Doubt::Command { id, text, .. } => match Record::at(records, *id).fate() {
+                Doubt::Command { id, text, mounts, .. } => match Record::at(records, *id).fate() {
                     Fate::NotBegun => return false,
-                    Fate::Followed if !cuts_back => return true,
-                    _ => {
+                    Fate::Followed if !cuts_back && mounts.changed().is_none() => return true,
+                    fate => {
+                        text.extend(mounts.changed().filter(|_| fate == Fate::Followed).map(unmounted));
                         force.then(|| Record::at(records, *id).remove());
                         text
                     }
@@ -148,6 +150,11 @@ impl FileService {
     /// Has a process keep the ranks' locks while the job has no launcher. It gets the `terms` from [`super::keep_locks`].
     pub fn set_keeper(&mut self, terms: Option<Vec<u8>>) {
         self.files.locking.terms = terms;
+    }
+
+    /// Has [`Self::restore`] go on with files and folders that it cannot show to be as the last launcher left them.
+    pub fn set_forced(&mut self, is_forced: bool) {
+        self.files.is_forced = is_forced;
     }
 
     /// The ranks that have been fed or served since the last call, each with how many of its bytes wait to be served.
@@ -317,11 +324,12 @@ impl FileService {
         for doubt in doubts {
             match doubt {
                 Doubt::Name { rank, path, existed, renamed_to } if exists(path.as_ref()) != *existed => {
+                    existed.then(|| files.remove_folder(renamed_to.as_ref().unwrap_or(path)));
                     renamed_to.iter().for_each(|to| files.rename(path.as_ref(), to.as_ref()));
                     self.lasting_doubts.insert(*rank, Doubt::Done(*rank));
                 }
                 Doubt::Done(rank) => _ = self.lasting_doubts.insert(*rank, doubt.clone()),
-                Doubt::Command { rank, id, text } if let Some(records) = &self.files.records => {
+                Doubt::Command { rank, id, text, .. } if let Some(records) = &self.files.records => {
                     self.errands.records.insert(*rank, (Record::at(records, *id), true));
                     self.lasting_doubts.insert(*rank, doubt.clone());
                     let text = format!("{text} as the last launcher stopped; it goes on once that has ended");
@@ -330,14 +338,9 @@ impl FileService {
                 _ => {}
             }
         }
-        for name in self.files.reopen(files)? {
-            let text = format!("{name} is another file than the last launcher had open; the job goes on with this one");
-            self.actions.push_back(Action::Notice(text));
-        }
-        self.files.adopt_kept_locks();
-        for id in Vec::from_iter(self.files.files.keys().copied()) {
-            self.actions.extend(self.files.take_locks_again(id).map(|text| Action::Notice(format!("a rank {text}"))));
-        }
+        let (locked, mut notices) = (std::mem::take(&mut files.locked), self.files.reopen(files)?);
+        notices.extend(self.files.take_over_locks(&locked)?);
+        self.actions.extend(notices.into_iter().map(Action::Notice));
         self.files.mappings.state = mapped;
         if mapped == Mapped::Watched {
             self.files.watch_mapped_files();
@@ -367,6 +370,7 @@ impl FileService {
     pub fn fence_abandoned_grants(mut self, snapshots: &[impl AsRef<[u8]>]) -> Result<Vec<String>, String> {
         let mut files = Snapshot::sum(snapshots)?.files;
         files.retain_granted();
+        self.set_forced(true);
         self.files.reopen(files)?;
         let failures = self.fence_grants();
         self.sync().map(|()| failures)
@@ -391,7 +395,8 @@ impl FileService {
             && self.files.paths.policy.writable_homes().next().is_none()
             && let Ok(id) = Record::create(records)
         {
-            (record, doubt) = (Some(Record::at(records, id)), Doubt::Command { rank, id, text: text.clone() });
+            let (text, mounts) = (text.clone(), Mounts::at(self.files.file_systems().places()));
+            (record, doubt) = (Some(Record::at(records, id)), Doubt::Command { rank, id, text, mounts });
         }
         self.witness.as_mut().expect("just seen")(doubt.clone())
             .inspect_err(|_| self.spent[1].extend(record.take()))?;
@@ -404,12 +409,18 @@ impl FileService {
         Ok(())
     }
 
-    /// For the end of an errand. Fails if that was to learn the end of an earlier launcher's command, and could not.
+    /// For the end of an errand. Fails if that was to learn the end of an earlier launcher's command, and could not; or
+    /// if a command's writes may have been lost with a mount.
     pub(super) fn end_record(&mut self, rank: u32, reply: &Reply) -> Result<(), String> {
         if let (Some((_, true)), Err(_), Some(Doubt::Command { text, .. })) =
             (self.errands.records.get(&rank), reply, self.lasting_doubts.get(&rank))
         {
             return Err(format!("{text}, which has been cut short; undo that, and attach with --force to repeat it"));
+        }
+        if let Some(Doubt::Command { text, mounts, .. }) = self.lasting_doubts.get(&rank)
+            && let Some(loss) = mounts.mounted_anew().map(unmounted)
+        {
+            return Err(format!("{text}{loss}; undo that, and attach with --force to repeat it"));
         }
         self.spent[1].extend(self.errands.records.remove(&rank).map(|(record, _)| record));
         Ok(())
@@ -447,44 +458,13 @@ impl FileService {
     }
 }
 
+fn unmounted(place: &Path) -> String {
+    format!(", whose writes to {} may be lost, since that has been unmounted", place.display())
+}
+
 fn exists(path: &Path) -> bool {
     path.symlink_metadata().is_ok()
 }
 
-#[test]
-fn claims_outlast_their_launcher() {
-    let service = || FileService::new(crate::Policy::uniform(crate::Access::Write), || {});
-    let (mut first, mut second) = (service(), service());
-    first.set_witness(std::env::temp_dir(), false, |_| Ok(()));
-    let claim = |name: &'static [u8]| Request::Claim { name, creation: wire::Creation::Replace };
-    let requests = [claim(b"kept"), claim(b"gone"), Request::Unclaim { name: b"gone" }];
-    let commits = requests.map(|request| {
-        first.feed(0, &wire::frame(&request));
-        first.commit(false).files
-    });
-    second.restore(&commits, &[]).unwrap();
-    assert!(second.files.carry_out(1, &claim(b"kept")).is_err());
-    assert!(second.files.carry_out(1, &claim(b"gone")).is_ok());
-}
-
-#[test]
-fn a_file_that_has_never_had_a_byte_is_made_again_if_it_was_lost_with_its_launcher() {
-    let service = || FileService::new(crate::Policy::uniform(crate::Access::Write), || {});
-    let (folder, mut first) = (tempfile::tempdir().unwrap(), service());
-    let (name, flags) = (folder.path().join("scratch"), (OFlags::RDWR | OFlags::CREATE | OFlags::EXCL).bits());
-    let path = name.as_os_str().as_encoded_bytes();
-    first.feed(0, &wire::frame(&Request::Open { handle: Handle(1), path, flags, mode: 0o600, prefetch: 4096 }));
-    let commit = first.commit(true).files;
-    std::fs::remove_file(&name).unwrap();
-    assert_eq!(service().restore(&[commit], &[]), Ok(()));
-}
-
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn golden_encodings_hold() {
-        holdfast_format::golden::check_encoding::<Snapshot>("open-files");
-    }
-}
+mod tests;

@@ -5,13 +5,15 @@ use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use rustix::io::{Errno, Result};
+use rustix::io::Errno;
 
 use super::keeper::Keeper;
-use super::kernel_locks::KernelLocks;
+use super::kernel_locks::{KernelLocks, Version, version};
 use super::locks::Locks;
-use super::open_files::{Key, OpenFiles};
+use super::open_files::{Key, OpenFiles, Opened};
 use crate::wire::{FileId, Lock, LockFamily, LockMode};
+
+type Result<T, E = Errno> = std::result::Result<T, E>;
 
 /// A keeper on another computer has this long to let go.
 const DISMISSAL_TIME: Duration = Duration::from_secs(3);
@@ -51,6 +53,11 @@ pub fn release_kept_locks(records: &Path) {
 impl Locking {
     pub fn end_wait(&mut self, rank: u32) {
         self.waits.remove(&rank);
+    }
+
+    /// Of those of the `files` that are locked.
+    pub fn versions<'a>(&self, files: impl Iterator<Item = &'a FileId>) -> HashMap<FileId, Version> {
+        files.filter_map(|id| Some((*id, version(&self.kernel.get(id)?.0)?))).collect()
     }
 
     pub fn forget(&mut self, id: FileId) {
@@ -103,8 +110,47 @@ impl OpenFiles {
         Ok(())
     }
 
-    /// For a new launcher, before [`Self::take_locks_again`].
-    pub(super) fn adopt_kept_locks(&mut self) {
+    /// For a new launcher, with the files' `versions` at the last commit. Returns notices. Fails, unless the user insists, if
+    /// another program has or may have had a lock that no keeper has held meanwhile.
+    pub(super) fn take_over_locks(&mut self, versions: &HashMap<FileId, Version>) -> Result<Vec<String>, String> {
+        self.adopt_kept_locks();
+        let (all, kept) = (Vec::from_iter(self.files.keys().copied()), &self.locking.kernel);
+        let has_lapsed = |id: &FileId| self.files[id].locks.all().next().is_some() && !kept.contains_key(id);
+        let lapsed = Vec::from_iter(all.iter().copied().filter(has_lapsed));
+        // The next launcher would take a lock that a keeper has for one that never lapsed.
+        let (keeper, terms) = (self.locking.keeper.take(), self.locking.terms.take());
+        let notices: Result<Vec<_>, _> =
+            lapsed.iter().filter_map(|id| self.renew_locks(*id, versions.get(id)).transpose()).collect();
+        (self.locking.keeper, self.locking.terms) = (keeper, terms);
+        for id in &lapsed {
+            let Some(kernel) = self.locking.kernel.remove(id).filter(|_| notices.is_ok()) else { continue };
+            self.share_with_keeper(&kernel);
+            self.locking.kernel.insert(*id, kernel);
+        }
+        let (notices, others) = (notices?, all.into_iter().filter(|id| !lapsed.contains(id)));
+        Ok(others
+            .filter_map(|id| self.take_locks_again(id))
+            .map(|text| format!("a rank {text}"))
+            .chain(notices)
+            .collect())
+    }
+
+    fn renew_locks(&mut self, id: FileId, last: Option<&Version>) -> Result<Option<String>, String> {
+        let contest = self.take_locks_again(id);
+        let Some(Opened { name, file, .. }) = self.handles_of(id).next() else { return Ok(None) };
+        if let Some(text) = contest {
+            let doubt = format!("another process has a rank's lock on {name}");
+            return self.go_on_despite(doubt, "end that process", false).map(|_| Some(format!("a rank {text}")));
+        }
+        let doubt =
+            format!("{name} has changed while a rank's lock on it had lapsed, or at the last launcher's last moment");
+        let has_changed = last.is_some_and(|last| version(file) != Some(*last));
+        has_changed
+            .then(|| self.go_on_despite(doubt, "cancel it if another program has written there", false))
+            .transpose()
+    }
+
+    fn adopt_kept_locks(&mut self) {
         let Some(records) = &self.records else { return };
         let Ok((keeper, kept)) = Keeper::find(records) else {
             self.locking.freed_by = Keeper::dismiss(records).then(|| Instant::now() + DISMISSAL_TIME);

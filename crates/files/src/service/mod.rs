@@ -18,6 +18,7 @@ mod locks;
 mod logging;
 mod making;
 mod mappings;
+mod mounts;
 mod nameless;
 mod open_files;
 mod paths;

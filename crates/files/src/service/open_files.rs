@@ -45,6 +45,8 @@ pub(super) struct OpenFiles {
     /// The folder of the launcher's records, if it keeps any; whether it syncs them; and what they lack.
     pub records: Option<PathBuf>,
     pub syncs: bool,
+    /// The user takes the job over with its files as they are.
+    pub is_forced: bool,
     pub unrecorded: Unrecorded,
     pub unsynced: Unsynced,
     /// The handles whose first append since the last commit has been announced. That doubt covers the later ones.
@@ -115,6 +117,7 @@ impl OpenFiles {
             unlogged: Default::default(),
             records: None,
             syncs: false,
+            is_forced: false,
             unrecorded: Unrecorded::default(),
             unsynced: Unsynced::default(),
             appended: HashSet::new(),

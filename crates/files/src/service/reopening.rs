@@ -1,6 +1,6 @@
 //! The open files as a later launcher needs them: by name, since it may be on another computer.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::{File, Metadata};
 use std::io;
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::Claim;
 use super::disk;
+use super::kernel_locks::Version;
 use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
 use super::paths::{Paths, Place};
@@ -32,6 +33,10 @@ pub(super) struct Closed {
     claims: HashMap<Vec<u8>, Option<Claim>>,
     /// None for a file that has been unmapped.
     unfollowed: HashMap<FileId, Option<super::unfollowed::MappedFile>>,
+    /// How each file was when it was last seen under a rank's lock.
+    pub locked: HashMap<FileId, Version>,
+    /// The boot's id and the inode of the records' folder, which tell where the handles' inodes mean the same.
+    origin: Option<(Vec<u8>, u64)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,7 +46,7 @@ struct ClosedHandle {
     flags: u32,
     is_empty: bool,
     source: Source,
-    /// Of a working directory. Its inode's number alone could be a later folder's.
+    /// Its inode's number alone could be a later file's.
     born: Option<Duration>,
 }
 
@@ -51,10 +56,15 @@ impl ClosedHandle {
         OFlags::from_bits_retain(self.flags).contains(AS_ENTERED)
     }
 
-    /// What tells a working directory from all other folders.
+    /// What tells it from all other files and folders.
     fn identity(&self) -> Option<(u64, Duration)> {
         let Source::Same(inode) = self.source else { return None };
         Some((inode, self.born?))
+    }
+
+    fn is_another(&self, found: &Metadata) -> bool {
+        let Source::Same(inode) = self.source else { return false };
+        inode != found.ino() || self.identity().zip(identity(found)).is_some_and(|(old, new)| old != new)
     }
 }
 
@@ -92,6 +102,8 @@ impl Closed {
         self.files.extend(later.files);
         self.claims.extend(later.claims);
         self.unfollowed.extend(later.unfollowed);
+        self.locked.extend(later.locked);
+        self.origin = later.origin.or(self.origin.take());
     }
 
     /// Leaves out all but the files that are being written directly.
@@ -117,6 +129,12 @@ impl Closed {
         unnamed.map(|handle| handle.path.as_ref()).collect()
     }
 
+    /// Follows the removal or replacement of a working directory that was carried out and not recorded.
+    pub fn remove_folder(&mut self, path: &OsString) {
+        let entered = self.handles.values_mut().flatten().filter(|it| it.is_entered() && it.path == *path);
+        entered.for_each(|handle| handle.source = Source::Kept);
+    }
+
     /// Follows a renaming that was carried out and not recorded.
     pub fn rename(&mut self, from: &Path, to: &Path) {
         for handle in self.handles.values_mut().flatten() {
@@ -128,13 +146,12 @@ impl Closed {
 }
 
 impl OpenFiles {
-    /// Returns the names at which it has found other files than were open.
-    pub fn reopen(&mut self, mut closed: Closed) -> Result<HashSet<String>, String> {
+    /// Returns what to tell the user of the names at which it has found other files than were open.
+    pub fn reopen(&mut self, mut closed: Closed) -> Result<BTreeSet<String>, String> {
         self.find_renamed_folders(&mut closed);
-        let (mut unnamed, mut replaced) = (HashMap::new(), HashSet::new());
-        for (key, handle) in closed.handles {
-            let is_entered = handle.as_ref().is_some_and(ClosedHandle::is_entered);
-            let Some(ClosedHandle { id, path, flags, is_empty, source, .. }) = handle else { continue };
+        let (mut unnamed, mut notices) = (HashMap::new(), BTreeSet::new());
+        for (key, handle) in closed.handles.into_iter().filter_map(|(key, handle)| Some((key, handle?))) {
+            let ClosedHandle { id, ref path, flags, is_empty, source, .. } = handle;
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
             let flags = flags & (OFlags::ACCMODE | OFlags::PATH);
             let usage = closed.files.get(&id).filter(|usage| usage.is_used_by(key.0));
@@ -142,6 +159,7 @@ impl OpenFiles {
             let writable = flags.intersects(OFlags::WRONLY | OFlags::RDWR);
             let kept =
                 self.kept_path(id).map(|it| fs::open(it, flags | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty()));
+            let is_by_name = !matches!(kept, Some(Ok(_)));
             let opened = match (kept, source) {
                 (Some(Ok(file)), _) => {
                     self.kept.insert(id);
@@ -155,7 +173,7 @@ impl OpenFiles {
                 (_, Source::Unnamed) => open_copy(path.as_ref(), &self.paths, unnamed.entry(id).or_default())
                     .map(|it| (it, true))
                     .map_err(super::paths::errno),
-                _ if is_entered => {
+                _ if handle.is_entered() => {
                     let found = self.paths.open(path.as_bytes(), AS_ENTERED, Mode::empty());
                     self.paths.refusal = None;
                     self.kept.extend(found.is_err().then_some(id));
@@ -175,9 +193,11 @@ impl OpenFiles {
                     self.paths.refusal.take().map_or(format!("cannot open {name}: {error}"), |it| format!("it {it}"));
                 format!("rank {} has a file open, but {why}; put that right and try again", key.0)
             })?;
-            if matches!(source, Source::Same(inode) if inode != real_id.inode) && !self.kept.contains(&id) && !is_empty
-            {
-                replaced.insert(name.clone());
+            if is_by_name && !is_empty && file.metadata().is_ok_and(|found| handle.is_another(&found)) {
+                // The last launcher may have fenced a direct write by putting a copy there.
+                let is_strange = usage.granted.is_empty() && self.has_same_inodes(closed.origin.as_ref(), real_id);
+                let doubt = format!("{name} is not the file or folder that a rank was using");
+                notices.insert(self.go_on_despite(doubt, "put that one back", !is_strange && !handle.is_entered())?);
             }
             self.aliases.insert(real_id, id);
             self.files.insert(id, usage.clone());
@@ -188,18 +208,43 @@ impl OpenFiles {
         let mapped = closed.unfollowed.into_iter().filter_map(|(id, file)| Some((id, file?)));
         mapped.for_each(|(id, file)| self.restore_unfollowed(id, file));
         self.remove_unused_kept();
-        Ok(replaced)
+        Ok(notices)
     }
 
-    /// Follows the working directories that others have renamed since their paths were recorded, with the open files in them.
+    /// A notice of the `doubt`; or a refusal with its `remedy`, unless that `is_expected` or the user insists.
+    pub fn go_on_despite(&self, doubt: String, remedy: &str, is_expected: bool) -> Result<String, String> {
+        match self.is_forced || is_expected {
+            true => Ok(format!("{doubt}; the job goes on with it as it is")),
+            false => Err(format!("{doubt}. The job waits; {remedy}, or attach with --force to go on with it as it is")),
+        }
+    }
+
+    /// False where every file is another: in a copy of the job's directory, and on another computer's own disks.
+    fn has_same_inodes(&self, origin: Option<&(Vec<u8>, u64)>, file: FileId) -> bool {
+        let records = self.records.as_ref().and_then(|records| records.metadata().ok());
+        origin.zip(records).is_some_and(|((boot, inode), records)| {
+            records.ino() == *inode && (records.dev() == file.device || *boot == crate::boot_id())
+        })
+    }
+
+    fn origin(&self) -> Option<(Vec<u8>, u64)> {
+        Some((crate::boot_id(), self.records.as_ref()?.metadata().ok()?.ino()))
+    }
+
+    /// Follows the open files and folders that others have renamed since their paths were recorded.
     /// It stays in the job's directory, since that may be a copy whose original lies beside it.
     fn find_renamed_folders(&self, closed: &mut Closed) -> Option<()> {
         let directory = self.records.as_ref()?.parent()?.canonicalize().ok()?;
         let is_at = |path: &Path, id| path.symlink_metadata().is_ok_and(|it| identity(&it) == Some(id));
-        let entered =
-            closed.handles.values().flatten().filter_map(|it| Some((it.identity()?, PathBuf::from(&it.path))));
+        let is_named = |handle: &&ClosedHandle| self.kept_path(handle.id).is_none_or(|kept| !kept.exists());
+        let open = closed
+            .handles
+            .values()
+            .flatten()
+            .filter(is_named)
+            .filter_map(|it| Some((it.identity()?, PathBuf::from(&it.path))));
         let mut lost: HashMap<_, _> =
-            entered.filter(|(id, path)| path.starts_with(&directory) && !is_at(path, *id)).collect();
+            open.filter(|(id, path)| path.starts_with(&directory) && !is_at(path, *id)).collect();
         let mut all = self.walk(vec![directory.clone()], directory.metadata().ok()?.dev());
         while !lost.is_empty() {
             let (new, found) = all.next()?;
@@ -226,10 +271,7 @@ impl OpenFiles {
             flags,
             is_empty: self.size(*key) == Some(0),
             source,
-            born: OFlags::from_bits_retain(flags)
-                .contains(AS_ENTERED)
-                .then(|| Some(identity(&file.metadata().ok()?)?.1))
-                .flatten(),
+            born: file.metadata().ok().and_then(|found| Some(identity(&found)?.1)),
         })
     }
 
@@ -237,13 +279,15 @@ impl OpenFiles {
         let handles = self.handles.keys().map(|key| (*key, self.closed_handle(key))).collect();
         let claims = self.claims.by_name.iter().map(|(name, claim)| (name.clone(), Some(claim.clone()))).collect();
         let unfollowed = self.unfollowed.files.iter().map(|(id, file)| (*id, Some(file.clone()))).collect();
-        Closed { handles, files: self.files.clone(), claims, unfollowed }
+        let (locked, origin) = (self.locking.versions(self.files.keys()), self.origin());
+        Closed { handles, files: self.files.clone(), claims, unfollowed, locked, origin }
     }
 
     /// What has changed since the last call.
     pub fn take_changes(&mut self) -> Closed {
         let Unrecorded { handles, files, claims, unfollowed } = std::mem::take(&mut self.unrecorded);
         let unfollowed = unfollowed.into_iter().map(|id| (id, self.unfollowed.files.get(&id).cloned())).collect();
+        let (locked, origin) = (self.locking.versions(files.iter()), handles.iter().next().and_then(|_| self.origin()));
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
         let claims = claims.iter().map(|name| (name.clone(), self.claims.by_name.get(name).cloned())).collect();
         Closed {
@@ -251,6 +295,8 @@ impl OpenFiles {
             files,
             claims,
             unfollowed,
+            locked,
+            origin,
         }
     }
 
@@ -267,7 +313,7 @@ impl OpenFiles {
     /// Like [`Self::closed`], with copies of the files that have no name, such as Fortran's scratch files, beside the undo log.
     pub fn closed_for_rollback(&self) -> io::Result<Closed> {
         let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
-        let mut closed = self.closed();
+        let mut closed = Closed { locked: HashMap::new(), ..self.closed() };
         closed.unfollowed.values_mut().flatten().for_each(super::unfollowed::MappedFile::forget_state);
         for (key, handle) in closed.handles.iter_mut().filter_map(|(key, handle)| Some((key, handle.as_mut()?))) {
             let file = &self.handles[key].file;

@@ -10,6 +10,7 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use holdfast_sandbox::{Access, Policy};
@@ -43,6 +44,7 @@ pub(super) struct Unsynced {
     searched_at: i64,
     /// No later sync makes up for it.
     failure: Option<String>,
+    seen_elsewhere: SeenElsewhere,
 }
 
 impl Unsynced {
@@ -112,7 +114,8 @@ impl OpenFiles {
 
     /// Makes all changes so far durable. The error is for the user, and every later call has it too.
     pub fn sync(&mut self) -> Result<(), String> {
-        let Unsynced { handles, closed, paths, is_anywhere, searched_at, failure } = std::mem::take(&mut self.unsynced);
+        let Unsynced { handles, closed, paths, is_anywhere, searched_at, failure, seen_elsewhere } =
+            std::mem::take(&mut self.unsynced);
         let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as i64);
         let open = handles.iter().filter_map(|key| self.handles.get(key)).chain(&closed);
         // A descriptor that was opened late does not hear of an earlier error, so each that has written is asked.
@@ -130,7 +133,8 @@ impl OpenFiles {
         let synced =
             synced.and_then(|()| if is_anywhere { self.file_systems().sync_since(searched_at) } else { Ok(()) });
         self.unsynced.searched_at = if is_anywhere { now } else { searched_at };
-        self.unsynced.failure = failure.or(synced.err());
+        self.unsynced.failure = failure.or(synced.err()).or(seen_elsewhere.get().filter(|_| is_anywhere).cloned());
+        self.unsynced.seen_elsewhere = seen_elsewhere;
         self.unsynced.failure.clone().map_or(Ok(()), Err)
     }
 
@@ -150,24 +154,31 @@ impl OpenFiles {
 
     /// All that the job may write to.
     pub fn file_systems(&self) -> FileSystems {
-        FileSystems(self.paths.policy.clone())
+        FileSystems(self.paths.policy.clone(), self.unsynced.seen_elsewhere.clone())
     }
 }
 
 /// Those that a job with this policy may write to.
-pub struct FileSystems(Policy);
+pub struct FileSystems(Policy, SeenElsewhere);
+
+/// The failure of a sync on another thread, which the kernel will not report again.
+type SeenElsewhere = Arc<OnceLock<String>>;
 
 impl FileSystems {
     /// Makes durable whatever anybody has written to them. That may take long. The error is for the user.
     pub fn sync(&self) -> Result<(), String> {
-        self.sync_since(0)
+        self.sync_since(0).inspect_err(|failure| _ = self.1.set(failure.clone()))
+    }
+
+    /// At least one on each.
+    pub(super) fn places(&self) -> impl Iterator<Item = PathBuf> {
+        let places = self.0.writable().map(Path::to_owned).chain(mount_points());
+        places.filter(|path| self.0.access(path) == Access::Write && !is_the_launchers(path))
     }
 
     fn sync_since(&self, since: i64) -> Result<(), String> {
-        let places = self.0.writable().map(Path::to_owned).chain(mount_points());
-        let writable = places.filter(|path| self.0.access(path) == Access::Write && !is_the_launchers(path));
         let mut devices = HashSet::new();
-        for (file, path) in writable.filter_map(|path| Some((open(&path).ok()??, path))) {
+        for (file, path) in self.places().filter_map(|path| Some((open(&path).ok()??, path))) {
             let Ok(device) = file.metadata().map(|it| it.dev()) else { continue };
             if fs::fstatfs(&file).is_ok_and(|it| it.f_type == FUSE) {
                 self.sync_tree(&path, device, since)?;
@@ -245,4 +256,13 @@ fn mount_points() -> Vec<PathBuf> {
         OsString::from_vec(bytes).into()
     };
     mounts.filter(|fields| fields.len() > 2 && fields[2] != b"autofs").map(|fields| unescape(fields[1])).collect()
+}
+
+#[test]
+fn a_failure_that_the_sync_for_a_set_has_seen_fails_the_sync_after_a_command() {
+    let mut files = OpenFiles::new(Policy::uniform(Access::Read));
+    files.file_systems().1.set("cannot sync".into()).unwrap();
+    assert_eq!(files.sync(), Ok(()));
+    files.unsynced.is_anywhere = true;
+    assert_eq!(files.sync(), Err("cannot sync".into()));
 }

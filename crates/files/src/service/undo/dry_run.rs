@@ -46,6 +46,10 @@ pub struct DryRun {
     cuts: HashMap<FileId, u64>,
     /// Where appends of commands begin that others have added to, and the name under which they were made.
     left: HashMap<FileId, (u64, PathBuf)>,
+    /// Where the files are now from which commands' appends would be taken back; where those begin, and their name by then.
+    pub(super) appended: BTreeMap<PathBuf, (u64, PathBuf)>,
+    /// The kept files that differ from their checksums although their times do not show it, each with its name.
+    suspects: HashMap<FileId, PathBuf>,
     has_commands: bool,
     /// Where the files and links are now that would be removed, cut or overwritten, each with its name by then.
     pub(super) destroyed: BTreeMap<PathBuf, PathBuf>,
@@ -106,6 +110,11 @@ impl DryRun {
             let path = path.display();
             return Err(io::Error::other(format!("{path} is missing, not mounted, or behind a symbolic link{advice}")));
         }
+        // The job may have written to it under another name, and then set its time.
+        if let Some((_, path)) = self.suspects.iter().find(|(id, _)| !self.cuts.contains_key(id)) {
+            let text = "it is damaged, under its other hard links too; put the right bytes there, or `touch` it if they are right";
+            return Err(record::cannot_restore(path, &io::Error::other(text)));
+        }
         for path in open.unnamed_copies() {
             check_unnamed(path).map_err(|error| record::cannot_restore(path, &error))?;
         }
@@ -130,13 +139,7 @@ impl DryRun {
 
     fn apply(&mut self, folder: &Path, record: &Record, note: Option<&Note>, policy: &Policy) -> io::Result<()> {
         if let Record::Mounted(path) = record {
-            let path = Path::new(path);
-            let device = |path: &Path| path.metadata().map(|it| it.dev()).ok();
-            // Another computer may have a copy there, on the same file system as the rest.
-            if device(path) == path.parent().and_then(device) && fs::read_dir(path)?.next().is_none() {
-                self.miss(path);
-            }
-            return Ok(());
+            return self.expect_mount(path.as_ref());
         }
         let paths = record.paths();
         self.clear_the_way(record)?;
@@ -166,11 +169,16 @@ impl DryRun {
                 self.file(path)?.inspect(|id| _ = self.sizes.remove(id));
                 self.remove(path);
             }
-            Record::File { kept, digest, .. } if found.is_none() => {
+            Record::File { kept, digest, while_unchanged, old, .. } if found.is_none() => {
                 let kept = kept_at(folder, kept)?;
                 kept.stat().map_err(|error| io::Error::other(format!("the undo log lacks its copy: {error}")))?;
                 self.set(path, Entry::At(kept.path.clone()));
                 digest.iter().try_for_each(|digest| digest.check(&kept))?;
+                if while_unchanged
+                    .is_some_and(|digest| record::is_unchanged(&kept, old) && digest.check(&kept).is_err())
+                {
+                    self.suspects.insert(disk::status(kept.stat()?).id, path.into());
+                }
             }
             Record::Link { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Symlink)),
             Record::Folder { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Directory)),
@@ -202,6 +210,15 @@ impl DryRun {
         Ok(())
     }
 
+    fn expect_mount(&mut self, path: &Path) -> io::Result<()> {
+        let device = |path: &Path| path.metadata().map(|it| it.dev()).ok();
+        // Another computer may have a copy there, on the same file system as the rest.
+        if device(path) == path.parent().and_then(device) && fs::read_dir(path)?.next().is_none() {
+            self.miss(path);
+        }
+        Ok(())
+    }
+
     /// A rollback takes a rename to have failed if its first name is in use.
     fn clear_the_way(&mut self, record: &Record) -> io::Result<()> {
         let Record::Moved { from, to, .. } = record else { return Ok(()) };
@@ -228,6 +245,11 @@ impl DryRun {
             if let Some(Note::Appended { to, start }) = note { (*to, &start[..]) } else { (u64::MAX, &[][..]) };
         let Some(id) = self.file(path)? else { return Ok(()) };
         let size = self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end);
+        if let (Entry::At(now), from) = (self.entry(path), from.unwrap_or(0))
+            && (from + 1..=to).contains(&size)
+        {
+            self.appended.insert(now, (from, path.into()));
+        }
         match from {
             Some(from) if size <= to => {
                 self.cuts.insert(id, from.min(size));

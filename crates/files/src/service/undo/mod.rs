@@ -6,6 +6,7 @@
 //! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
+mod appended;
 mod children;
 mod commands;
 mod doubled;
@@ -203,10 +204,7 @@ impl UndoLog {
 
     /// How many names this log and those beside it have for a file.
     pub(super) fn links_to(&self, id: FileId) -> u64 {
-        let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
-        let all = self.folder.parent().into_iter().flat_map(entries).flat_map(|log| entries(&log.path()));
-        let kept = all.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"kept-"));
-        kept.filter(|entry| status(&entry.path()).is_some_and(|it| it.id == id)).count() as u64
+        rollback::links_beside(&self.folder, id)
     }
 
     pub(super) fn folder(&self) -> &Path {

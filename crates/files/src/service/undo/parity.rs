@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::UndoLog;
-use super::record::{DATA, Digest, Record};
-use super::rollback::{kept_at, open_to_restore};
+use super::record::{DATA, Digest, Record, is_unchanged};
+use super::rollback::{kept_at, links_beside, open_to_restore};
+use crate::service::disk;
 use crate::service::paths::Place;
 
 /// Postcard values. They are not synced, since a rollback of sound copies needs none.
@@ -71,8 +72,9 @@ impl Parity {
         }
         let (&[(offset, length, checksum)], old) = (&damaged[..], file.metadata()?) else { return Ok(false) };
         missing.truncate(length);
-        // Under another name it would be somebody's file.
-        if crc32fast::hash(&missing) != checksum || old.nlink() > 1 {
+        // Under any name but the logs' it would be somebody's file.
+        let own = links_beside(place.path.parent().unwrap_or(&place.path), disk::status(rustix::fs::fstat(&file)?).id);
+        if crc32fast::hash(&missing) != checksum || old.nlink() > own.max(1) {
             return Ok(false);
         }
         let file = open_to_restore(place)?;
@@ -92,7 +94,10 @@ impl UndoLog {
             rest = later;
         }
         let logged = Record::read_all(folder).into_iter().flatten().filter_map(|(_, record)| match record {
-            Record::File { kept, digest, .. } => Some((kept_at(folder, &kept).ok()?, 0, digest?)),
+            Record::File { kept, digest, while_unchanged, old, .. } => {
+                let kept = kept_at(folder, &kept).ok()?;
+                digest.or(while_unchanged.filter(|_| is_unchanged(&kept, &old))).map(|digest| (kept, 0, digest))
+            }
             Record::Contents { length, at, checksum, .. } => {
                 Some((kept_at(folder, DATA).ok()?, at, Digest(length, checksum)))
             }

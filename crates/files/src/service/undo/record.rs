@@ -28,8 +28,8 @@ pub(super) enum Record {
     /// Nothing had this name.
     Absent(OsString),
     /// A file that was about to lose this name. It is kept beside the log under another.
-    /// It has no digest if it can still be changed under a third.
-    File { path: OsString, kept: String, digest: Option<Digest>, old: Status },
+    /// It has no digest if it can still be changed under a third, but then one that holds `while_unchanged`.
+    File { path: OsString, kept: String, digest: Option<Digest>, while_unchanged: Option<Digest>, old: Status },
     /// A symbolic link that was about to be removed.
     Link { path: OsString, text: OsString },
     /// An empty folder that was about to be removed.
@@ -140,6 +140,11 @@ impl Digest {
         let is_sound = checksum(&place.open_plain(OFlags::RDONLY)?, 0..self.0).ok() == Some(self.1);
         is_sound.then_some(()).ok_or_else(|| io::Error::other(format!("the copy {} is damaged", place.path.display())))
     }
+}
+
+/// Whether a kept file has its `old` size and time, which damage leaves it and a write does not.
+pub(super) fn is_unchanged(kept: &Place, old: &Status) -> bool {
+    kept.stat().map(crate::service::disk::status).is_ok_and(|now| (now.size, now.modified) == (old.size, old.modified))
 }
 
 /// The length and checksum of the body, if `bytes` begin with a sound header.

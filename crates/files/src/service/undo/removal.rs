@@ -1,4 +1,5 @@
-//! Keeps what is about to lose a name. A file may rightly change for as long as it has another, and gets a checksum once it has none.
+//! Keeps what is about to lose a name. A file may rightly change for as long as it has another, so until then its
+//! checksum counts only while its size and time stay.
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
@@ -12,7 +13,7 @@ use super::{UndoLog, copy, parity, status, sync_folder};
 use crate::service::paths::Place;
 use crate::wire::FileId;
 
-/// By inode number, the names that logs have for files without a checksum.
+/// By inode number, the names that logs have for files that had others too.
 #[derive(Default)]
 pub(super) struct Links(HashMap<u64, BTreeSet<PathBuf>>);
 
@@ -59,9 +60,9 @@ impl UndoLog {
                 }
                 sync_folder(&self.folder)?;
                 let is_final = is_copied || is_last_name && !is_swapped;
-                let place = Place::of(&to).ok().filter(|_| is_final);
-                let digest = place.and_then(|kept| parity::protect_file(&self.folder, &kept).ok());
-                let record = Record::File { path: path.into(), kept, digest, old: status };
+                let found = Place::of(&to).ok().and_then(|kept| parity::protect_file(&self.folder, &kept).ok());
+                let (digest, while_unchanged) = if is_final { (found, None) } else { (None, found) };
+                let record = Record::File { path: path.into(), kept, digest, while_unchanged, old: status };
                 self.links.add(&self.folder, &record);
                 record
             }

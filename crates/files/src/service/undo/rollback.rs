@@ -17,8 +17,9 @@ use rustix::io::Errno;
 
 use super::notes::{Note, ends_with_appended, noted_records};
 use super::record::{DATA, LENGTH, LOG, Record, cannot_restore, note_length};
-use super::{copy, disk};
+use super::{copy, disk, status};
 use crate::service::paths::{Place, is_the_launchers};
+use crate::wire::FileId;
 
 /// Returns the job's files to when the log in `folder` was begun, and leaves it empty. Later logs must be rolled back
 /// first, and a [`super::DryRun`] of all before that. `ran` is told of each command that has run meanwhile.
@@ -68,6 +69,14 @@ pub(super) fn permit(paths: &[&Path], moves: bool, policy: &Policy) -> io::Resul
 /// A file that is kept beside the log in `folder`.
 pub(super) fn kept_at(folder: &Path, name: &str) -> Result<Place, Errno> {
     Place::of(&folder.join(Path::new(name).file_name().ok_or(Errno::INVAL)?))
+}
+
+/// How many names the log in `folder` and those beside it have for a file.
+pub(super) fn links_beside(folder: &Path, id: FileId) -> u64 {
+    let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
+    let all = folder.parent().into_iter().flat_map(entries).flat_map(|log| entries(&log.path()));
+    let kept = all.filter(|entry| entry.file_name().as_encoded_bytes().starts_with(b"kept-"));
+    kept.filter(|entry| status(&entry.path()).is_some_and(|it| it.id == id)).count() as u64
 }
 
 fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) -> io::Result<()> {

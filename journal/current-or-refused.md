@@ -1,0 +1,72 @@
+# What cannot be shown to be current is refreshed or refused
+
+Several bugs had one form: Holdfast could not know whether something was still as the job had left it, and went on as if it were.
+Each had a script that ended with 0 and a wrong file. Now it finds out where it can, and otherwise stops before it changes anything, and names the cause.
+
+## M473: the same folder, the same file
+
+`attach` took whatever had the name of a rank's [working directory](m473-working-directory-renamed.md), and likewise of an open file.
+Every open file is now known by its inode and time of birth. One that was renamed within the job's directory is followed. If another has its
+name, or the working directory is gone, `attach` refuses until it is back or `--force` is given (`files/src/service/reopening.rs`).
+
+In a copy of the job's directory, and on another computer's own disks, every file is another. There open files are still taken by name, with a notice,
+since that is how a job moves. So is a file that was empty, or was being written directly, since the launcher itself may have replaced those.
+A working directory takes `--force` even then. The cost is a time in each open file's record.
+
+Tests: `attach-refuses-moved-folder.py`, and `handover/tests.rs`. `attach-misses-moved-folder.py` asks for the right answer, and still fails.
+
+## M11: a lock that has lapsed
+
+[No lock outlives its computer](m11-file-locks.md). Each commit now has the size and time of the locked files that it touches. A launcher that gets no
+lock from a keeper takes it again and then compares. If the file has changed, or somebody has the lock, it refuses (`locking.rs`).
+It starts its own keeper only after that, or a second `attach` would take the lock for one that never lapsed.
+
+The last launcher's own uncommitted write looks like another's, as does a child's. So a computer that is lost amid writes to a locked file, and HDF5
+locks all that it writes, costs a `--force`. Telling them apart would take a synced record before each write. A program that only reads meanwhile is not seen.
+
+Tests: `attach-refuses-change-under-lapsed-lock.sh`, `broken-lock-goes-unseen.py`.
+
+## L821: a disk that is mounted anew
+
+A new mount has no error to report, so [a command's lost writes](l821-disk-fails-without-a-launcher.md) passed the sync after it, with a launcher or without.
+
+| Option | Why not |
+| --- | --- |
+| The waiter holds each file system open, and syncs it | A failed disk could not be unmounted while any command runs. |
+| It syncs by path before it records the end | That reaches only the new mount. It would also take the one report of an error from the launcher. |
+| Mounts' ids alone | They differ between namespaces, and before Linux 6.8 are used again. |
+
+The launcher's record of a command now names each writable file system by the inode of its folder in `/sys`, which ext4, XFS, F2FS, NFS and FUSE have for as long as
+they are mounted, and any other by its mount's id (`mounts.rs`). If one has changed, `attach` refuses, and `--force` repeats the command. A launcher that is there leaves
+with 75, but only if something is mounted there again, so that a disk which is merely taken away fails no job. Only ext4 was tried.
+Before Linux 6.8, another kind of file system that gets its old id back is missed. It costs two `statx` and a few looks into `/sys` for each place and command.
+
+A failed sync for an archived set is remembered too, and fails the next sync that covers commands or children.
+
+Tests: `disk-fails-without-a-launcher.py`, `disk-fails-amid-a-command.sh`.
+
+## L40: whose bytes a rollback cuts
+
+[Nothing tells](l40-restart-repeats-commands.md) a command's appends from those of another program at the same time. `restart` now copies all that it cuts
+from such a file before it changes anything, and names the files and the copy (`undo/appended.rs`). No byte is destroyed, but the other program's are then only in the copy.
+To refuse, or to end with 1 if the bytes do not come back, would fail every job that runs `date >> log`. The cost is that copy, and one more dry run.
+
+Test: `restart-keeps-what-it-cuts.sh`. `restart-cuts-appends-amid-command.py` asks for the bytes in the file, and still fails.
+
+## L10: damage to the undo log
+
+A [removed file](l10-undo-log-unchecked.md) with several hard links now gets a checksum and parity like any other, at the cost of reading it once. While it has another name or is
+open, it may rightly be written, so the checksum counts only if its size and time are unchanged. It is repaired if all of its names are the undo log's. Otherwise it is somebody's
+file, in which an edit that has kept the time looks the same, so `restart` names it and refuses.
+
+**Why more damage is a limit.**
+
+1. The job overwrites or removes bytes after a set, and a restart from that set needs them.
+2. They may be an input that nothing can compute again. So they must be stored.
+3. Whatever is stored can be lost. With *r* blocks of redundancy, no code gives back every loss of *r* + 1, since fewer blocks then remain than the data had.
+4. So every design has damage that it cannot repair, and can only choose how much. Holdfast's is one block in each copy, on the storage that has the job's files, which it must trust anyway.
+5. What is left to ask is that such damage never passes for sound. The dry run reads every record and copy against its checksum before anything changes, and a missing copy fails it too.
+
+A checksum has 32 bits, so one random damage in four billion passes. A second copy elsewhere would move the limit, and double the cost of each overwrite.
+
+Tests: `damage_to_a_file_with_hard_links_is_found_and_is_repaired_unless_somebody_has_a_name_for_it`, and `undo-copy-lost.sh` for step 5.
