@@ -33,6 +33,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [MPI-IO](mpi-io.md), and [the order of its collective calls](collective-file-order.md)
 - [Signal handlers](signal-handlers.md)
 - [Tools that wrap MPI or the program](tools.md)
+- [Nothing changes a job's file unseen: the seccomp filter](seccomp-filter.md)
 - [Programs that poll, read clocks and use wildcards](polling.md)
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)

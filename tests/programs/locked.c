@@ -7,8 +7,9 @@
 #include <semaphore.h>
 #include <stdio.h>
 #include <string.h>
-#include <sys/syscall.h>
 #include <unistd.h>
+
+#include "unrecorded.h"
 
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 static sem_t semaphore;
@@ -23,13 +24,6 @@ static void *work(void *thread) {
   MPI_Send(NULL, 0, MPI_INT, 2, (long)thread, MPI_COMM_WORLD);
   *how == 0 ? sem_post(&semaphore) : pthread_mutex_unlock(&lock);
   return NULL;
-}
-
-/* Asks the kernel directly, so that the answer is not recorded. */
-static int exists(const char *path) {
-  long result;
-  __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_access), "D"(path), "S"(F_OK) : "rcx", "r11", "memory");
-  return result == 0;
 }
 
 int main(int argc, char **argv) {

@@ -27,6 +27,7 @@ mod runnable;
 mod services;
 mod spawner;
 mod staging;
+mod supervision;
 mod vigil;
 mod vitals;
 

@@ -4,7 +4,7 @@ use holdfast_net::{Pulled, RequestId, Synced};
 use holdfast_protocol::frame::Digest;
 use holdfast_protocol::host::TransferError;
 use holdfast_protocol::manifest::Parcel;
-use holdfast_protocol::{Era, JobId, Stream};
+use holdfast_protocol::{Era, JobId, Rank, Stream};
 use holdfast_wire::{Response, Survey};
 use std::io;
 use std::sync::Arc;
@@ -13,9 +13,16 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use crate::child::Child;
 use crate::log::Log;
 
+/// What the supervisor of a rank's processes wants. It waits until the sender is used or dropped.
+pub(crate) enum FromSupervisor {
+    /// End the job, for this reason.
+    Stop(String, Sender<()>),
+}
+
 /// What other threads have done for a job. Each carries the serial that it was asked with.
 pub(crate) enum JobNews {
     Spawned(u64, Result<Child, String>),
+    Supervised(Rank, u64, FromSupervisor),
     Unarchived(u64, io::Result<holdfast_archive::Unpacked>),
     Unpacked(u64, Vec<(Stream, Log)>, Result<(), TransferError>),
     /// With the id of the invitation.

@@ -2,9 +2,9 @@
 
 use holdfast_files::RankSupervisor;
 use holdfast_protocol::rope::Rope;
-use holdfast_protocol::{JobId, MachineId};
+use holdfast_protocol::{JobId, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Sandbox, Support};
-use holdfast_shm::{Arena, Cursor, Pressure, descriptors};
+use holdfast_shm::{Arena, BerthId, Cursor, Pressure, descriptors};
 use holdfast_wire::Program;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, setrlimit};
@@ -16,6 +16,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
+use std::time::Duration;
 
 use crate::Config;
 use crate::child::{Child, Invocation};
@@ -24,6 +25,10 @@ use crate::installation::Installation;
 use crate::mailbox::{JobNews, Mailbox, News};
 use crate::runnable::Runnable;
 use crate::staging::Stock;
+use crate::supervision::{Forwarder, Supervised};
+
+const UNSUPERVISED: &str = "this machine cannot report what a rank's children do to files, which takes Linux 5.9 and a seccomp \
+                            listener that nothing else has taken; to run without that, pass --allow-unsupervised";
 
 /// One process to start.
 pub(crate) struct Spawn {
@@ -33,6 +38,7 @@ pub(crate) struct Spawn {
     pub rank: u32,
     pub size: u32,
     pub runnable: Arc<Runnable>,
+    pub berth: BerthId,
     pub scratch: PathBuf,
     /// What it inherits as [`descriptors::ALL`].
     pub inherited: [OwnedFd; descriptors::ALL.len()],
@@ -93,10 +99,12 @@ impl Spawner {
             if let Err(error) = check_confinement(&installation, &confinement) {
                 tracing::warn!("{error}");
             }
+            let forwarder = Forwarder::start(mailbox.clone());
             for mut spawn in receiver {
                 spawn.replay.write();
                 let (job, serial) = (spawn.job, spawn.serial);
-                mailbox.send(News::Job(job, JobNews::Spawned(serial, launch(spawn, &installation, niceness))));
+                let child = launch(spawn, &installation, niceness, &forwarder);
+                mailbox.send(News::Job(job, JobNews::Spawned(serial, child)));
             }
         });
         spawner
@@ -132,7 +140,11 @@ fn check_confinement(installation: &Installation, confinement: &Confinement) -> 
 }
 
 /// Of the data folder, a rank sees only its private folder and its job's staged files.
-fn sandbox(spawn: &Spawn, installation: &Installation) -> io::Result<(Sandbox, Option<RankSupervisor>)> {
+fn sandbox(
+    spawn: &Spawn,
+    installation: &Installation,
+    forwarder: &Forwarder,
+) -> io::Result<(Sandbox, Option<RankSupervisor>)> {
     let program = &spawn.runnable.program;
     let mut policy = spawn.runnable.confinement.policy(installation, program.all_grants())?;
     policy.allow(&spawn.scratch, Access::Write);
@@ -143,10 +155,21 @@ fn sandbox(spawn: &Spawn, installation: &Installation) -> io::Result<(Sandbox, O
     let directory = program.directory_of(app);
     let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);
     let sandbox = Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })?;
-    Ok((sandbox, RankSupervisor::start(&policy, spawn.replays)?))
+    let rank = Supervised {
+        job: spawn.job,
+        rank: Rank(spawn.rank),
+        serial: spawn.serial,
+        arena: Arc::downgrade(&spawn.replay.arena),
+        berth: spawn.berth,
+        directory: holdfast_sandbox::resolved(&program.directory),
+        scratch: holdfast_sandbox::resolved(&spawn.scratch),
+        repeats_since: spawn.replays.then(|| Duration::try_from_secs_f64(program.launched).unwrap_or_default()),
+        forwarder: forwarder.clone(),
+    };
+    Ok((sandbox, RankSupervisor::start(&policy, rank)?))
 }
 
-fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Child, String> {
+fn launch(spawn: Spawn, installation: &Installation, niceness: i32, forwarder: &Forwarder) -> Result<Child, String> {
     let program = &*spawn.runnable.prepare(spawn.restored)?;
     let (_, app) = program.app_of(spawn.rank);
     let failed = |error: io::Error| format!("{} cannot be started: {error}", app.path.display());
@@ -163,19 +186,23 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32) -> Result<Ch
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let (mut sandbox, mut supervisor) = sandbox(&spawn, installation).map_err(failed)?;
+    let (mut sandbox, mut supervisor) = sandbox(&spawn, installation, forwarder).map_err(failed)?;
     let agent = std::process::id() as i32;
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
     let staged = CString::new(spawn.runnable.folder.as_os_str().as_bytes()).ok().filter(|_| !program.staged.is_empty());
+    let mut is_refused = false;
     let prepare = || {
         sandbox.enter()?;
-        supervisor.iter_mut().try_for_each(RankSupervisor::enter)?;
+        is_refused = !supervisor.as_mut().map_or(Ok(false), RankSupervisor::enter)? && !program.allows_unsupervised;
+        if is_refused {
+            return Err(io::ErrorKind::Unsupported.into());
+        }
         setrlimit(Resource::Stack, stack)?;
         prepare_child(&mut placed, agent, niceness)?;
         staged.as_deref().map_or(Ok(()), open_staged)
     };
-    Child::spawn(command, prepare).map_err(failed)
+    Child::spawn(command, prepare).map_err(|error| if is_refused { UNSUPERVISED.into() } else { failed(error) })
 }
 
 /// Only within the sandbox, since a folder that was opened outside would lead round it.

@@ -58,6 +58,11 @@ pub struct JobOptions {
     /// Sync clock readings and wildcard matches to disk before messages leave, which large or busy jobs do anyway
     #[arg(long)]
     sync_determinants: bool,
+    /// Also run on machines that cannot report what children, or calls without libc, do to files, as before Linux 5.9
+    // It gains those machines, and is off since a replay there may be wrong (journal/seccomp-filter.md). Turn it on for a program
+    // that starts no static child, and uses its files through libc.
+    #[arg(long, env = "HOLDFAST_ALLOW_UNSUPERVISED", value_parser = clap::builder::FalseyValueParser::new())]
+    allow_unsupervised: bool,
     /// Leave ranks where they are, even while slow machines hold the job back
     #[arg(long, alias = "idle-spares")]
     no_balancing: bool,
@@ -116,6 +121,7 @@ impl JobOptions {
         let program = program::describe(&self.programs, &self.confinement)?;
         check_direct_writes(&program)?;
         let grants = confinement::grants_of(&program, self.confinement.grants()?)?;
+        let program = Program { allows_unsupervised: self.allow_unsupervised, ..program };
         Ok(Program { log_budget: self.log_budget, log_disk: self.log_disk, grants, ..program })
     }
 

@@ -99,6 +99,7 @@ pub fn describe(command_line: &AppOptions, confinement: &Confinement) -> Result<
         log_budget: None,
         stage_also: None,
         log_disk: None,
+        allows_unsupervised: false,
         staged: Vec::new(),
         archive: None,
         grants: Default::default(),

@@ -20,9 +20,11 @@ pub unsafe fn call(number: i64, given: &[u64]) -> Result<u64, Errno> {
     unsafe {
         core::arch::asm!(
             "syscall",
+            // Or the program's next call could pass for ours.
+            "mov r9d, 0",
             inlateout("rax") number => result,
             in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
-            in("r10") argument(3), in("r8") argument(4), in("r9") argument(5),
+            in("r10") argument(3), in("r8") argument(4), inout("r9") argument(5) | crate::supervision::mark(number) => _,
             lateout("rcx") _, lateout("r11") _,
             options(nostack),
         );

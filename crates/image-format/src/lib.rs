@@ -12,6 +12,7 @@ mod elf;
 mod identity;
 pub mod kernel;
 mod records;
+pub mod supervision;
 
 pub use decode::{Image, Malformed};
 pub use elf::exported_functions;

@@ -38,7 +38,7 @@ impl Open {
         let file = unsafe { BorrowedFd::borrow_raw(number) };
         let mut flags = rustix::fs::fcntl_getfl(file)?;
         flags.set(OFlags::CLOEXEC, rustix::io::fcntl_getfd(file)?.contains(FdFlags::CLOEXEC));
-        Ok(Open { number, status: rustix::fs::fstat(file)?, flags, offset: rustix::fs::tell(file).unwrap_or(0) })
+        Ok(Open { number, status: rustix::fs::fstat(file)?, flags, offset: crate::marked::tell(file).unwrap_or(0) })
     }
 
     fn file(&self) -> BorrowedFd<'static> {
@@ -221,15 +221,15 @@ impl Saver<'_, '_> {
         let (mut position, mut hole) = (0, 0);
         let saved = loop {
             if position == hole {
-                position = match rustix::fs::seek(file, SeekFrom::Data(hole)) {
+                position = match crate::marked::seek(file, SeekFrom::Data(hole)) {
                     Ok(data) if data < size => data,
                     Ok(_) | Err(Errno::NXIO) => break Ok(()),
                     Err(errno) => break Err(errno).to(ACTION),
                 };
-                hole = rustix::fs::seek(file, SeekFrom::Hole(position)).unwrap_or(size).min(size);
+                hole = crate::marked::seek(file, SeekFrom::Hole(position)).unwrap_or(size).min(size);
             }
             let piece = &mut self.bounce[..BOUNCE_BYTES.min((hole - position) as usize)];
-            let read = rustix::io::pread(file, &mut *piece, position).to(ACTION);
+            let read = crate::marked::pread(file, &mut *piece, position).to(ACTION);
             match read.and_then(|count| self.draft.save_bytes(position, &piece[..count]).map(|()| count)) {
                 Ok(0) => break Ok(()),
                 Ok(count) => position += count as u64,
@@ -237,7 +237,7 @@ impl Saver<'_, '_> {
             }
         };
         if file.as_raw_fd() == open.number {
-            rustix::fs::seek(file, SeekFrom::Start(open.offset)).to(ACTION)?;
+            crate::marked::seek(file, SeekFrom::Start(open.offset)).to(ACTION)?;
         }
         saved
     }

@@ -91,7 +91,9 @@ fn replace(old: Mapping, file: Option<&OwnedFd>, memory: &OwnedFd, bounce: &mut 
         while done < length && old.protection != 0 {
             let wanted = bounce.len().min(length - done);
             // Pages beyond the end of the old file cannot be read, and hold nothing.
-            let Ok(count @ 1..) = rustix::io::pread(memory, &mut bounce[..wanted], start + done as u64) else { break };
+            let Ok(count @ 1..) = crate::marked::pread(memory, &mut bounce[..wanted], start + done as u64) else {
+                break;
+            };
             let pages = bounce[..count].chunks(PAGE as usize).zip(&mut new);
             pages.filter(|(old, new)| old != new).for_each(|(old, new)| new.copy_from_slice(old));
             done += count;

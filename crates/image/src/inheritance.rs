@@ -39,7 +39,7 @@ static FOLDER: Inherited = Inherited::unknown();
 static AT_LOAD: extern "C" fn() = {
     extern "C" fn note() {
         STREAMS.iter().zip(0..).for_each(|(stream, number)| stream.set(status(number)));
-        FOLDER.set(rustix::fs::stat(c".").ok());
+        FOLDER.set(crate::marked::stat(c".").ok());
     }
     note
 };
@@ -67,7 +67,7 @@ pub fn replace_stream(old: &Stat, new: &Stat) {
 }
 
 pub fn is_in_first_folder() -> bool {
-    rustix::fs::stat(c".").is_ok_and(|status| FOLDER.is(&status))
+    crate::marked::stat(c".").is_ok_and(|status| FOLDER.is(&status))
 }
 
 /// In a restored process, notes the streams that have taken the place of the old ones.
@@ -77,5 +77,5 @@ pub fn renew_streams() {
 
 /// In a restored process, notes the present folder as the one that it was started in.
 pub fn renew_folder() {
-    FOLDER.set(rustix::fs::stat(c".").ok());
+    FOLDER.set(crate::marked::stat(c".").ok());
 }

@@ -15,6 +15,7 @@ mod draft;
 mod error;
 mod inheritance;
 mod maps;
+pub mod marked;
 mod memory;
 mod pages;
 mod procfs;
@@ -23,13 +24,14 @@ pub mod stack;
 mod threads;
 
 use std::ops::Range;
-use std::os::fd::{BorrowedFd, OwnedFd, RawFd};
+use std::os::fd::{BorrowedFd, RawFd};
 
 pub use attributes::has_descendants;
 pub use holdfast_image_format::addresses::RESERVED;
 pub use holdfast_image_format::kernel::RESTORE_FAILED;
+pub use holdfast_image_format::supervision;
 use holdfast_image_format::syscall;
-use rustix::fs::{Mode, OFlags};
+pub use marked::open;
 
 use crate::attributes::Attributes;
 pub use crate::descriptors::refuse_outputs;
@@ -145,9 +147,4 @@ fn give_up(failure: Failure) -> ! {
             let _ = syscall!(libc::SYS_exit_group, RESTORE_FAILED);
         }
     }
-}
-
-/// As `rustix::fs::open`, for what is no pipe. Under a seccomp supervisor, a signal can interrupt any `open`.
-pub fn open(path: impl rustix::path::Arg, flags: OFlags, mode: Mode) -> rustix::io::Result<OwnedFd> {
-    path.into_with_c_str(|path| rustix::io::retry_on_intr(|| rustix::fs::open(path, flags, mode)))
 }

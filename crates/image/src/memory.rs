@@ -254,7 +254,7 @@ impl Saver<'_, '_> {
         self.bounce[..mapping.name.len()].copy_from_slice(mapping.name);
         self.bounce[mapping.name.len()] = 0;
         let path = CStr::from_bytes_until_nul(self.bounce).expect("a zero has just been written");
-        let Ok(status) = rustix::fs::stat(path) else { return Ok(None) };
+        let Ok(status) = crate::marked::stat(path) else { return Ok(None) };
         if FileType::from_raw_mode(status.st_mode) != FileType::RegularFile {
             return Err(Failure::Mapping { address: mapping.addresses.start, what: "a mapping of a device" });
         }
@@ -284,7 +284,7 @@ impl Saver<'_, '_> {
         let mut position = addresses.start;
         while position < addresses.end() {
             let wanted = BOUNCE_BYTES.min((addresses.end() - position) as usize);
-            let length = match rustix::io::pread(&self.own_memory, &mut self.bounce[..wanted], position) {
+            let length = match crate::marked::pread(&self.own_memory, &mut self.bounce[..wanted], position) {
                 Err(Errno::IO) if file_may_end => break,
                 read => read.to("read protected memory")? as u64,
             };

@@ -91,7 +91,7 @@ impl<'a> PageMap<'a> {
         const FILE: u64 = 1 << 61;
         const SWAPPED_OR_PRESENT: u64 = 3 << 62;
         let wanted = BATCH_BYTES.min((addresses.length / PAGE * 8) as usize);
-        let length = rustix::io::pread(&self.file, &mut self.batch[..wanted], addresses.start / PAGE * 8)
+        let length = crate::marked::pread(&self.file, &mut self.batch[..wanted], addresses.start / PAGE * 8)
             .and_then(|length| if length < 8 { Err(rustix::io::Errno::IO) } else { Ok(length) })
             .to("read /proc/self/pagemap")?;
         let is_written = |entry: &[u8; 8]| {

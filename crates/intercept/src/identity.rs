@@ -109,11 +109,7 @@ interpose! {
 
     fn getppid() -> pid_t = |_| first_pid(&PARENT, || rustix::process::Pid::as_raw(rustix::process::getppid()), |pid| pid);
 
-    fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int =
-        |real| {
-        (!from_program()).then(|| files::children::before_signal(pid, signal));
-        real(to_kernel(pid), signal, value)
-    };
+    fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int = |real| uninterrupted(|| real(to_kernel(pid), signal, value));
 
     // Any other name for its clock would hold the kernel's id.
     fn clock_getcpuclockid(pid: pid_t, into: *mut libc::clockid_t) -> c_int = |real| {
@@ -141,6 +137,17 @@ interpose! {
     fn sched_setparam(pid: pid_t, new: usize) -> c_int = |real| real(to_kernel(pid), new);
 }
 
+/// Another signal may end the wait for the supervisor, before this one is sent.
+#[inline(always)]
+fn uninterrupted(send: impl Fn() -> c_int) -> c_int {
+    loop {
+        let result = send();
+        if result == 0 || kernel::last_error() != rustix::io::Errno::INTR {
+            return result;
+        }
+    }
+}
+
 /// A handler runs within this call, and may never return, so only the part before it is on the second stack.
 ///
 /// # Safety
@@ -156,6 +163,7 @@ unsafe extern "C" fn raise(signal: libc::c_int) -> libc::c_int {
     // SAFETY: an entry point has the type of its closure, which returns libc's function.
     unsafe {
         let prepare: unsafe extern "C" fn(libc::c_int) -> Raise = std::mem::transmute(prepare);
-        prepare(signal)(signal)
+        let real = prepare(signal);
+        uninterrupted(|| real(signal))
     }
 }

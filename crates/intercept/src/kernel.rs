@@ -11,7 +11,10 @@ pub(crate) type Arguments = [usize; 6];
 /// # Safety
 /// The arguments must be valid for the call.
 #[inline]
-pub(crate) unsafe fn call(number: c_long, arguments: Arguments) -> Result<usize> {
+pub(crate) unsafe fn call(number: c_long, mut arguments: Arguments) -> Result<usize> {
+    if let mark @ 1.. = crate::supervisor::mark_for(number) {
+        arguments[5] = arguments[5] as u32 as usize | mark;
+    }
     loop {
         // SAFETY: the caller says so.
         match unsafe { call_once(number, arguments) } {
@@ -21,19 +24,17 @@ pub(crate) unsafe fn call(number: c_long, arguments: Arguments) -> Result<usize>
     }
 }
 
-/// Whether no signal would interrupt this call, but for the seccomp supervisor that a job in the home folder has.
+/// Whether no signal would interrupt this call, but for the supervisor of the seccomp filter.
 #[cold]
 fn waits_only_for_supervisor(number: c_long, [a, b, ..]: Arguments) -> bool {
     use libc::*;
-    #[rustfmt::skip]
-    const CHANGES: [c_long; 14] = [
-        SYS_mkdir, SYS_mkdirat, SYS_mknodat, SYS_symlink, SYS_symlinkat, SYS_link, SYS_linkat, SYS_rename,
-        SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat, SYS_rmdir, SYS_truncate,
-    ];
     let (folder, path) = match number {
         libc::SYS_open | libc::SYS_creat => (AT_FDCWD as usize, a),
         libc::SYS_openat | libc::SYS_openat2 => (a, b),
-        _ => return CHANGES.contains(&number),
+        _ => {
+            return holdfast_rank::supervision::is_supervised(number)
+                && !matches!(number, libc::SYS_preadv2 | libc::SYS_pwritev2);
+        }
     };
     let mut status = <stat as Plain>::zeroed();
     // SAFETY: the kernel checks the path, and writes one structure.
@@ -51,8 +52,10 @@ unsafe fn call_once(number: c_long, [a, b, c, d, e, f]: Arguments) -> Result<usi
     unsafe {
         std::arch::asm!(
             "syscall",
+            // Or the program's next call could have the mark.
+            "mov r9d, 0",
             inlateout("rax") number => result,
-            in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e, in("r9") f,
+            in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e, inout("r9") f => _,
             lateout("rcx") _, lateout("r11") _,
             options(nostack),
         );

@@ -4,7 +4,7 @@
 //! name, which preloading makes win. Thin wrappers of system calls are *redirected*: once the process has attached,
 //! their entry points in libc jump to `system_calls`, which also catches libc's calls to itself, as from stdio.
 //! In a process that never attaches, such as a script's helper, the first kind pass through, and of the second there are
-//! only the writes, the calls by position and `kill`.
+//! only the writes and what the seccomp filter may pick.
 
 mod children;
 mod clocks;
@@ -28,6 +28,7 @@ mod singles;
 mod staged;
 mod stand_in;
 mod startup;
+mod supervisor;
 mod system_calls;
 mod temporary_names;
 mod thread_locks;

@@ -8,6 +8,7 @@ use rustix::io::Errno;
 use rustix::mm::{MprotectFlags, mprotect};
 use std::arch::x86_64::{__m128i, _mm_loadu_si128};
 use std::ffi::CStr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::files;
 use crate::kernel::{Arguments, returned};
@@ -197,16 +198,32 @@ const NEWER: [&CStr; 11] = [
     c"lstat", c"mknodat", c"__close_nocancel",
 ];
 
+static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
+
+/// Whether this call is redirected only to be retried, even if the process is just attaching.
+#[inline]
+pub(crate) fn is_only_retried(number: c_long) -> bool {
+    !IS_INSTALLED.load(Relaxed) && holdfast_rank::supervision::is_supervised(number)
+}
+
 /// Redirects every wrapper.
 pub(crate) fn install() -> Result<(), String> {
+    IS_INSTALLED.store(true, Relaxed);
     redirect(&[on_descriptors(), on_names(), on_processes()].concat())
 }
 
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
-/// And its rank must hear if a call fails on what it has in place of a job's file, or if it sends a signal.
+/// Nor must a signal make a call fail that waits for the supervisor of the seccomp filter.
 pub(crate) fn install_for_writes() {
-    let wanted = [c"write", c"writev", c"pwrite", c"pwritev", c"pwritev2", c"pread", c"lseek", c"ftruncate", c"kill"];
-    let all = on_descriptors().into_iter().chain(on_processes());
+    #[rustfmt::skip]
+    let wanted = [
+        c"write", c"writev", c"pwrite", c"pwritev", c"pwritev2", c"pread", c"preadv", c"preadv2", c"lseek", c"ftruncate",
+        c"kill", c"tgkill", c"open", c"openat", c"creat", c"truncate", c"mkdir", c"mkdirat", c"mknodat", c"rmdir",
+        c"unlink", c"unlinkat", c"rename", c"renameat", c"renameat2", c"link", c"linkat", c"symlink", c"symlinkat",
+        c"chmod", c"stat", c"lstat", c"fstatat", c"__xstat", c"__lxstat", c"__fxstatat", c"statx", c"access",
+        c"faccessat", c"readlink", c"readlinkat",
+    ];
+    let all = on_descriptors().into_iter().chain(on_names()).chain(on_processes());
     redirect(&Vec::from_iter(all.filter(|(names, _)| wanted.contains(&names[0])))).ok();
 }
 

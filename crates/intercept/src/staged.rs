@@ -79,7 +79,7 @@ fn substitute(name: &CStr) -> Option<CString> {
     let bytes = name.to_bytes();
     let is_staged = || {
         holdfast_rank::staged_dir()
-            .is_some_and(|folder| rustix::fs::stat(folder.join(OsStr::from_bytes(bytes))).is_ok())
+            .is_some_and(|folder| holdfast_rank::marked::stat(folder.join(OsStr::from_bytes(bytes))).is_ok())
     };
     on_this_machine(name).or_else(|| match bytes.contains(&b'/') {
         _ if is_agents(bytes) || bytes.ends_with(b"libmpich.so.12") => None,
@@ -97,7 +97,7 @@ fn on_this_machine(name: &CStr) -> Option<CString> {
     let name = name.strip_prefix(first).unwrap_or(name);
     let folder = holdfast_rank::staged_dir()?;
     let is_moved = folder != *first && name.parent() == Some(Path::new(""));
-    let path = is_moved.then(|| folder.join(name)).filter(|path| rustix::fs::stat(path).is_ok())?;
+    let path = is_moved.then(|| folder.join(name)).filter(|path| holdfast_rank::marked::stat(path).is_ok())?;
     // By another path, a library that is loaded already would be loaded again.
     loaded::path_of(name.as_os_str().as_bytes()).or_else(|| CString::new(path.into_os_string().into_vec()).ok())
 }

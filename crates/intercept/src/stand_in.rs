@@ -67,7 +67,7 @@ fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
             Cue::Exit { code } => {
                 // The script shares these positions, and must write on after what the rank wrote.
                 for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin)) {
-                    rustix::fs::seek(borrowed(it.number)?, SeekFrom::End(0)).ok();
+                    holdfast_rank::marked::seek(borrowed(it.number)?, SeekFrom::End(0)).ok();
                 }
                 return Ok(code);
             }
@@ -118,7 +118,7 @@ fn examine(number: i32) -> Option<Inherited> {
         FileType::CharacterDevice if status.st_rdev == rustix::fs::makedev(1, 3) => Origin::Null,
         FileType::RegularFile | FileType::Directory if status.st_nlink > 0 => {
             let path = rustix::fs::readlink(format!("/proc/self/fd/{number}"), []).ok()?.into_bytes().into();
-            Origin::File { path, flags, position: rustix::fs::tell(file).ok()? }
+            Origin::File { path, flags, position: holdfast_rank::marked::tell(file).ok()? }
         }
         _ => Origin::Pipe { flags },
     };

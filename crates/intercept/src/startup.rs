@@ -45,8 +45,10 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
             files::direct::close();
             files::children::close_ended();
             clocks::before_snapshot();
+            crate::supervisor::before_snapshot();
         },
         after_snapshot: |restored| {
+            crate::supervisor::after_snapshot(restored);
             files::direct::after_snapshot(restored);
             files::children::after_snapshot(restored);
             files::strays::after_snapshot(restored);
@@ -147,6 +149,7 @@ static BEFORE_MAIN: stack::EntryPoint = holdfast_rank::entry_point!(|_main: usiz
 });
 
 fn after_attach(world: World) {
+    crate::supervisor::after_attach();
     // Another rank's wait may ask for one. A restored process would lack the files that this one has yet to read or hand over.
     holdfast_rank::defer_snapshots(true);
     // In a replay, the first run reads ahead no further than this record.

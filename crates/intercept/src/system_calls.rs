@@ -31,9 +31,8 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
     // SAFETY: each arm uses the arguments as the kernel would.
     unsafe {
         match number {
-            libc::SYS_kill if !from_program() => files::children::before_signal(first as c_int, second as c_int),
             _ if files::joining::has_resigned() => return files::joining::dispatch(number, arguments),
-            _ if !from_program() => {}
+            _ if !from_program() || crate::redirect::is_only_retried(number) => {}
             libc::SYS_exit_group => arguments[0] = files::exit_code(first as c_int) as usize,
             libc::SYS_execve => {
                 files::exec::again(arguments);

@@ -13,7 +13,7 @@ use crate::runtime::{Runtime, detach, enter, visit};
 pub(crate) fn bequest() -> Option<Bequest> {
     let file = inherited(descriptors::BEQUEST);
     let mut bytes = vec![0; rustix::fs::fstat(file).ok()?.st_size as usize];
-    rustix::io::pread(file, &mut bytes[..], 0).ok()?;
+    crate::marked::pread(file, &mut bytes[..], 0).ok()?;
     Bequest::decode(&bytes)
 }
 

@@ -41,7 +41,7 @@ struct Versions {
 type Stamp = (u64, i64, i64, u64);
 
 fn stamp(path: &[u8]) -> Option<Stamp> {
-    rustix::fs::stat(path).ok().map(|it| (it.st_ino, it.st_size, it.st_ctime, it.st_ctime_nsec))
+    crate::marked::stat(path).ok().map(|it| (it.st_ino, it.st_size, it.st_ctime, it.st_ctime_nsec))
 }
 
 /// The files that the rank has opened since its start.
@@ -75,13 +75,13 @@ impl Opened {
 
 /// None unless it is a regular file that can be read.
 fn identify(path: &Path) -> Option<Identity> {
-    let status = rustix::fs::stat(path).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
+    let status = crate::marked::stat(path).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
     let file = crate::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
     let size = status.st_size as u64;
     let (mut hasher, mut piece) = (crc32fast::Hasher::new(), vec![0; size.min(PIECE) as usize]);
     let (count, last) = (size.div_ceil(PIECE).min(PIECES), size.saturating_sub(PIECE));
     for index in 0..count {
-        let length = rustix::io::pread(&file, &mut piece[..], last * index / (count - 1).max(1)).ok()?;
+        let length = crate::marked::pread(&file, &mut piece[..], last * index / (count - 1).max(1)).ok()?;
         hasher.update(&piece[..length]);
     }
     [&size.to_le_bytes()[..], &hasher.finalize().to_le_bytes()].concat().try_into().ok()

@@ -42,8 +42,8 @@ pub use exec::{
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{
-    NAME_CLOCK, entry_point, has_started_threads, open, parent_name, refuse_outputs, replace_stream, request,
-    revived_clock, serve_requests, stack, thread_name,
+    NAME_CLOCK, entry_point, has_started_threads, marked, open, parent_name, refuse_outputs, replace_stream, request,
+    revived_clock, serve_requests, stack, supervision, thread_name,
 };
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
@@ -349,6 +349,11 @@ fn open_in_proc(process: i32, name: &str) -> Option<std::os::fd::OwnedFd> {
 /// This machine's folder of the job's staged files. After a restore it may be another.
 pub fn staged_dir() -> Option<PathBuf> {
     link::read_ticket().map(|ticket| ticket.staged)
+}
+
+/// Whether this process goes on just where the rank's last one has stopped. It is known as soon as it is restored.
+pub fn is_moved() -> bool {
+    link::read_ticket().is_some_and(|ticket| ticket.is_moved)
 }
 
 /// When the job was launched, in Unix seconds. It is known before attaching, and tells one job from another.

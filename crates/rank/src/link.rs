@@ -32,7 +32,7 @@ pub(crate) fn read_ticket() -> Option<Ticket> {
 
 pub(crate) fn ticket_in(file: impl std::os::fd::AsFd) -> Option<Ticket> {
     let mut bytes = vec![0; 8192];
-    let length = rustix::io::pread(file, &mut bytes[..], 0).ok()?;
+    let length = crate::marked::pread(file, &mut bytes[..], 0).ok()?;
     Ticket::decode(&bytes[..length])
 }
 

@@ -39,7 +39,7 @@ pub(crate) struct Rerun {
 impl Rerun {
     pub fn from_environment(rank: u32) -> Option<Rerun> {
         let folder = PathBuf::from(std::env::var_os("HOLDFAST_READINGS")?);
-        let is_first = rustix::fs::stat(folder.join("complete")).is_err();
+        let is_first = crate::marked::stat(folder.join("complete")).is_err();
         Some(Rerun { folder, rank, is_first, has_chosen: false, offsets: BTreeMap::new(), sent: BTreeMap::new() })
     }
 
@@ -75,7 +75,7 @@ impl Rerun {
             hasher.hash_one(&self.sent),
             hasher.hash_one(&self.offsets)
         ));
-        let exists = |name: &str| rustix::fs::stat(self.folder.join(name)).is_ok();
+        let exists = |name: &str| crate::marked::stat(self.folder.join(name)).is_ok();
         if exists("replay") && self.create(&format!("killed.{}", self.rank)) {
             // All replay side by side.
             let is_early = |_: &u32| !(0..size).all(|rank| exists(&format!("killed.{rank}")));
@@ -97,13 +97,13 @@ impl Rerun {
         let file = open(path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR).ok()?;
         if self.is_first {
             let record = [&(own.len() as u32).to_le_bytes(), own].concat();
-            *offset = start + rustix::io::pwrite(&file, &record, start).ok()? as u64;
+            *offset = start + crate::marked::pwrite(&file, &record, start).ok()? as u64;
             return None;
         }
         let mut length = [0; 4];
-        (rustix::io::pread(&file, &mut length, start) == Ok(4)).then_some(())?;
+        (crate::marked::pread(&file, &mut length, start) == Ok(4)).then_some(())?;
         let mut value = vec![0; u32::from_le_bytes(length) as usize];
-        (rustix::io::pread(&file, &mut value[..], start + 4) == Ok(value.len())).then_some(())?;
+        (crate::marked::pread(&file, &mut value[..], start + 4) == Ok(value.len())).then_some(())?;
         *offset = start + 4 + value.len() as u64;
         Some(value)
     }

@@ -174,7 +174,7 @@ fn join() -> World {
     if let Some(bequest) = bequest {
         runtime.inherit(&bequest);
         // A tool that was passed over still has it, and may start another process.
-        rustix::fs::ftruncate(crate::link::inherited(crate::BEQUEST), 0).ok();
+        crate::marked::ftruncate(crate::link::inherited(crate::BEQUEST), 0).ok();
         exec::close_bequest();
     }
     unnumbered::prepare();

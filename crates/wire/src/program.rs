@@ -37,6 +37,8 @@ pub struct Program {
     pub staged: Vec<StagedFile>,
     /// None unless it was run with `--archive`.
     pub archive: Option<ArchiveTerms>,
+    /// Its ranks may run where they can have no seccomp supervisor.
+    pub allows_unsupervised: bool,
     /// Besides its directories.
     pub grants: Grants,
     /// What the launcher has found in large home folders that the machines may share.

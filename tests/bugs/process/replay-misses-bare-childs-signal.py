@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M51. Expected to fail.
+# Bug M51.
 """A replay must run the handler of a signal that a child without an environment has sent its rank."""
 import sys
 sys.dont_write_bytecode = True

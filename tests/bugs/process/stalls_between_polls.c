@@ -4,19 +4,14 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-static int is_held(void) {
-    long result;
-    __asm__ volatile("syscall" : "=a"(result) : "0"((long)SYS_access), "D"("hold"), "S"(0L) : "rcx", "r11", "memory");
-    return result == 0;
-}
+#include "../../programs/unrecorded.h"
 
 static void *save(void *name) { return close(creat(name, 0644)), NULL; }
 
 static void *save_later(void *name) {
-    while (is_held()) usleep(1000);
+    while (exists("hold")) usleep(1000);
     return save(name);
 }
 
@@ -35,7 +30,7 @@ int main(int argc, char **argv) {
         pthread_create(&helper, NULL, save_later, "second");
         for (; !arrived; polls++, usleep(10000)) {
             MPI_Iprobe(0, 0, MPI_COMM_WORLD, &arrived, MPI_STATUS_IGNORE);
-            if (polls == 1 && !is_held()) sleep(3);
+            if (polls == 1 && !exists("hold")) sleep(3);
         }
         MPI_Recv(NULL, 0, MPI_INT, 0, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         printf("polls %d\n", polls), fflush(stdout);

@@ -4,16 +4,11 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-static void *help(void *unused) { return unused; }
+#include "../../programs/unrecorded.h"
 
-static int exists(const char *name) {
-    long result;
-    __asm__ volatile("syscall" : "=a"(result) : "0"((long)SYS_access), "D"(name), "S"(0L) : "rcx", "r11", "memory");
-    return result == 0;
-}
+static void *help(void *unused) { return unused; }
 
 __attribute__((noinline)) static double timer(double began) { return MPI_Wtime() - began; }
 

@@ -7,17 +7,12 @@
 #include <pthread.h>
 #include <stdio.h>
 #include <string.h>
-#include <sys/syscall.h>
 #include <unistd.h>
+
+#include "../../programs/unrecorded.h"
 
 static void *beat(void *unused) { for (;;) usleep(20000); }
 static void *save(void *name) { return close(creat(name, 0644)), NULL; }
-
-static int is_held(void) {
-    long result;
-    __asm__ volatile("syscall" : "=a"(result) : "0"((long)SYS_access), "D"("hold"), "S"(0L) : "rcx", "r11", "memory");
-    return result == 0;
-}
 
 int main(int argc, char **argv) {
     int rank, provided, arrived;
@@ -32,7 +27,7 @@ int main(int argc, char **argv) {
     if (rank == 1) {
         pthread_create(&thread, NULL, beat, NULL);
         pthread_create(&thread, NULL, save, "first"), pthread_join(thread, NULL);
-        for (int polls = 0; polls < 10 || is_held(); polls++, usleep(1000)) {
+        for (int polls = 0; polls < 10 || exists("hold"); polls++, usleep(1000)) {
             MPI_Iprobe(0, 0, MPI_COMM_WORLD, &arrived, MPI_STATUS_IGNORE);
             if (polls == 9) puts("polling");
         }

@@ -2,14 +2,9 @@
  * without libc, so to a replay it is like a determinant that a disk has lost. */
 #include <mpi.h>
 #include <stdio.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-static int exists(const char *path) {
-    long result;
-    __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_access), "D"(path), "S"(F_OK) : "rcx", "r11", "memory");
-    return result == 0;
-}
+#include "../../programs/unrecorded.h"
 
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);

@@ -3,14 +3,9 @@
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-static int exists(const char *path) {
-    long result;
-    __asm__ volatile("syscall" : "=a"(result) : "a"(SYS_access), "D"(path), "S"(F_OK) : "rcx", "r11", "memory");
-    return result == 0;
-}
+#include "../../programs/unrecorded.h"
 
 static void *wait_for_message(void *unused) {
     int got;

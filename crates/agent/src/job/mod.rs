@@ -7,6 +7,7 @@ mod process;
 mod processes;
 mod spilling;
 mod storage;
+mod supervised;
 mod tapes;
 mod waiting;
 
@@ -148,6 +149,7 @@ impl Job {
     pub fn handle_news(&mut self, news: JobNews) {
         match news {
             JobNews::Spawned(serial, result) => self.handle_spawned(serial, result),
+            JobNews::Supervised(rank, serial, news) => self.handle_supervisor(rank, serial, news),
             JobNews::Unarchived(serial, result) => self.handle_unarchived(serial, result),
             JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
             JobNews::Loaded(serial, stream) => self.handle_loaded(serial, stream),

@@ -78,6 +78,8 @@ impl Channel {
 
 pub(super) struct Process {
     pub state: State,
+    /// That of its start.
+    pub serial: u64,
     pub berth: BerthId,
     pub mail: Channel,
     pub notes: Channel,

@@ -60,6 +60,24 @@ impl Job {
         Ok(berth)
     }
 
+    fn ticket(&self, start: &Start, process: &Process, runnable: &Runnable) -> Ticket {
+        Ticket {
+            rank: start.rank.0,
+            size: self.size,
+            berth: process.berth,
+            mail: process.mail.head,
+            notes: process.notes.head,
+            journal: self.protected.then_some(process.journal),
+            replay: process.replay,
+            replay_at: start.manifest.journal,
+            polled: start.polled,
+            launched: runnable.program.launched,
+            is_moved: start.is_moved,
+            scratch: process.scratch.clone(),
+            staged: runnable.folder.clone(),
+        }
+    }
+
     fn try_start(&mut self, start: &Start) -> io::Result<()> {
         let runnable = self.runnable.clone().ok_or_else(|| io::Error::other(OTHER_VERSION))?;
         let (arena, rank, serial) = (self.make_arena()?, start.rank, self.services.serial());
@@ -67,6 +85,7 @@ impl Job {
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
             state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
+            serial,
             berth: self.take_berth(&arena, start.replays)?,
             mail: Channel::new(&arena),
             notes: Channel::new(&arena),
@@ -96,21 +115,7 @@ impl Job {
         };
         post_logs(&arena, &mut process, &logs);
         if !start.manifest.exited {
-            let ticket = Ticket {
-                rank: rank.0,
-                size: self.size,
-                berth: process.berth,
-                mail: process.mail.head,
-                notes: process.notes.head,
-                journal: self.protected.then_some(process.journal),
-                replay: process.replay,
-                replay_at: start.manifest.journal,
-                polled: start.polled,
-                launched: runnable.program.launched,
-                is_moved: start.is_moved,
-                scratch: process.scratch.clone(),
-                staged: runnable.folder.clone(),
-            };
+            let ticket = self.ticket(start, &process, &runnable);
             let ([memory, spill, doorbell], snapshot) = (arena.descriptors_for_rank(), process.snapshot.0.try_clone()?);
             let inherited = [file_of(&ticket)?, memory?, spill?, doorbell?, snapshot.into(), sockets.into()];
             let [stdout, stderr] = [Lane::Stdout, Lane::Stderr].map(|lane| self.open_pipe(rank, &mut process, lane));
@@ -120,6 +125,7 @@ impl Job {
                 rank: rank.0,
                 size: self.size,
                 runnable,
+                berth: process.berth,
                 scratch: ticket.scratch,
                 inherited,
                 output: [stdout?, stderr?],

@@ -20,7 +20,7 @@ const IS_WAITING: u32 = 0x4008_2102;
 const ADD_DESCRIPTOR: u32 = 0x4018_2103;
 
 pub(super) struct Maker {
-    paths: Paths,
+    pub paths: Paths,
     pub listener: OwnedFd,
 }
 

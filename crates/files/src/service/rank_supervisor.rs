@@ -1,51 +1,71 @@
-//! Makes names for a rank and its children where their sandbox lets them make none, as the launcher does for commands.
+//! Hears from the kernel of all that a rank's processes do to files and to the rank, other than through the library.
 //!
-//! A process can have only one seccomp listener, and a child that runs again for a replay needs one for its guard. So this
-//! supervisor passes the calls of such a child on to the guard first. The guard is the job's, and can only refuse a call.
+//! Each such call waits until this has judged it (`seccomp_unotify(2)`). It also makes the names that their sandbox does not let
+//! them make, as the launcher does for commands. `journal/seccomp-filter.md` has the reasons.
 
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use holdfast_image_format::supervision::SIGNALS;
 use holdfast_sandbox::Policy;
-use libc::{seccomp_notif, sock_filter};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+use libc::{c_long, seccomp_notif};
+use rustix::event::PollFlags;
+use rustix::fs::{self, Mode, OFlags};
 use rustix::io::{Errno, Result};
-use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType};
-use rustix::process::{WaitOptions, waitpgid};
+use rustix::net::{self, RecvFlags, SendFlags};
 
+use super::bpf::Steps;
+use super::guards::Guards;
 use super::making::Maker;
-use super::relay;
-use super::supervisor::{NOTIFICATION, check, install, receive, send};
-use super::system_calls::{self, Calls};
-use crate::wire::guard::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, MARK};
+use super::raw_calls::{self, RawCalls};
+use super::supervisor::{NOTIFICATION, check, close_range, install, receive, send, socket_pair};
+use super::system_calls::{Change, name_read_by};
+use super::{rank_filter, relay};
+use crate::wire::supervisor::*;
 
-/// How often it looks whether a guard still has a process.
-const LOOK: Duration = Duration::from_millis(100);
-/// A guard that never answers must not fill the agent's memory.
-const WAITING_MAX: usize = 4096;
+/// As `statfs` names the file system of pipes without a name.
+const PIPES: fs::FsWord = 0x5049_5045;
+
+/// What a supervisor needs of its agent. It calls these on a thread that has none of the agent's descriptors.
+pub trait SupervisedRank: Send + 'static {
+    /// The id of the process that has joined the job, if that lives, and whether it replays.
+    fn process(&self) -> Option<(u32, bool)>;
+    /// When the job was launched, since the Unix epoch, if an earlier process may have done what this one will.
+    fn repeats_since(&self) -> Option<Duration>;
+    /// The job's.
+    fn directory(&self) -> &Path;
+    /// The rank's private folder, which has no files of the job.
+    fn scratch(&self) -> &Path;
+    /// Something has happened that no replay could repeat.
+    fn demand_checkpoint(&self);
+    /// Ends the job. The `reason` goes on from "rank 3 ".
+    fn stop_job(&self, reason: String);
+}
 
 /// The way to a thread that serves one rank's processes, until the last of them has ended.
 pub struct RankSupervisor {
     /// What is sent on the first reaches the thread, and on the second the [`relay`].
     sockets: [OwnedFd; 2],
-    filter: Vec<sock_filter>,
+    filter: Steps,
 }
 
 impl RankSupervisor {
-    /// None if a sandbox of this `policy` can make its names itself. Only a rank that `replays` can have guards.
-    pub fn start(policy: &Policy, replays: bool) -> io::Result<Option<RankSupervisor>> {
-        if policy.guarded_home().is_none() {
+    /// None before Linux 5.9, which does not tell when a filter's last process has ended.
+    pub fn start(policy: &Policy, rank: impl SupervisedRank) -> io::Result<Option<RankSupervisor>> {
+        if close_range(u32::MAX, u32::MAX).is_err() {
             return Ok(None);
         }
         let ((socket, other), (report, result)) = (socket_pair()?, channel());
-        let (number, policy) = (other.as_raw_fd(), policy.clone());
-        let group = relay::start(socket.try_clone()?)?;
+        let (number, policy, raw_calls) = (other.as_raw_fd(), policy.clone(), rank.repeats_since().map(RawCalls::new));
+        let filter = rank_filter::filter(raw_calls.is_some());
+        relay::add(&socket)?;
+        let supervisor = RankSupervisor { sockets: [socket, other], filter };
         std::thread::Builder::new().name("supervisor".into()).spawn(move || {
             let (other, outcome) = match keep_only(number) {
                 Ok(other) => (Some(other), Ok(())),
@@ -53,20 +73,18 @@ impl RankSupervisor {
             };
             report.send(outcome).ok();
             if let Some((Ok(listener), relay)) = other.map(|it| (receive(it.as_fd(), RecvFlags::empty()), it)) {
-                Server { maker: Maker::new(policy, listener), relay, guards: BTreeMap::new() }.serve();
+                Server { maker: Maker::new(policy, listener), relay, guards: Guards::default(), raw_calls, rank }
+                    .serve();
             }
-            rustix::io::retry_on_intr(|| waitpgid(group, WaitOptions::empty())).ok();
         })?;
-        result.recv().map_err(io::Error::other)??;
-        let filter = system_calls::filter(if replays { Calls::Guarded } else { Calls::Making });
-        Ok(Some(RankSupervisor { sockets: [socket, other], filter }))
+        result.recv().map_err(io::Error::other)?.map(|()| Some(supervisor))
     }
 
-    /// For the rank's process, once it is in its sandbox. Only makes system calls.
-    pub fn enter(&mut self) -> io::Result<()> {
-        // Under another supervisor it is merely refused those names.
-        let Ok(listener) = install(&mut self.filter) else { return Ok(()) };
-        self.sockets.iter().try_for_each(|socket| send(socket, listener.as_fd()))
+    /// For the rank's process, once it is in its sandbox. Only makes system calls. False if it can have no listener, as under
+    /// another supervisor.
+    pub fn enter(&mut self) -> io::Result<bool> {
+        let Ok(listener) = install(&mut self.filter) else { return Ok(false) };
+        self.sockets.iter().try_for_each(|socket| send(socket, listener.as_fd())).map(|()| true)
     }
 }
 
@@ -75,10 +93,6 @@ impl Drop for RankSupervisor {
     fn drop(&mut self) {
         self.sockets.iter().for_each(|it| _ = net::send(it, &[0], SendFlags::NOSIGNAL | SendFlags::DONTWAIT));
     }
-}
-
-fn socket_pair() -> Result<(OwnedFd, OwnedFd)> {
-    net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
 }
 
 /// Gives this thread a table of descriptors of its own, with that one, so that a job cannot use up the agent's.
@@ -91,89 +105,50 @@ pub(super) fn keep_only(number: RawFd) -> io::Result<OwnedFd> {
     Ok(unsafe { OwnedFd::from_raw_fd(number) })
 }
 
-/// What tells the processes of one guard from all others.
-pub(super) fn mark_of(process: u32) -> Option<u64> {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: the kernel writes one limit.
-    (unsafe { libc::prlimit(process as i32, MARK, std::ptr::null(), &raw mut limit) } == 0).then_some(limit.rlim_max)
+fn is_thread_of(process: u32, thread: u32) -> bool {
+    process == thread || Path::new(&format!("/proc/{process}/task/{thread}")).exists()
 }
 
-struct Guard {
-    /// None once it has ended. Its processes' calls then fail, as they would without a listener.
-    socket: Option<OwnedFd>,
-    /// It has been sent the first.
-    waiting: VecDeque<seccomp_notif>,
-    /// A search can miss a process that starts during it, so one does not show that there is none.
-    was_missed: bool,
-}
-
-impl Guard {
-    /// Sends it the first call that waits.
-    fn ask(&mut self, maker: &Maker) {
-        self.waiting.retain(|call| maker.is_waiting(call));
-        while let Some(&call) = self.waiting.front() {
-            // SAFETY: it consists of integers, without padding.
-            let bytes = unsafe { std::mem::transmute::<seccomp_notif, [u8; NOTIFICATION]>(call) };
-            let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
-            if self.socket.as_ref().is_some_and(|socket| net::send(socket, &bytes, flags).is_ok()) {
-                return;
-            }
-            self.socket = None;
-            maker.respond(&call, Some(Err(Errno::NOSYS)));
-            self.waiting.pop_front();
-        }
-    }
-
-    fn hear(&mut self, maker: &mut Maker) {
-        let mut verdict = [0];
-        let length = self.socket.as_ref().map(|socket| net::recv(socket, &mut verdict, RecvFlags::DONTWAIT));
-        let discard = |maker: &Maker, call, flags| {
-            let file = memfd_create(c"discarded", MemfdFlags::CLOEXEC);
-            maker.respond(&call, Some(file.and_then(|file| maker.hand_over(&call, &file, flags))));
-        };
-        match (length, verdict, self.waiting.front().copied()) {
-            (Some(Ok((1, _))), [ALLOW], Some(call)) => maker.answer_or_leave(&call),
-            (Some(Ok((1, _))), [DISCARD], Some(call)) => discard(maker, call, OFlags::empty()),
-            (Some(Ok((1, _))), [DISCARD_UNTIL_EXEC], Some(call)) => discard(maker, call, OFlags::CLOEXEC),
-            _ => self.socket = None,
-        }
-        if self.socket.is_some() {
-            self.waiting.pop_front();
-        }
-        self.ask(maker);
+/// Whether the signal that this call sends to `target` may reach the process of the `rank`.
+fn reaches(rank: u32, caller: u32, number: c_long, target: i32) -> bool {
+    // SAFETY: the call takes no pointer.
+    let group = |process: u32| unsafe { libc::getpgid(process as i32) };
+    match target {
+        _ if number == libc::SYS_pidfd_send_signal => true,
+        1.. => is_thread_of(rank, target as u32),
+        0 => group(caller) == group(rank),
+        _ => target == -1 || target.wrapping_neg() == group(rank),
     }
 }
 
-struct Server {
+/// If this descriptor is a pipe in place of a file, leaves word in its mode that a call fails on it. The rank then stops the job.
+fn note_refusal(thread: u32, descriptor: i32) -> Result<()> {
+    let pipe = fs::open(format!("/proc/{thread}/fd/{descriptor}"), OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    if is_pipe_with(&fs::fstat(&pipe)?, PIPE_FOR_FILE) && fs::fstatfs(&pipe)?.f_type == PIPES {
+        fs::chmod(format!("/proc/thread-self/fd/{}", pipe.as_raw_fd()), PIPE_HAS_REFUSED)?;
+    }
+    Ok(())
+}
+
+struct Server<Rank> {
     maker: Maker,
     relay: OwnedFd,
-    /// By their marks.
-    guards: BTreeMap<u64, Guard>,
+    guards: Guards,
+    /// None in the rank's first process.
+    raw_calls: Option<RawCalls>,
+    rank: Rank,
 }
 
-impl Server {
-    /// Never waits for a guard, which may itself be waiting for a call of the rank's.
+impl<Rank: SupervisedRank> Server<Rank> {
     fn serve(mut self) {
-        let mut looked = Instant::now();
         loop {
-            let sockets = || self.guards.iter().filter_map(|(mark, it)| Some((*mark, it.socket.as_ref()?)));
-            let all = [&self.relay].into_iter().chain(sockets().map(|(_, socket)| socket));
-            let mut watched = Vec::from_iter(all.map(|it| PollFd::new(it, PollFlags::IN)));
-            poll(&mut watched, Timespec::try_from(LOOK).ok().filter(|_| !self.guards.is_empty()).as_ref()).ok();
-            let ready = sockets().zip(&watched[1..]).filter(|(_, it)| !it.revents().is_empty());
-            let (ready, events) = (Vec::from_iter(ready.map(|((mark, _), _)| mark)), watched[0].revents());
+            let (allowed, events) = self.guards.poll(&self.relay, &self.maker);
             if events.contains(PollFlags::HUP) {
                 return;
             }
-            for mark in ready {
-                self.guards.entry(mark).and_modify(|guard| guard.hear(&mut self.maker));
-            }
+            allowed.iter().for_each(|call| self.serve_file_call(call));
             if events.contains(PollFlags::IN) {
                 self.take_call();
-            }
-            if !self.guards.is_empty() && looked.elapsed() >= LOOK {
-                self.dismiss_guards();
-                looked = Instant::now();
             }
         }
     }
@@ -185,41 +160,113 @@ impl Server {
         }
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
-        let mark = mark_of(call.pid);
-        if i64::from(call.data.nr) == libc::SYS_seccomp {
-            let added = mark.ok_or(Errno::SRCH).and_then(|mark| self.add_guard(&call, mark));
-            return self.maker.respond(&call, Some(added));
-        }
-        match mark.and_then(|mark| self.guards.get_mut(&mark)) {
-            None => self.maker.answer_or_leave(&call),
-            Some(guard) if guard.waiting.len() == WAITING_MAX => self.maker.respond(&call, Some(Err(Errno::NOMEM))),
-            Some(guard) => {
-                guard.waiting.push_back(call);
-                if guard.waiting.len() == 1 {
-                    guard.ask(&self.maker);
+        match rank_filter::as_native(&call) {
+            Some((libc::SYS_seccomp, [request, value, ..])) => {
+                let result = self.serve_request(&call, request as u32, value);
+                return self.maker.respond(&call, Some(result));
+            }
+            Some((number, [target, ..])) if SIGNALS.iter().any(|it| it.0 == number) => {
+                let rank = self.rank.process().map(|it| it.0).filter(|rank| !is_thread_of(*rank, call.pid));
+                if rank.is_some_and(|rank| reaches(rank, call.pid, number, target as i32)) {
+                    self.rank.demand_checkpoint();
+                }
+                return self.maker.respond(&call, None);
+            }
+            Some((number, arguments)) if needs_file(number, arguments) => {
+                note_refusal(call.pid, arguments[0] as i32).ok();
+                if number != libc::SYS_ftruncate {
+                    return self.maker.respond(&call, None);
                 }
             }
+            _ => {}
+        }
+        if !self.guards.pass_on(&call, &self.maker) {
+            self.serve_file_call(&call);
         }
     }
 
-    /// Returns the caller's number for the socket that stands in for a listener.
-    fn add_guard(&mut self, call: &seccomp_notif, mark: u64) -> Result<i32> {
-        let (socket, other) = socket_pair()?;
-        let number = self.maker.hand_over(call, &other, OFlags::CLOEXEC)?;
-        let guard = Guard { socket: Some(socket), waiting: VecDeque::new(), was_missed: false };
-        // An earlier one had a monitor of the same id, which has ended, so none of its calls waits.
-        self.guards.insert(mark, guard);
-        Ok(number)
+    fn serve_request(&mut self, call: &seccomp_notif, request: u32, value: u64) -> Result<i32> {
+        match request {
+            JOIN => return self.guards.add(call, &self.maker),
+            RESTORED => self.raw_calls.iter_mut().for_each(|it| it.checkpoint = Duration::from_nanos(value)),
+            START => {}
+            _ => return Err(Errno::INVAL),
+        }
+        Ok(0)
     }
 
-    /// Hangs up on those that have no process left, as the kernel does on a listener.
-    fn dismiss_guards(&mut self) {
-        let Ok(entries) = std::fs::read_dir("/proc") else { return };
-        let marks =
-            BTreeSet::from_iter(entries.flatten().filter_map(|it| mark_of(it.file_name().to_str()?.parse().ok()?)));
-        self.guards.retain(|mark, guard| {
-            let is_missed = !marks.contains(mark);
-            !(std::mem::replace(&mut guard.was_missed, is_missed) && is_missed)
+    fn serve_file_call(&mut self, call: &seccomp_notif) {
+        let judged = match Change::of(call) {
+            Ok(Some(change)) => self.before_change(call, &change),
+            Ok(None) => self.before_read(call),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => self.before_unknown_change(),
+            // The call will fail, or its process is gone.
+            Err(_) => Ok(()),
+        };
+        match judged {
+            Ok(()) if self.maker.paths.policy.writable_homes().next().is_some() => self.maker.answer_or_leave(call),
+            judged => self.maker.respond(call, judged.err().map(Err)),
+        }
+    }
+
+    /// Where the name leads, if that is a file of the job.
+    fn jobs_path(&self, (name, follow): (&[u8], bool)) -> Option<PathBuf> {
+        let is_machines = |path: &[u8]| is_bytecode(path) || is_shared_memory(path);
+        let path = self.maker.paths.writable(name, follow)?;
+        (!path.starts_with(self.rank.scratch()) && !is_machines(path.as_os_str().as_bytes())).then_some(path)
+    }
+
+    /// If the call is the rank's own, and so made without libc: whether that replays.
+    fn as_raw(&self, call: &seccomp_notif) -> Option<bool> {
+        self.rank.process().filter(|(rank, _)| is_thread_of(*rank, call.pid)).map(|(_, is_replaying)| is_replaying)
+    }
+
+    fn before_read(&self, call: &seccomp_notif) -> Result<()> {
+        let stale = || {
+            let (raw_calls, is_replaying) = self.raw_calls.as_ref().zip(self.as_raw(call))?;
+            let (name, opens) = name_read_by(call)?;
+            self.jobs_path((&name, true))
+                .filter(|path| (opens || !path.is_dir()) && !raw_calls.may_read(path, is_replaying))
+        };
+        stale().map_or(Ok(()), |path| self.refuse_raw(call, "reads", &path))
+    }
+
+    fn before_change(&mut self, call: &seccomp_notif, change: &Change) -> Result<()> {
+        let mut paths = Vec::from_iter(change.names().into_iter().filter_map(|name| self.jobs_path(name)));
+        // Tracers keep such a log on their machine. A replay that reads it without libc is still stopped.
+        let is_machines_log = |path: &Path, flags: &OFlags| {
+            flags.contains(OFlags::WRONLY | OFlags::APPEND)
+                && raw_calls::is_temporary(path, self.rank.directory())
+                && self.as_raw(call).is_some()
+        };
+        paths.retain(|path| match &change {
+            Change::Make(_) | Change::Open(..) if path.is_dir() => false,
+            Change::Open(_, flags) => !is_machines_log(path, flags),
+            _ => true,
         });
+        if let Some((is_replaying, raw_calls)) = self.as_raw(call).zip(self.raw_calls.as_mut())
+            && let Some(path) = paths.iter().find(|path| !raw_calls.may_change(path, is_replaying))
+        {
+            self.refuse_raw(call, "changes", path)?;
+        }
+        Ok(())
+    }
+
+    /// For a 32-bit program, or one whose memory the agent may not read.
+    fn before_unknown_change(&mut self) -> Result<()> {
+        self.rank.demand_checkpoint();
+        Ok(())
+    }
+
+    fn refuse_raw(&self, call: &seccomp_notif, verb: &str, path: &Path) -> Result<()> {
+        if raw_calls::is_runtimes(call) || !self.maker.is_waiting(call) {
+            return Ok(());
+        }
+        self.rank.stop_job(format!(
+            "{verb} {} by a system call without libc, which cannot be replayed, and that file may have changed since the \
+             rank's checkpoint. The job is stopped, since its answer could be wrong; use libc's calls for the job's files",
+            path.display()
+        ));
+        Err(Errno::IO)
     }
 }

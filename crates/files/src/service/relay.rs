@@ -8,31 +8,41 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 
 use holdfast_sandbox::{Access, Policy};
 use libc::seccomp_notif;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{self, RecvFlags, SendFlags};
-use rustix::process::Pid;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use super::guards::mark_of;
 use super::making::Maker;
-use super::rank_supervisor::mark_of;
-use super::supervisor::{NOTIFICATION, RECEIVE, check, close_range, receive};
+use super::supervisor::{NOTIFICATION, RECEIVE, check, close_range, receive, send, socket_pair};
 
 /// This program is run with that argument, to call [`relay_calls`].
 pub const RELAY_ARGUMENT: &str = "relay-calls";
 
-/// Starts one that expects a listener on `socket`. Returns its process group.
-pub(super) fn start(socket: OwnedFd) -> io::Result<Pid> {
-    let mut command = holdfast_sandbox::without_loader_settings(Command::new("/proc/self/exe"));
-    command.arg0("holdfast").arg(RELAY_ARGUMENT).current_dir("/");
-    let mut first = command.stdin(socket).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-    let has_started = first.wait()?.success();
-    has_started.then(|| Pid::from_child(&first)).ok_or_else(|| io::Error::other("its relay did not start"))
+/// Has this agent's relay expect a listener on `socket`. It is started if there is none.
+pub(super) fn add(socket: &OwnedFd) -> io::Result<()> {
+    static RELAY: Mutex<Option<OwnedFd>> = Mutex::new(None);
+    let mut relay = RELAY.lock().expect("a panic aborts");
+    match relay.as_ref().map(|relay| send(relay, socket.as_fd())) {
+        Some(Ok(())) => Ok(()),
+        _ => send(relay.insert(start()?), socket.as_fd()),
+    }
 }
 
-/// The life of a relay, which lasts as long as any of the rank's processes. This process must have one thread.
+fn start() -> io::Result<OwnedFd> {
+    let (socket, other) = socket_pair()?;
+    let mut command = holdfast_sandbox::without_loader_settings(Command::new("/proc/self/exe"));
+    command.arg0("holdfast").arg(RELAY_ARGUMENT).current_dir("/");
+    let has_started = command.stdin(other).stdout(Stdio::null()).stderr(Stdio::null()).status()?.success();
+    has_started.then_some(socket).ok_or_else(|| io::Error::other("its relay did not start"))
+}
+
+/// The life of a relay, which lasts as long as its agent or any process of that agent's ranks. This process must have one thread.
 pub fn relay_calls() -> io::Result<()> {
     rustix::process::setsid()?;
     close_range(3, u32::MAX)?;
@@ -42,7 +52,18 @@ pub fn relay_calls() -> io::Result<()> {
     if check(unsafe { libc::syscall(libc::SYS_clone, as_sibling, 0usize, 0usize, 0usize) })? > 0 {
         return Ok(());
     }
-    let (agent, mut taken, mut has_agent) = (io::stdin(), Vec::new(), true);
+    let limit = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: limit, maximum: limit }).ok();
+    std::thread::scope(|scope| {
+        while let Ok(agent) = receive(io::stdin().as_fd(), RecvFlags::empty()) {
+            std::thread::Builder::new().spawn_scoped(scope, move || relay_one_ranks(&agent)).ok();
+        }
+    });
+    Ok(())
+}
+
+fn relay_one_ranks(agent: &OwnedFd) -> io::Result<()> {
+    let (mut taken, mut has_agent) = (Vec::new(), true);
     let maker = Maker::new(Policy::uniform(Access::Hidden), receive(agent.as_fd(), RecvFlags::empty())?);
     loop {
         let mut watched = [PollFd::new(&maker.listener, PollFlags::IN), PollFd::new(&agent, PollFlags::empty())];
@@ -59,7 +80,7 @@ pub fn relay_calls() -> io::Result<()> {
             // SAFETY: it consists of integers.
             taken.push(unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) });
             let bytes = words.map(u64::to_ne_bytes);
-            has_agent &= retry_on_intr(|| net::send(&agent, bytes.as_flattened(), SendFlags::NOSIGNAL)).is_ok();
+            has_agent &= retry_on_intr(|| net::send(agent, bytes.as_flattened(), SendFlags::NOSIGNAL)).is_ok();
         }
         for call in taken.extract_if(.., |_| !has_agent) {
             // A child that runs again must not go on without its guard.

@@ -26,7 +26,7 @@ use rustix::net::{
 use rustix::process::{self, Pid, WaitOptions};
 
 use super::making::{Maker, is_waiting};
-use super::system_calls::{self, Calls, Change};
+use super::system_calls::{self, Change};
 use super::waiter;
 
 pub(super) const RECEIVE: u32 = 0xc050_2100;
@@ -76,8 +76,8 @@ impl Supervisor {
     pub fn start(command: &mut Command, terms: Terms) -> io::Result<Supervisor> {
         // It came with Linux 5.9, as did the news that a filter's last process has ended.
         close_range(u32::MAX, u32::MAX)?;
-        let (socket, other) = net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?;
-        let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter(Calls::Changing));
+        let (socket, other) = socket_pair()?;
+        let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter());
         // SAFETY: the child only makes system calls, and neither allocates nor locks.
         let Some(pid) = Pid::from_raw(check(unsafe { libc::fork() }.into())?) else {
             let code = i32::from(supervise(other.as_fd(), &terms).is_err());
@@ -157,6 +157,10 @@ impl Supervised {
         retry_on_intr(|| poll(&mut listener, Some(&Timespec::default()))).ok();
         (self.report)(if listener[0].revents().contains(PollFlags::HUP) { Event::Ended } else { Event::Returned });
     }
+}
+
+pub(super) fn socket_pair() -> rustix::io::Result<(OwnedFd, OwnedFd)> {
+    net::socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)
 }
 
 pub(super) fn check(result: libc::c_long) -> io::Result<i32> {

@@ -1,24 +1,20 @@
-//! The system calls by which a command changes files: a seccomp filter that picks them, and what each is about to do.
+//! The system calls by which a command or child changes files: the seccomp filter that picks them, and what each is about to do.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 
-use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_K, BPF_LD, BPF_RET, BPF_W, c_long, seccomp_notif, sock_filter};
+use holdfast_image_format::supervision::LOOKS;
+use libc::{BPF_JSET, c_long, seccomp_notif};
 use rustix::fs::OFlags;
 
-use crate::wire::guard::JOIN;
+use super::bpf::{ALLOW, ARCHITECTURE, NO_SUCH_CALL, NOTIFY, NUMBER, Steps, case, load, only_if};
 
-/// Offsets in `struct seccomp_data`.
-const NUMBER: u32 = 0;
-const ARCHITECTURE: u32 = 4;
-const ARGUMENTS: u32 = 16;
-
-const NATIVE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
+pub(super) const NATIVE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
 const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
 
-const I386: u32 = 0x4000_0003;
+pub(super) const I386: u32 = 0x4000_0003;
 /// Its `open` and `openat`, with the arguments that have their flags; and its other calls that are like those of [`CALLS`].
 const I386_OPENS: [(u32, usize); 2] = [(5, 1), (295, 2)];
 const I386_CHANGES: [u32; 21] =
@@ -89,6 +85,8 @@ const CALLS: &[(c_long, Call)] = &[
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_mkdir, Call::Make(Name::Path(0))),
     #[cfg(target_arch = "x86_64")]
+    (libc::SYS_mknod, Call::Make(Name::Path(0))),
+    #[cfg(target_arch = "x86_64")]
     (libc::SYS_symlink, Call::Make(Name::Path(1))),
     #[cfg(target_arch = "x86_64")]
     (libc::SYS_link, Call::Make(Name::Path(1))),
@@ -102,52 +100,28 @@ const CALLS: &[(c_long, Call)] = &[
     (libc::SYS_chmod, Call::SetMode(Name::Path(0))),
 ];
 
-/// Which of those a filter picks. A signal can interrupt each, so it picks no more than it must.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) enum Calls {
-    /// Those that may make a name.
-    Making,
-    /// All but opens that only read.
-    Changing,
-    /// Those that a guard judges, and the request for one.
-    Guarded,
+/// Those calls, each with the steps that pick it. A signal can interrupt any that is picked, so opens that only read are left out
+/// unless they are wanted.
+pub(super) fn changes(with_reads: bool) -> Vec<(c_long, Steps)> {
+    Vec::from_iter(CALLS.iter().map(|&(number, call)| match call {
+        Call::Open(_, at) if !with_reads => (number, only_if(at, BPF_JSET, WRITING)),
+        _ => (number, vec![NOTIFY]),
+    }))
 }
 
-pub(super) fn filter(calls: Calls) -> Vec<sock_filter> {
-    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
-    let load = |offset| step(BPF_LD | BPF_W | BPF_ABS, offset, 0, 0);
-    // Skips `then` or `otherwise` steps.
-    let test = |kind, value, then, otherwise| step(BPF_JMP | kind | BPF_K, value, then, otherwise);
-    let [notify, allow] = [libc::SECCOMP_RET_USER_NOTIF, libc::SECCOMP_RET_ALLOW].map(|it| step(BPF_RET, it, 0, 0));
-    let only_if =
-        |at: usize, kind, value| vec![load(ARGUMENTS + 8 * at as u32), test(kind, value, 0, 1), notify, allow];
-    let case = |number, then: Vec<sock_filter>| [vec![test(BPF_JEQ, number, 0, then.len() as u8)], then].concat();
-    let mut steps = vec![load(ARCHITECTURE)];
-    if calls == Calls::Changing {
-        let opens = I386_OPENS.map(|(number, at)| case(number, only_if(at, BPF_JSET, WRITING))).concat();
-        let others = I386_CHANGES.map(|number| case(number, vec![notify])).concat();
-        steps.extend(case(I386, [vec![load(NUMBER)], opens, others, vec![allow]].concat()));
-    }
-    steps.extend([test(BPF_JEQ, NATIVE, 1, 0), allow, load(NUMBER)]);
-    if calls == Calls::Changing {
-        // What a ring does cannot be seen. Programs do without one, as they must in most containers.
-        let refuse = step(BPF_RET, libc::SECCOMP_RET_ERRNO | libc::ENOSYS as u32, 0, 0);
-        steps.extend(case(libc::SYS_io_uring_setup as u32, vec![refuse]));
-    }
-    let picked = CALLS.iter().map(|&(number, call)| match (calls, call) {
-        (Calls::Making, Call::Open(_, at)) => (number, only_if(at, BPF_JSET, libc::O_CREAT as u32)),
-        (Calls::Changing, Call::Open(_, at)) => (number, only_if(at, BPF_JSET, WRITING)),
-        (Calls::Making, Call::Remove(_) | Call::Truncate(..) | Call::SetMode(_))
-        | (Calls::Guarded, Call::Truncate(Name::Descriptor(_), _) | Call::SetMode(_)) => (number, vec![allow]),
-        _ => (number, vec![notify]),
-    });
-    for (number, then) in
-        picked.chain((calls == Calls::Guarded).then(|| (libc::SYS_seccomp, only_if(0, BPF_JEQ, JOIN))))
-    {
-        steps.extend(case(number as u32, then));
-    }
-    steps.push(allow);
-    steps
+/// The steps that pick a 32-bit program's, by the number that is loaded.
+pub(super) fn i386_changes() -> Steps {
+    let opens = I386_OPENS.map(|(number, at)| case(number, &only_if(at, BPF_JSET, WRITING)));
+    [opens.concat(), I386_CHANGES.map(|number| case(number, &[NOTIFY])).concat()].concat()
+}
+
+/// A command's.
+pub(super) fn filter() -> Steps {
+    // What a ring does cannot be seen. Programs do without one, as they must in most containers.
+    let mut native = [load(NUMBER), case(libc::SYS_io_uring_setup as u32, &[NO_SUCH_CALL])].concat();
+    native.extend(changes(false).into_iter().flat_map(|(number, then)| case(number as u32, &then)));
+    let i386 = [load(NUMBER), i386_changes(), vec![ALLOW]].concat();
+    [load(ARCHITECTURE), case(I386, &i386), case(NATIVE, &native), vec![ALLOW]].concat()
 }
 
 fn call_of(notification: &seccomp_notif) -> Option<Call> {
@@ -176,6 +150,16 @@ fn is_special(path: &[u8]) -> bool {
     path.starts_with(b"/proc/") || path.starts_with(b"/dev/") && !path.starts_with(b"/dev/shm/")
 }
 
+/// The descriptor and the rest of a path such as `/proc/self/fd/3/name`.
+fn through_own_link(path: &[u8]) -> Option<(i32, &[u8])> {
+    let rest = ["/proc/self/", "/proc/thread-self/", "/dev/"].iter().find_map(|it| path.strip_prefix(it.as_bytes()))?;
+    if let Some(rest) = rest.strip_prefix(b"cwd/") {
+        return Some((libc::AT_FDCWD, rest));
+    }
+    let mut parts = rest.strip_prefix(b"fd/")?.splitn(2, |byte| *byte == b'/');
+    Some((str::from_utf8(parts.next()?).ok()?.parse().ok()?, parts.next()?))
+}
+
 /// A thread that waits in a call.
 struct Caller {
     folder: String,
@@ -202,6 +186,7 @@ impl Caller {
             Name::At(at) => (self.arguments[at] as i32, self.text(at + 1)?),
             Name::Descriptor(at) => (self.arguments[at] as i32, Vec::new()),
         };
+        let (descriptor, text) = through_own_link(&text).unwrap_or((descriptor, &text));
         let link = if descriptor == libc::AT_FDCWD { "cwd".into() } else { format!("fd/{descriptor}") };
         let mut path = Vec::new();
         if !text.starts_with(b"/") {
@@ -213,7 +198,28 @@ impl Caller {
     }
 }
 
+/// The name that a call opens or looks at, and whether it opens that.
+pub(super) fn name_read_by(notification: &seccomp_notif) -> Option<(Vec<u8>, bool)> {
+    let look = LOOKS.iter().find(|(number, _)| *number == c_long::from(notification.data.nr));
+    let name = match (call_of(notification), look) {
+        (Some(Call::Open(name, _)), _) => name,
+        (Some(Call::OpenHow), _) | (_, Some((_, 1))) => Name::At(0),
+        (_, look) => Name::Path(look?.1),
+    };
+    Some((Caller::of(notification).ok()?.path(name).ok()?, look.is_none()))
+}
+
 impl Change {
+    /// Its one or two names, each with whether a link there is followed.
+    pub fn names(&self) -> Vec<(&[u8], bool)> {
+        match self {
+            Change::Open(name, flags) => vec![(name, !flags.intersects(OFlags::NOFOLLOW | OFlags::EXCL))],
+            Change::Truncate(name, _) | Change::SetMode(name) => vec![(name, true)],
+            Change::Make(name) | Change::Remove(name) => vec![(name, false)],
+            Change::Rename(from, to, _) => vec![(from, false), (to, false)],
+        }
+    }
+
     /// Fails with `PermissionDenied` if that cannot be learnt.
     pub fn of(notification: &seccomp_notif) -> io::Result<Option<Change>> {
         if notification.data.arch == I386 {
@@ -273,6 +279,8 @@ impl Entry {
                 }
                 #[cfg(target_arch = "x86_64")]
                 (_, libc::SYS_link) => (name, Entry::Link { to: path(Name::Path(0))?, follow: false }),
+                #[cfg(target_arch = "x86_64")]
+                (_, libc::SYS_mknod) => (name, Entry::Node(word(1))),
                 (Name::Path(0), _) => (name, Entry::Folder(word(1))),
                 _ => (name, Entry::Symlink(caller.text(0).ok()?)),
             },

@@ -1,8 +1,8 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
-pub mod guard;
 pub mod put_back;
 pub mod script;
+pub mod supervisor;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;

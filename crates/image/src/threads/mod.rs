@@ -107,7 +107,7 @@ impl Drop for Standstill {
 }
 
 fn thread_count() -> Result<usize, Failure> {
-    Ok(rustix::fs::stat(c"/proc/self/task").to("count threads")?.st_nlink as usize - 2)
+    Ok(crate::marked::stat(c"/proc/self/task").to("count threads")?.st_nlink as usize - 2)
 }
 
 fn install_handler() {

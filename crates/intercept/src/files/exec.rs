@@ -50,8 +50,8 @@ fn is_executable(path: &CStr) -> bool {
     let flags = rustix::fs::OFlags::CLOEXEC | rustix::fs::OFlags::NONBLOCK;
     let mut start = *b"\x7fELF";
     holdfast_rank::open(path, flags, rustix::fs::Mode::empty()).and_then(|it| rustix::io::read(it, &mut start)).ok();
-    rustix::fs::access(path, rustix::fs::Access::EXEC_OK).is_ok()
-        && rustix::fs::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+    holdfast_rank::marked::access(path, rustix::fs::Access::EXEC_OK).is_ok()
+        && holdfast_rank::marked::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
         && matches!(&start, b"\x7fELF" | [b'#', b'!', ..])
 }
 
@@ -92,7 +92,7 @@ impl Files {
     /// What to execute for `path`, if that may have the place. In a restored process the kernel's link names the restorer.
     fn successor_at(&self, path: &[u8]) -> Option<CString> {
         let path = if identity::is_own_program(path) { &self.program } else { path };
-        let id = |path: &[u8]| rustix::fs::stat(path).ok().map(|status| (status.st_dev, status.st_ino));
+        let id = |path: &[u8]| holdfast_rank::marked::stat(path).ok().map(|status| (status.st_dev, status.st_ino));
         CString::new(path)
             .ok()
             .filter(|it| is_executable(it) && (joining::is_provisional() || id(path) == id(&self.program)))

@@ -49,7 +49,7 @@ pub(crate) fn substitute_sought(name: &[u8], folders: Vec<Vec<u8>>) -> Option<CS
             Some(path) if enter()?.client.status_at(&path, true).is_ok() => {
                 return substitute(&sought).filter(|_| is_copied || crate::loaded::path_of(name).is_none());
             }
-            None if rustix::fs::stat(&sought[..]).is_ok() => return None,
+            None if holdfast_rank::marked::stat(&sought[..]).is_ok() => return None,
             _ => {}
         }
     }

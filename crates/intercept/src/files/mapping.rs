@@ -78,7 +78,7 @@ pub(super) fn map_copy(
 ) -> Result<(usize, OwnedFd)> {
     let length = length.checked_next_multiple_of(PAGE).ok_or(rustix::io::Errno::NOMEM)?;
     let copy = rustix::fs::memfd_create(c"copy", MemfdFlags::CLOEXEC)?;
-    rustix::fs::ftruncate(&copy, length as u64)?;
+    holdfast_rank::marked::ftruncate(&copy, length as u64)?;
     let map = |address, length, access: c_int, flags: c_int, file: RawFd| {
         // SAFETY: the program asked for a mapping here, and nothing else uses it until it is returned.
         unsafe { kernel::call(libc::SYS_mmap, [address, length, access as _, flags as _, file as _, 0]) }
@@ -92,7 +92,7 @@ pub(super) fn map_copy(
     // A database maps far more than its file has, and a snapshot would give memory to each such page of the copy. A writer
     // may yet make the file longer, so it gets zeros there, which take none until they are written.
     let finish = |size: usize| {
-        rustix::fs::ftruncate(&copy, size as u64)?;
+        holdfast_rank::marked::ftruncate(&copy, size as u64)?;
         map(start, length, access, sharing | libc::MAP_FIXED, read_only()?.as_raw_fd())?;
         let (end, zeros) = (size.next_multiple_of(PAGE), libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_NORESERVE);
         if access & libc::PROT_WRITE != 0 && end < length {
@@ -207,13 +207,13 @@ impl Files {
         for Followed { range, copy, .. } in self.mappings.iter().filter(|it| it.id == id) {
             let offset = offset.unwrap_or_else(|| {
                 let size = self.client.status(handle).map_or(range.end, |it| it.size);
-                rustix::fs::ftruncate(copy, size.clamp(range.start, range.end) - range.start).ok();
+                holdfast_rank::marked::ftruncate(copy, size.clamp(range.start, range.end) - range.start).ok();
                 let end = if bytes.is_empty() { size } else { self.client.appended_to(handle).unwrap_or(size) };
                 end.saturating_sub(bytes.len() as u64)
             });
             let (start, end) = (offset.max(range.start), range.end.min(offset + bytes.len() as u64));
             if start < end {
-                rustix::io::pwrite(
+                holdfast_rank::marked::pwrite(
                     copy,
                     &bytes[(start - offset) as usize..(end - offset) as usize],
                     start - range.start,
@@ -264,7 +264,7 @@ impl Files {
             for offset in (range.start..end).step_by(PIECE as usize).filter(|_| changes != seen) {
                 let mut piece = vec![0; PIECE.min(end - offset) as usize];
                 let length = self.client.read(handle, offset, &mut piece).unwrap_or(0);
-                rustix::io::pwrite(&*copy, &piece[..length], offset - range.start).ok();
+                holdfast_rank::marked::pwrite(&*copy, &piece[..length], offset - range.start).ok();
             }
             *is_due = has_writer;
             *watched = Some((handle, changes));

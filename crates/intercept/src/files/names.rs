@@ -154,7 +154,7 @@ impl Files {
     fn may_be_installed(&self, path: &[u8]) -> bool {
         super::joining::is_provisional()
             && !self.places.is_workspace(path)
-            && super::recorded(rustix::fs::lstat(path).is_ok())
+            && super::recorded(holdfast_rank::marked::lstat(path).is_ok())
     }
 
     /// The launcher refuses a link to a device, such as a log that leads to `/dev/stdout`. The rank has its own.
@@ -207,7 +207,7 @@ impl Files {
 
     /// The error for a change to installed software, which would be made on some machines and not on others.
     fn refuse(&mut self, path: &[u8], operation: &NameOperation) -> Errno {
-        let exists = rustix::fs::stat(path).is_ok();
+        let exists = holdfast_rank::marked::stat(path).is_ok();
         if exists && matches!(operation, NameOperation::MakeFolder(_)) {
             return Errno::EXIST;
         }
@@ -241,9 +241,9 @@ impl Files {
             entries.push(Entry::from(entry?));
         }
         entries.sort_by(|a, b| a.name.cmp(&b.name));
-        let mut position = rustix::fs::tell(folder)?;
+        let mut position = holdfast_rank::marked::tell(folder)?;
         let filled = structures::put_entries(&entries, &mut position, into)?;
-        rustix::fs::seek(folder, rustix::fs::SeekFrom::Start(position))?;
+        holdfast_rank::marked::seek(folder, rustix::fs::SeekFrom::Start(position))?;
         Ok(Verdict::Done(filled))
     }
 

@@ -1,5 +1,6 @@
 //! Whose file a path names.
 
+pub(super) use holdfast_files::wire::supervisor::{is_bytecode, is_shared_memory};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
@@ -171,20 +172,11 @@ fn is_scratch_in_memory(path: &[u8]) -> bool {
     is_within(path, b"/dev/shm") && !is_shared_memory(path)
 }
 
-pub(super) fn is_shared_memory(path: &[u8]) -> bool {
-    let name = path.strip_prefix(b"/dev/shm/").unwrap_or_default();
-    ["sem.", "pym-", "joblib_memmapping_folder"].iter().any(|start| name.starts_with(start.as_bytes()))
-}
-
 /// Whether the path is in a Python installation or virtual environment, wherever that is.
 fn is_python_library(path: &[u8]) -> bool {
     let standard = |(outer, inner): (&[u8], &[u8])| matches!(outer, b"lib" | b"lib64") && inner.starts_with(b"python3");
     parts(path).any(|part| matches!(part, b"site-packages" | b"dist-packages"))
         || parts(path).zip(parts(path).skip(1)).any(standard)
-}
-
-pub(super) fn is_bytecode(path: &[u8]) -> bool {
-    parts(path).any(|part| part == b"__pycache__")
 }
 
 fn descriptor_named(path: &[u8]) -> Option<i32> {

@@ -20,7 +20,7 @@ use crate::Kind;
 const PIECE: usize = 1 << 20;
 
 fn is_on_machine(path: &[u8]) -> bool {
-    recorded(rustix::fs::lstat(path).is_ok())
+    recorded(holdfast_rank::marked::lstat(path).is_ok())
 }
 
 impl Files {
@@ -40,12 +40,12 @@ impl Files {
         };
         // Any other is the launcher's own file, or is in use by a neighbour.
         if is_made || is_new && holdfast_rank::may_be_repeating() {
-            rustix::fs::ftruncate(&file, 0)?;
+            holdfast_rank::marked::ftruncate(&file, 0)?;
             pieces.iter().try_for_each(|(offset, piece)| file.write_all_at(piece, *offset)).or(Err(Errno::NOMEM))?;
         }
         let own = rustix::fs::fstat(&file)?;
         if (own.st_size as u64) < status.size {
-            rustix::fs::ftruncate(&file, status.size)?;
+            holdfast_rank::marked::ftruncate(&file, status.size)?;
         }
         // No rank may go on reading what the file was before.
         if has_name && recorded(is_made || (own.st_dev, own.st_ino) != (status.id.device, status.id.inode)) {
@@ -67,7 +67,7 @@ impl Files {
 
     pub(super) fn copy_in_memory(&mut self, handle: Handle, size: u64) -> Result<File> {
         let file = File::from(rustix::fs::memfd_create(c"shared", MemfdFlags::CLOEXEC)?);
-        rustix::fs::ftruncate(&file, size)?;
+        holdfast_rank::marked::ftruncate(&file, size)?;
         let pieces = self.read_pieces(handle, size)?;
         pieces.iter().try_for_each(|(offset, piece)| file.write_all_at(piece, *offset)).or(Err(Errno::NOMEM))?;
         Ok(file)
@@ -131,7 +131,8 @@ impl Files {
         };
         self.rewound.extend(is_same.then_some(path));
         // A replay must not find the stores of an earlier process.
-        rustix::fs::ftruncate(&file, 0).and_then(|()| rustix::fs::ftruncate(&file, status.size))?;
+        holdfast_rank::marked::ftruncate(&file, 0)
+            .and_then(|()| holdfast_rank::marked::ftruncate(&file, status.size))?;
         pieces.iter().try_for_each(|(offset, piece)| file.write_all_at(piece, *offset)).or(Err(Errno::NOMEM))?;
         Ok(file)
     }

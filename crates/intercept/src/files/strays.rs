@@ -26,7 +26,7 @@ fn any_file(folder: &[u8]) -> Option<Vec<u8>> {
         let name = entry.file_name().to_bytes();
         let path = [folder, b"/", name].concat();
         (!OWN.contains(&name) && !is_bytecode(&path)).then_some(())?;
-        match FileType::from_raw_mode(rustix::fs::lstat(&path[..]).ok()?.st_mode) {
+        match FileType::from_raw_mode(holdfast_rank::marked::lstat(&path[..]).ok()?.st_mode) {
             FileType::Directory => any_file(&path).map(|rest| [name, b"/", &rest].concat()),
             kind => kind.is_file().then(|| name.into()),
         }

@@ -312,11 +312,7 @@ impl UndoLog {
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        let (name, follow) = match change {
-            Change::Open(name, flags) => (name, !flags.intersects(OFlags::NOFOLLOW | OFlags::EXCL)),
-            Change::Truncate(name, _) | Change::SetMode(name) => (name, true),
-            Change::Make(name) | Change::Remove(name) | Change::Rename(name, ..) => (name, false),
-        };
+        let (name, follow) = change.names()[0];
         let Some(path) = paths.writable(name, follow) else { return Ok(()) };
         // A name that is taken now, and so gets no record, may be free by the time of the call.
         match change {

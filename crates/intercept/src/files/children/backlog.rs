@@ -139,7 +139,7 @@ impl Children {
         let is_same =
             |it: &Destination| it.file().is_some_and(|(own, own_id)| id == Some(own_id) || tidy(own) == tidy(path));
         // Children need a shared file system, so this machine knows a file's other names.
-        let inode = |path: &[u8]| rustix::fs::stat(path).ok().map(|it| (it.st_dev, it.st_ino));
+        let inode = |path: &[u8]| holdfast_rank::marked::stat(path).ok().map(|it| (it.st_dev, it.st_ino));
         let named = std::cell::LazyCell::new(|| id.is_none().then(|| inode(path)).flatten());
         let is_wanted =
             |it: &Destination| is_same(it) || it.file().is_some_and(|(own, _)| named.is_some() && inode(own) == *named);

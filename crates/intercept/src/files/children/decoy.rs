@@ -25,7 +25,7 @@ pub(super) fn clear_times(file: &OwnedFd) -> Result<()> {
 impl Decoy {
     pub fn new(size: u64, description: String) -> Result<Decoy> {
         let file = set_aside(rustix::fs::memfd_create(c"decoy", MemfdFlags::CLOEXEC)?)?;
-        rustix::fs::ftruncate(&file, size)?;
+        holdfast_rank::marked::ftruncate(&file, size)?;
         clear_times(&file)?;
         Ok(Decoy { file, description })
     }

@@ -52,8 +52,8 @@ pub(crate) unsafe fn before_exec(path: *const c_char) {
     // SAFETY: the caller says so.
     let (path, files) = (unsafe { CStr::from_ptr(path) }, enter_out_of_turn());
     // A search of `PATH` tries names in vain, and the program may go on if all fail.
-    let is_program = rustix::fs::access(path, Access::EXEC_OK).is_ok()
-        && rustix::fs::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
+    let is_program = holdfast_rank::marked::access(path, Access::EXEC_OK).is_ok()
+        && holdfast_rank::marked::stat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file());
     drop(files);
     if is_program {
         if !leave(End::Exec) {
@@ -176,7 +176,9 @@ fn misses_file(all: &mut [Child], missing: &mut BTreeMap<(u64, usize), bool>) ->
     Monitor::empty_pipes(monitors(all));
     let is_missing = |destination: &Destination| {
         let Some(mut files) = enter() else { return false };
-        destination.name(&mut files).map_or(true, |name| name.is_some_and(|name| rustix::fs::stat(name).is_err()))
+        destination
+            .name(&mut files)
+            .map_or(true, |name| name.is_some_and(|name| holdfast_rank::marked::stat(name).is_err()))
     };
     all.iter_mut().any(|Child { key, monitor, destinations, .. }| {
         destinations.iter().enumerate().any(|(index, destination)| {

@@ -1,11 +1,11 @@
 //! Watches a child that an earlier process of the rank has run already, and stops the job before it does lasting harm.
 //!
-//! The kernel holds each of its calls that opens or changes a name until the monitor has judged it (`seccomp_unotify(2)`).
+//! The rank's supervisor holds each of its calls that opens or changes a name until the monitor has judged it.
 //! Nothing here may call libc.
 
-use holdfast_files::wire::guard::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, JOIN, MARK};
 use holdfast_files::wire::put_back::PutBack;
-use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, c_int, c_long, pid_t, sock_filter};
+use holdfast_files::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK, JOIN};
+use libc::{c_int, c_long, pid_t};
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
@@ -31,14 +31,9 @@ const WATCHED: [c_long; 17] = {
         SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink, SYS_symlinkat,
     ]
 };
-/// `SECCOMP_IOCTL_NOTIF_RECV`, `SECCOMP_IOCTL_NOTIF_SEND`, `SECCOMP_IOCTL_NOTIF_ADDFD` and `AUDIT_ARCH_X86_64`.
-const RECEIVE: usize = 0xc050_2100;
-const SEND: usize = 0xc018_2101;
-const ADD_DESCRIPTOR: usize = 0x4018_2103;
-const X86_64: u32 = 0xc000_003e;
 /// What is written in place of a file is kept in memory.
 const DISCARDED_MAX: i64 = 1 << 30;
-const UNWATCHED: &str = "and this machine's kernel cannot show whether it changes files (that needs Linux 5.5)";
+const UNWATCHED: &str = "and this machine's kernel cannot show whether it changes files (that needs Linux 5.9)";
 
 pub(super) struct Guard {
     rank: u32,
@@ -104,26 +99,8 @@ pub(super) fn socket_pair() -> Result<(OwnedFd, OwnedFd)> {
 
 /// Puts this process and all that it will start under the guard at the other end of `socket`. Only makes system calls.
 pub(super) fn submit(socket: RawFd, monitor: pid_t) {
-    let step = |code: u32, k, jt, jf| sock_filter { code: code as u16, jt, jf, k };
-    let mut steps = [step(BPF_RET | BPF_K, libc::SECCOMP_RET_ALLOW, 0, 0); WATCHED.len() + 5];
-    // The architecture, and the call's number.
-    steps[0] = step(BPF_LD | BPF_W | BPF_ABS, 4, 0, 0);
-    steps[1] = step(BPF_JMP | BPF_JEQ | BPF_K, X86_64, 0, WATCHED.len() as u8 + 1);
-    steps[2] = step(BPF_LD | BPF_W | BPF_ABS, 0, 0, 0);
-    for (index, number) in WATCHED.into_iter().enumerate() {
-        steps[3 + index] = step(BPF_JMP | BPF_JEQ | BPF_K, number as u32, (WATCHED.len() - index) as u8, 0);
-    }
-    steps[WATCHED.len() + 4] = step(BPF_RET | BPF_K, libc::SECCOMP_RET_USER_NOTIF, 0, 0);
-    let program = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
-    let flags = libc::SECCOMP_FILTER_FLAG_NEW_LISTENER | libc::SECCOMP_FILTER_FLAG_SPEC_ALLOW;
     on_placeholder(libc::SYS_prctl, [libc::PR_SET_PTRACER, monitor, 0]).ok();
-    let arguments = [libc::SECCOMP_SET_MODE_FILTER as usize, flags as usize, &raw const program as usize, 0, 0, 0];
-    // SAFETY: the kernel only reads the program, whose length it is told.
-    let listener = match unsafe { kernel::call(libc::SYS_seccomp, arguments) } {
-        Err(Errno::BUSY) => join_supervisor(monitor),
-        listener => listener,
-    };
-    let listener = listener.and_then(|it| borrowed(it as RawFd));
+    let listener = join_supervisor(monitor).and_then(|it| borrowed(it as RawFd));
     let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let (mut rights, listeners) = (SendAncillaryBuffer::new(&mut room), listener.as_ref().map(std::slice::from_ref));
     listeners.into_iter().for_each(|listeners| _ = rights.push(SendAncillaryMessage::ScmRights(listeners)));
@@ -135,16 +112,16 @@ pub(super) fn submit(socket: RawFd, monitor: pid_t) {
     }
 }
 
-/// Where the agent has the one listener that a process can have, it passes the calls on. Returns the socket for that.
+/// Returns the socket on which the supervisor passes the calls on.
 fn join_supervisor(monitor: pid_t) -> Result<usize> {
     let mark = [monitor as u64; 2];
     // SAFETY: the kernel only reads the limit.
-    unsafe { kernel::call(libc::SYS_setrlimit, [MARK as usize, mark.as_ptr() as usize, 0, 0, 0, 0]) }?;
-    rustix::io::retry_on_intr(|| on_placeholder(libc::SYS_seccomp, [JOIN as c_int, 0, 0]))
+    unsafe { kernel::call(libc::SYS_setrlimit, [GUARD_MARK as usize, mark.as_ptr() as usize, 0, 0, 0, 0]) }?;
+    crate::supervisor::request(JOIN, 0)
 }
 
 /// Judges one call that the agent has passed on. False if it has hung up.
-fn serve_passed_on(guard: &mut Guard, socket: RawFd) -> bool {
+pub(super) fn serve(guard: &mut Guard, socket: RawFd) -> bool {
     let mut bytes = [0; size_of::<libc::seccomp_notif>()];
     if borrowed(socket).and_then(|socket| rustix::io::read(socket, &mut bytes)) != Ok(bytes.len()) {
         return false;
@@ -161,43 +138,6 @@ fn serve_passed_on(guard: &mut Guard, socket: RawFd) -> bool {
         }
     }
     borrowed(socket).and_then(|socket| net::send(socket, &[verdict], net::SendFlags::NOSIGNAL)).is_ok()
-}
-
-/// Judges one call. False if no more will come.
-pub(super) fn serve(guard: &mut Guard, listener: RawFd) -> bool {
-    if borrowed(listener).and_then(net::sockopt::socket_type).is_ok() {
-        return serve_passed_on(guard, listener);
-    }
-    // SAFETY: zeros are a value of that structure, and each request is given the one that it takes.
-    unsafe {
-        let control = |request, data| kernel::call(libc::SYS_ioctl, [listener as usize, request, data, 0, 0, 0]);
-        let mut call: libc::seccomp_notif = std::mem::zeroed();
-        if control(RECEIVE, &raw mut call as usize).is_err() {
-            return true;
-        }
-        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-        let mut verdict = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
-        if let Some(harm) = exclusively(|| guard.judge(call.pid, call.data.nr.into(), call.data.args)) {
-            // The child gets a file without a name instead. That needs Linux 5.9.
-            let nameless = |flags: u64| {
-                let file = rustix::fs::memfd_create(c"discarded", rustix::fs::MemfdFlags::empty()).ok()?.into_raw_fd();
-                let (id, srcfd, newfd_flags) = (call.id, file as u32, (flags as c_int & libc::O_CLOEXEC) as u32);
-                let addition = libc::seccomp_notif_addfd { id, flags: 0, srcfd, newfd: 0, newfd_flags };
-                let added = control(ADD_DESCRIPTOR, &raw const addition as usize);
-                close(file);
-                // A signal may have ended the call.
-                added.ok().or(matches!(added, Err(Errno::NOENT | Errno::SRCH)).then_some(0))
-            };
-            match exclusively(|| guard.as_repeated_write(&call)).and_then(nameless) {
-                Some(descriptor) => (verdict.val, verdict.flags) = (descriptor as i64, 0),
-                None => guard.stop(&harm),
-            }
-        }
-        if control(SEND, &raw const verdict as usize) == Err(Errno::INVAL) {
-            guard.stop(UNWATCHED);
-        }
-    }
-    true
 }
 
 /// The bytes at this address of another process, up to the end of what it has mapped there.
@@ -244,7 +184,7 @@ impl Guard {
         put_back::find(all, status, self.first_start)
     }
 
-    /// The listener that the child sends, or -1 if there is no child.
+    /// The socket that the child sends, or -1 if there is no child.
     pub fn accept(&self, socket: RawFd) -> RawFd {
         exclusively(|| {
             std::ffi::CString::new(monitor_name(self.first_start)).map(|name| rustix::thread::set_name(&name)).is_ok()
@@ -318,7 +258,8 @@ impl Guard {
         let only_writes =
             how == Use::Replace || how == Use::Append && flags as c_int & libc::O_ACCMODE == libc::O_WRONLY;
         let path = path_of(call.pid, folder, name)?;
-        let (status, is_done) = (rustix::fs::stat(&path).ok()?, self.is_done || joining::has_run_before(&path));
+        let (status, is_done) =
+            (holdfast_rank::marked::stat(&path).ok()?, self.is_done || joining::has_run_before(&path));
         let is_written = is_done && self.is_in_group(call.pid) && self.finds_changed(&status);
         (only_writes && is_written && status.st_size <= DISCARDED_MAX).then_some(flags)
     }
@@ -340,9 +281,9 @@ impl Guard {
         {
             return true;
         }
-        let status = rustix::fs::stat(path).ok();
+        let status = holdfast_rank::marked::stat(path).ok();
         let (exists, is_changed) = (status.is_some(), status.is_some_and(|status| self.finds_changed(&status)));
-        let is_refused = |path| rustix::fs::access(path, rustix::fs::Access::WRITE_OK) == Err(Errno::ROFS);
+        let is_refused = |path| holdfast_rank::marked::access(path, rustix::fs::Access::WRITE_OK) == Err(Errno::ROFS);
         let is_alone = self.standing == Standing::Alone && self.is_in_group(process);
         let is_last_act = self.standing >= Standing::LastAct;
         let is_untouched = status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) && !is_changed;

@@ -28,9 +28,9 @@ const OWN_FROM: RawFd = 1010;
 /// Under `ulimit -n 1024` there is little room up there.
 const OWN_ELSE_FROM: RawFd = 500;
 /// Each start copies the files that have no name, whether or not the child will read them.
-const COPY_MAX: u64 = 256 << 20;
+pub(super) const COPY_MAX: u64 = 256 << 20;
 /// A pool's workers each keep their copies for as long as they live.
-pub(super) const FORKED_COPY_MAX: u64 = 16 << 20;
+const FORKED_COPY_MAX: u64 = 16 << 20;
 /// So many of a child's files are found again by descriptor, lest a start run out of those.
 const HELD_MAX: usize = 16;
 
@@ -146,7 +146,7 @@ impl Inventory {
                     let mut file = open_input(input, guard);
                     if description.flags & libc::O_ACCMODE == libc::O_RDWR {
                         let mut update = Update::new(shared, files.path_of(first).unwrap_or_default());
-                        file = file.map(|readable| update.open(input, readable));
+                        file = file.and_then(|readable| update.open(input, readable));
                         all.updates.push(update);
                     }
                     let file = file.or_else(|error| {
@@ -243,7 +243,7 @@ fn decoy_for(input: &Input, error: Errno) -> Option<Decoy> {
 
 /// Without a file, the child's reads fail.
 fn at_position(file: Result<OwnedFd>, position: u64) -> Result<OwnedFd> {
-    let file = file.and_then(|file| rustix::fs::seek(&file, SeekFrom::Start(position)).map(|_| file));
+    let file = file.and_then(|file| holdfast_rank::marked::seek(&file, SeekFrom::Start(position)).map(|_| file));
     set_aside(file.or_else(|_| holdfast_rank::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
 }
 

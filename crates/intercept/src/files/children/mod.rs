@@ -14,7 +14,6 @@ mod inheritance;
 mod monitor;
 mod put_back;
 mod refusals;
-mod signals;
 mod starts;
 mod transcript;
 mod unwatched;
@@ -47,7 +46,6 @@ pub(super) use inheritance::set_aside;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(crate) use refusals::note_result;
-pub(crate) use signals::before_signal;
 pub(crate) use unwatched::close_ended;
 pub(super) use writes::{Closed, before_call, before_process};
 
@@ -192,6 +190,7 @@ pub(crate) fn start(
         children.starts += 1;
         children.starts * KEYS
     });
+    crate::supervisor::before_child(!has_real_children());
     let (guard, past) = announce(&mut files, key);
     let on_end = action(libc::SIGCHLD).0;
     let mut inventory = Inventory::take(&files, &with_input, guard.as_ref());
@@ -415,7 +414,7 @@ fn end_transcript_if_last() {
     if IS_TRANSCRIBING.load(Relaxed) && (USERS_SIGNALS.into_iter().any(is_blocked) || real_time().any(is_expected)) {
         note_other_channel();
     }
-    signals::take().then(note_other_channel);
+    crate::supervisor::has_seen_other_channel().then(note_other_channel);
     // The program may read the rest later, when there is no transcript.
     if IS_TRANSCRIBING.load(Relaxed) {
         let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;

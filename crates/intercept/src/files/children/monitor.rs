@@ -216,7 +216,7 @@ impl Monitor {
     /// That of this output's pipe, while some process may write to it.
     pub fn inode_of(&mut self, index: usize) -> Option<u64> {
         let link = format!("/proc/{}/fd/{}", self.pid, self.shared.outputs[index].pipe);
-        rustix::fs::stat(link).ok().filter(|_| self.progress(index).1).map(|status| status.st_ino)
+        holdfast_rank::marked::stat(link).ok().filter(|_| self.progress(index).1).map(|status| status.st_ino)
     }
 
     /// Has this output go to the `stream` as it comes.

@@ -45,7 +45,7 @@ pub(super) fn await_tick_after(time: u64) {
 pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
     let [first, went_on, transcript, ended] = [0, WENT_ON, TRANSCRIPT, ENDED].map(|part| earlier_record(key + part));
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
-    let namespace = rustix::fs::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
+    let namespace = holdfast_rank::marked::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
     let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id(), namespace));
     if first.is_none() {
         leave_record(key, &frame(&(now, getpgrp().as_raw_pid(), &here)));
@@ -127,7 +127,7 @@ pub(super) fn kill_left_running(monitors: &[i32]) {
 /// Whether a child other than these `monitors` has the rank's stdout or stderr for one of its own.
 pub(super) fn has_printing_child(monitors: &[i32]) -> bool {
     let pipes = |id: i32| {
-        let inode = move |number| rustix::fs::stat(format!("/proc/{id}/fd/{number}")).ok();
+        let inode = move |number| holdfast_rank::marked::stat(format!("/proc/{id}/fd/{number}")).ok();
         [1, 2]
             .into_iter()
             .filter_map(inode)

@@ -12,9 +12,9 @@ use std::os::fd::OwnedFd;
 use std::rc::{Rc, Weak};
 
 use super::decoy::clear_times;
-use super::inheritance::{FORKED_COPY_MAX, Input, set_aside};
+use super::inheritance::{COPY_MAX, Input, set_aside};
+use super::observe;
 use super::starts::await_tick_after;
-use super::{observe, refusals};
 use crate::files::descriptors::Description;
 use crate::files::names::shown;
 use crate::files::{enter, write_all};
@@ -28,8 +28,6 @@ pub(super) struct Update {
     file: Option<(OwnedFd, Version)>,
     /// If that is a copy, its checksum then.
     copy: Option<u64>,
-    /// The child's open file, if it can have neither the launcher's nor a copy.
-    read_only: Option<OwnedFd>,
 }
 
 /// The size, and the time of the last write.
@@ -42,7 +40,7 @@ fn version(file: &OwnedFd) -> Version {
 fn checksum(file: &OwnedFd) -> Result<u64> {
     let (mut hasher, mut buffer, mut at) = (DefaultHasher::new(), vec![0; 1 << 16], 0);
     loop {
-        match rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut buffer[..], at))? {
+        match rustix::io::retry_on_intr(|| holdfast_rank::marked::pread(file, &mut buffer[..], at))? {
             0 => return Ok(hasher.finish()),
             length => {
                 hasher.write(&buffer[..length]);
@@ -55,37 +53,35 @@ fn checksum(file: &OwnedFd) -> Result<u64> {
 impl Update {
     pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
         let start = description.borrow().position.unwrap_or(0);
-        Update { description: Rc::downgrade(description), path, start, file: None, copy: None, read_only: None }
+        Update { description: Rc::downgrade(description), path, start, file: None, copy: None }
     }
 
-    /// What the child gets in place of `readable`, which it could only read.
-    pub fn open(&mut self, input: &Input, readable: OwnedFd) -> OwnedFd {
+    /// What the child gets in place of `readable`, on which its writes would fail unseen.
+    pub fn open(&mut self, input: &Input, readable: OwnedFd) -> Result<OwnedFd> {
         let opened = match input {
             Input::Named(path, Some(status)) => {
                 let is_launchers =
                     |file: &OwnedFd| rustix::fs::fstat(file).is_ok_and(|it| it.st_ino == status.id.inode);
-                let file = holdfast_rank::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+                // Without the mark, since the supervisor must know that the file may change.
+                let open = || rustix::fs::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+                let file = rustix::io::retry_on_intr(open);
                 file.ok().filter(is_launchers).map_or_else(|| self.copy_file(&readable), Ok)
             }
             Input::Copied(contents) => self.copy_of(contents),
-            _ => return readable,
+            _ => return Ok(readable),
         };
-        let Ok((own, childs)) = opened.and_then(|file| Ok((set_aside(&file)?, file))) else {
-            refusals::watch(&readable);
-            self.read_only = set_aside(&readable).ok();
-            return readable;
-        };
+        let (own, childs) = opened.and_then(|file| Ok((set_aside(&file)?, file)))?;
         let before = version(&childs);
         // Another child may just have written it, and this one's write must give it another time.
         before.inspect(|&(_, seconds, rest)| {
             await_tick_after((seconds as u64).wrapping_mul(1_000_000_000).wrapping_add(rest))
         });
         self.file = Some((own, before));
-        childs
+        Ok(childs)
     }
 
     fn copy_file(&mut self, file: &OwnedFd) -> Result<OwnedFd> {
-        if rustix::fs::fstat(file)?.st_size as u64 > FORKED_COPY_MAX {
+        if rustix::fs::fstat(file)?.st_size as u64 > COPY_MAX {
             return Err(Errno::FBIG);
         }
         let mut contents = Vec::new();
@@ -107,7 +103,7 @@ impl Update {
     }
 
     fn position(&self) -> u64 {
-        self.file.as_ref().and_then(|(file, _)| rustix::fs::tell(file).ok()).unwrap_or(self.start)
+        self.file.as_ref().and_then(|(file, _)| holdfast_rank::marked::tell(file).ok()).unwrap_or(self.start)
     }
 
     fn explain(&self, problem: &str) -> String {
@@ -116,9 +112,6 @@ impl Update {
     }
 
     fn lost_write(&self) -> Option<String> {
-        if self.read_only.as_ref().is_some_and(refusals::has_file_refused) {
-            return Some(self.explain("and its write has failed, since its machine cannot write that"));
-        }
         let (sum, (file, _)) = self.copy.zip(self.file.as_ref())?;
         // A write through a mapping may leave the time of the last write alone, but the mapping counts as an access.
         let is_used = rustix::fs::fstat(file).is_ok_and(|it| it.st_atime != 0);
@@ -134,7 +127,7 @@ impl Update {
     }
 
     pub fn close(&mut self) {
-        (self.file, self.read_only) = (None, None);
+        self.file = None;
     }
 
     /// Stops the job if the child has written a copy.

@@ -68,7 +68,7 @@ impl Files {
             }
             _ => return Err(Errno::ACCESS),
         };
-        rustix::fs::seek(&file, rustix::fs::SeekFrom::Start(position))?;
+        holdfast_rank::marked::seek(&file, rustix::fs::SeekFrom::Start(position))?;
         let duplicates = self.descriptors.iter().filter(|(_, other)| Rc::ptr_eq(other, &shared));
         let duplicates: Vec<c_int> = duplicates.map(|(number, _)| *number).collect();
         drop(shared);

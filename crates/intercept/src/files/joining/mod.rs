@@ -89,7 +89,7 @@ pub(crate) fn is_place_free() -> bool {
 }
 
 fn has_file(name: &str) -> bool {
-    rustix::fs::stat(folder_in(&holdfast_rank::scratch_dir()).join(name)).is_ok()
+    holdfast_rank::marked::stat(folder_in(&holdfast_rank::scratch_dir()).join(name)).is_ok()
 }
 
 /// True for only one of the processes that find the place free.

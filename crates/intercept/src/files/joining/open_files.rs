@@ -89,7 +89,7 @@ fn path_of(descriptor: c_int) -> Option<Vec<u8>> {
 fn examine(numbers: &[c_int], path: Vec<u8>) -> Result<OpenFile> {
     let file = borrowed(numbers[0])?;
     let (status, mut flags) = (rustix::fs::fstat(file)?, rustix::fs::fcntl_getfl(file)?);
-    let (size, position) = (status.st_size as u64, rustix::fs::tell(file)?);
+    let (size, position) = (status.st_size as u64, holdfast_rank::marked::tell(file)?);
     let truncation = if flags.contains(OFlags::APPEND) { 0 } else { libc::O_TRUNC };
     // A shell may write there too, and shares the position no more.
     if numbers.iter().any(|it| matches!(it, 1 | 2)) && position == size {
@@ -208,7 +208,7 @@ impl OpenFile {
     fn replace_by_copy(&self, bytes: &[u8]) -> Result<()> {
         let copy = rustix::fs::memfd_create(c"input", MemfdFlags::CLOEXEC)?;
         write_all(&copy, bytes)?;
-        rustix::fs::seek(&copy, rustix::fs::SeekFrom::Start(self.position))?;
+        holdfast_rank::marked::seek(&copy, rustix::fs::SeekFrom::Start(self.position))?;
         self.descriptors.iter().try_for_each(|(number, _)| super::put_at(&copy, *number))
     }
 }

@@ -79,8 +79,8 @@ fn links_of(process: i32) -> impl Iterator<Item = (i32, String)> {
 pub(super) fn written_by(processes: &[i32]) -> Vec<Written> {
     let is_written = |(number, link): &(i32, String)| {
         *number < holdfast_rank::TICKET
-            && rustix::fs::lstat(link).is_ok_and(|it| it.st_mode & libc::S_IWUSR != 0)
-            && rustix::fs::stat(link).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+            && holdfast_rank::marked::lstat(link).is_ok_and(|it| it.st_mode & libc::S_IWUSR != 0)
+            && holdfast_rank::marked::stat(link).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
     };
     let links = processes.iter().flat_map(|it| links_of(*it)).filter(is_written);
     links.filter_map(|(_, link)| rustix::fs::readlink(&link, []).ok().map(|path| (link, path.into_bytes()))).collect()
@@ -89,5 +89,8 @@ pub(super) fn written_by(processes: &[i32]) -> Vec<Written> {
 /// The numbers at which a process has the pipe with this inode.
 pub(super) fn descriptors_for(process: i32, pipe: u64) -> Vec<i32> {
     let is_it = |it: rustix::fs::Stat| FileType::from_raw_mode(it.st_mode).is_fifo() && it.st_ino == pipe;
-    links_of(process).filter(|(_, link)| rustix::fs::stat(link).is_ok_and(is_it)).map(|(number, _)| number).collect()
+    links_of(process)
+        .filter(|(_, link)| holdfast_rank::marked::stat(link).is_ok_and(is_it))
+        .map(|(number, _)| number)
+        .collect()
 }

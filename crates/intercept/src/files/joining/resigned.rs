@@ -112,7 +112,7 @@ impl State {
             }
             Backing::Input(_) | Backing::Pipe(..) | Backing::Filter(_) => return Ok(()),
         };
-        rustix::fs::seek(&file, SeekFrom::Start(position)).ok();
+        holdfast_rank::marked::seek(&file, SeekFrom::Start(position)).ok();
         files.descriptors.iter().filter(|(_, it)| Rc::ptr_eq(it, shared)).try_for_each(|(it, _)| put_at(&file, *it))
     }
 

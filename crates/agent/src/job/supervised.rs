@@ -1,0 +1,24 @@
+//! Carries out what the supervisors of ranks' processes ask for.
+
+use holdfast_protocol::Rank;
+use rustix::process::Signal;
+
+use super::Job;
+use super::process::State;
+use crate::child::signal_group;
+use crate::mailbox::FromSupervisor;
+
+impl Job {
+    pub(super) fn handle_supervisor(&mut self, rank: Rank, serial: u64, news: FromSupervisor) {
+        let Some(process) = self.processes.get_mut(&rank).filter(|it| it.serial == serial) else { return };
+        match news {
+            FromSupervisor::Stop(reason, killed) => {
+                if let State::Alive { child, .. } = &process.state {
+                    process.abort.get_or_insert((1, reason));
+                    signal_group(child, Signal::KILL);
+                }
+                killed.send(()).ok();
+            }
+        }
+    }
+}

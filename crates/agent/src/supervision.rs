@@ -1,0 +1,91 @@
+//! What the supervisor of a rank's seccomp filter can ask of the agent.
+
+use holdfast_files::SupervisedRank;
+use holdfast_protocol::{JobId, Rank};
+use holdfast_shm::{Arena, Berth, BerthId};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use crate::mailbox::{FromSupervisor, JobNews, Mailbox, News};
+
+type Task = Box<dyn FnOnce(&Mailbox) + Send>;
+
+/// A thread that does for supervisors what needs the agent's descriptors, which theirs do not share.
+#[derive(Clone)]
+pub(crate) struct Forwarder(Sender<Task>);
+
+impl Forwarder {
+    pub fn start(mailbox: Mailbox) -> Forwarder {
+        let (sender, tasks) = channel::<Task>();
+        std::thread::spawn(move || tasks.into_iter().for_each(|task| task(&mailbox)));
+        Forwarder(sender)
+    }
+
+    fn run(&self, task: impl FnOnce(&Mailbox) + Send + 'static) {
+        self.0.send(Box::new(task)).ok();
+    }
+}
+
+/// One process of a rank.
+pub(crate) struct Supervised {
+    pub job: JobId,
+    pub rank: Rank,
+    /// That of its start.
+    pub serial: u64,
+    /// A child that outlives its job must not keep that.
+    pub arena: Weak<Arena>,
+    pub berth: BerthId,
+    pub directory: PathBuf,
+    pub scratch: PathBuf,
+    pub repeats_since: Option<Duration>,
+    pub forwarder: Forwarder,
+}
+
+impl Supervised {
+    fn with_berth<T>(&self, act: impl FnOnce(&Berth) -> T) -> Option<T> {
+        let arena = self.arena.upgrade()?;
+        let result = act(arena.berth(self.berth));
+        if let Some(last) = Arc::into_inner(arena) {
+            self.forwarder.run(|_| drop(last));
+        }
+        Some(result)
+    }
+
+    fn send(&self, news: FromSupervisor) {
+        let news = News::Job(self.job, JobNews::Supervised(self.rank, self.serial, news));
+        self.forwarder.run(|mailbox| mailbox.send(news));
+    }
+}
+
+impl SupervisedRank for Supervised {
+    fn process(&self) -> Option<(u32, bool)> {
+        let look = |berth: &Berth| (berth.pid.load(SeqCst), berth.keeps_to_turn.load(SeqCst));
+        self.with_berth(look).filter(|(pid, _)| *pid != 0)
+    }
+
+    fn repeats_since(&self) -> Option<Duration> {
+        self.repeats_since
+    }
+
+    fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    fn scratch(&self) -> &Path {
+        &self.scratch
+    }
+
+    fn demand_checkpoint(&self) {
+        self.with_berth(|berth| berth.demands.add());
+    }
+
+    fn stop_job(&self, reason: String) {
+        // The call that has failed must not return to the rank.
+        let (killed, wait) = channel();
+        self.send(FromSupervisor::Stop(format!("rank {} {reason}", self.rank), killed));
+        wait.recv().ok();
+    }
+}

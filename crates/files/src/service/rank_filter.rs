@@ -1,0 +1,92 @@
+//! The seccomp filter over a rank and all that it starts. It picks whatever could change a job's file, or reach the rank, unseen.
+
+use holdfast_image_format::supervision::{LOOKS, POSITIONED, SIGNALS, mark};
+use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, c_long, seccomp_notif};
+
+use super::bpf::*;
+use super::system_calls::{self, I386, NATIVE};
+use crate::wire::supervisor::JOIN;
+
+/// The calls that are picked whoever makes them.
+const UNMARKABLE: [c_long; 0] = [];
+/// Calls from this number on are newer than the tables here, so nobody knows what they change.
+const FIRST_UNKNOWN: u32 = 452;
+/// The 32-bit calls that send signals or use a position, each with the native one that has its first three arguments.
+#[rustfmt::skip]
+const I386_OTHERS: [(u32, c_long); 13] = {
+    use libc::*;
+    [
+        (37, SYS_kill), (238, SYS_tkill), (270, SYS_tgkill), (178, SYS_rt_sigqueueinfo), (335, SYS_rt_tgsigqueueinfo),
+        (424, SYS_pidfd_send_signal), (19, SYS_lseek), (I386_LLSEEK, SYS_lseek), (180, SYS_pread64), (181, SYS_pwrite64),
+        (334, SYS_pwritev), (93, SYS_ftruncate), (194, SYS_ftruncate),
+    ]
+};
+/// But this one has its offset in two.
+const I386_LLSEEK: u32 = 140;
+/// Where the dynamic loader lies in a rank's processes, whose addresses are not random.
+const LOADER: std::ops::Range<u64> = 0x2aaa_aaaa_b000..0x2aaa_aaae_0000;
+/// glibc keeps this from programs. By it the MPI program asks its wrapper for the rank's place.
+const OWN_SIGNAL: u32 = 32;
+const ELF_HEADER: u32 = 64;
+
+/// For a rank that `replays`, it picks reads too.
+pub(super) fn filter(replays: bool) -> Steps {
+    // What a ring does cannot be seen. Programs do without one, as they must in most containers.
+    let refused = [
+        load(NUMBER),
+        case(libc::SYS_io_uring_setup as u32, &[NO_SUCH_CALL]),
+        test(BPF_JGE, FIRST_UNKNOWN, &[NO_SUCH_CALL]),
+    ]
+    .concat();
+    let others = I386_OTHERS.map(|(number, _)| case(number, &[NOTIFY])).concat();
+    let i386 = [refused.clone(), system_calls::i386_changes(), others, vec![ALLOW]].concat();
+    let mut steps = [load(ARCHITECTURE), case(I386, &i386), refused].concat();
+    let mut picked = system_calls::changes(replays);
+    let programs_signal = |at| [when(argument(at), BPF_JEQ, OWN_SIGNAL, &[ALLOW]), only_if(at, BPF_JGE, 1)].concat();
+    picked.extend(SIGNALS.map(|(number, at)| (number, programs_signal(at))));
+    picked.extend(POSITIONED.map(|number| (number, positioned(number))));
+    picked.extend(LOOKS.into_iter().filter(|_| replays).map(|(number, _)| (number, look(number))));
+    for (number, then) in picked {
+        let marked = when(argument(5) + UPPER, BPF_JEQ, (mark(number) >> 32) as u32, &[ALLOW]);
+        assert_ne!(mark(number), 0, "call {number} has a mark");
+        steps.extend(case(number as u32, &[marked, then].concat()));
+    }
+    steps.extend(UNMARKABLE.map(|number| case(number as u32, &[NOTIFY])).concat());
+    steps.extend(case(libc::SYS_seccomp as u32, &only_if(0, BPF_JGE, JOIN)));
+    steps.push(ALLOW);
+    steps
+}
+
+fn positioned(number: c_long) -> Steps {
+    match number {
+        libc::SYS_lseek => {
+            let moves = [0, UPPER].map(|half| when(argument(1) + half, BPF_JGE, 1, &[NOTIFY])).concat();
+            [moves, only_if(2, BPF_JEQ, libc::SEEK_SET as u32)].concat()
+        }
+        // The loader reads libc's program headers so, in every process.
+        libc::SYS_pread64 => {
+            let within = [test(BPF_JGE, LOADER.end as u32, &[NOTIFY]), test(BPF_JGE, LOADER.start as u32, &[ALLOW])];
+            let lower = [load(INSTRUCTION), within.concat()].concat();
+            let by_loader = when(INSTRUCTION + UPPER, BPF_JEQ, (LOADER.start >> 32) as u32, &lower);
+            [when(argument(3), BPF_JEQ, ELF_HEADER, &by_loader), vec![NOTIFY]].concat()
+        }
+        _ => vec![NOTIFY],
+    }
+}
+
+/// But for `fstat`, which libc makes of these.
+fn look(number: c_long) -> Steps {
+    let flags = [(libc::SYS_newfstatat, 3), (libc::SYS_statx, 2)].into_iter().filter(|it| it.0 == number);
+    let on_descriptor = flags.flat_map(|(_, at)| when(argument(at), BPF_JSET, libc::AT_EMPTY_PATH as u32, &[ALLOW]));
+    on_descriptor.chain([NOTIFY]).collect()
+}
+
+/// The number and arguments of the native call that does the same. None for a 32-bit call that changes a name.
+pub(super) fn as_native(call: &seccomp_notif) -> Option<(c_long, [u64; 6])> {
+    let arguments @ [descriptor, upper, lower, _, origin, _] = call.data.args;
+    match call.data.nr as u32 {
+        number if call.data.arch == NATIVE => Some((number.into(), arguments)),
+        I386_LLSEEK => Some((libc::SYS_lseek, [descriptor, upper << 32 | lower, origin, 0, 0, 0])),
+        number => I386_OTHERS.iter().find(|it| it.0 == number).map(|it| (it.1, arguments)),
+    }
+}

@@ -1,0 +1,69 @@
+//! Judges the file calls that a restored rank makes without libc. They are not recorded, so it finds its machine's files as
+//! they are now. That is right only for those that have not changed since its checkpoint.
+
+use std::collections::HashSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, UNIX_EPOCH};
+
+use libc::seccomp_notif;
+
+/// Beyond so many names, the rank's own changes count as an earlier process's.
+const OWN_MAX: usize = 1 << 16;
+
+pub(super) struct RawCalls {
+    /// Since the Unix epoch: the snapshot that this process goes on from, or else the job's launch.
+    pub checkpoint: Duration,
+    started: Duration,
+    /// The names that it has changed itself.
+    own: HashSet<PathBuf>,
+}
+
+impl RawCalls {
+    pub fn new(launched: Duration) -> RawCalls {
+        RawCalls { checkpoint: launched, started: UNIX_EPOCH.elapsed().unwrap_or_default(), own: HashSet::new() }
+    }
+
+    /// When the file last changed, or if there is none, the nearest folder from which it may have gone.
+    fn last_change(path: &Path) -> Duration {
+        let found = path.ancestors().find_map(|it| it.symlink_metadata().ok());
+        found.map_or(Duration::MAX, |it| Duration::new(it.ctime() as u64, it.ctime_nsec() as u32))
+    }
+
+    /// After the replay others' changes do no harm, but the last process may have gone further, and made some itself.
+    pub fn may_read(&self, path: &Path, is_replaying: bool) -> bool {
+        let changed = Self::last_change(path);
+        self.own.contains(path)
+            || changed < self.checkpoint
+            || !is_replaying && (changed > self.started || !path.is_file())
+    }
+
+    pub fn may_change(&mut self, path: &Path, is_replaying: bool) -> bool {
+        let is_safe =
+            self.own.contains(path) || Self::last_change(path) < self.checkpoint || !is_replaying && !path.exists();
+        self.own.extend((is_safe && self.own.len() < OWN_MAX).then(|| path.to_owned()));
+        is_safe
+    }
+}
+
+/// Whether the call comes from the dynamic loader, from Holdfast's library, or from libc while that library is yet to redirect
+/// it. What those read is checked in other ways.
+pub(super) fn is_runtimes(call: &seccomp_notif) -> bool {
+    let maps = std::fs::read(format!("/proc/{}/maps", call.pid)).unwrap_or_default();
+    let has_caller = |line: &&str| {
+        let mut ends = line.split(['-', ' ']).map(|end| u64::from_str_radix(end, 16).unwrap_or(0));
+        ends.next().zip(ends.next()).is_some_and(|(start, end)| (start..end).contains(&call.data.instruction_pointer))
+    };
+    let is_ours =
+        |name: &str| ["ld-linux", "ld-2.", "libc.so", "libc-2.", "libmpi"].iter().any(|start| name.starts_with(start));
+    String::from_utf8_lossy(&maps)
+        .lines()
+        .find(has_caller)
+        .and_then(|line| line.rsplit('/').next())
+        .is_some_and(is_ours)
+}
+
+/// Whether the path is in a temporary folder, and outside the job's `directory`. Another machine has its own file there.
+pub(super) fn is_temporary(path: &Path, directory: &Path) -> bool {
+    ["/tmp", "/var/tmp", "/dev/shm"].iter().any(|it| path.starts_with(it)) && !path.starts_with(directory)
+}

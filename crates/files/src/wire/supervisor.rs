@@ -1,0 +1,52 @@
+//! What passes between a [`crate::RankSupervisor`] and the library in its rank's processes.
+//!
+//! A request is an operation of `seccomp` that the kernel does not have, so it fails with `EINVAL` where there is no supervisor.
+
+use rustix::fs::{FileType, Mode, Stat};
+
+/// From a child that runs again, once it has set its [`GUARD_MARK`]. It gets a socket, which it passes to its guard. That is
+/// sent a `seccomp_notif` for each call, and answers with one byte.
+pub const JOIN: u32 = u32::from_be_bytes(*b"join");
+/// From a restored rank. The next argument is the time of its snapshot, in nanoseconds of the Unix epoch.
+pub const RESTORED: u32 = JOIN + 1;
+/// From a rank that is about to start a child.
+pub const START: u32 = JOIN + 2;
+
+/// A limit that the kernel ignores, and that all of a child's descendants inherit. Its hard value names their guard.
+pub const GUARD_MARK: libc::__rlimit_resource_t = libc::RLIMIT_LOCKS;
+
+/// The call goes on.
+pub const ALLOW: u8 = 0;
+/// It opens a new file without a name instead.
+pub const DISCARD: u8 = 1;
+/// Likewise, with `O_CLOEXEC`.
+pub const DISCARD_UNTIL_EXEC: u8 = 2;
+
+/// The mode of a pipe that a child has in place of its rank's file.
+pub const PIPE_FOR_FILE: Mode = Mode::RUSR.union(Mode::WUSR).union(Mode::XGRP);
+/// Its mode once a call has failed on it that would work on the file.
+pub const PIPE_HAS_REFUSED: Mode = PIPE_FOR_FILE.union(Mode::XUSR);
+
+/// Whether this is a pipe with that mode.
+pub fn is_pipe_with(status: &Stat, mode: Mode) -> bool {
+    FileType::from_raw_mode(status.st_mode).is_fifo() && Mode::from_raw_mode(status.st_mode) == mode
+}
+
+/// Whether the call needs a file where it may have a pipe. Programs ask for the position to tell the two apart.
+pub fn needs_file(number: i64, [_, offset, origin, ..]: [u64; 6]) -> bool {
+    match number {
+        libc::SYS_lseek => offset != 0 || origin as i32 == libc::SEEK_SET,
+        _ => number == libc::SYS_ftruncate || holdfast_image_format::supervision::POSITIONED.contains(&number),
+    }
+}
+
+/// Whether the path is in Python's cache, which any process may fill anew.
+pub fn is_bytecode(path: &[u8]) -> bool {
+    path.split(|&byte| byte == b'/').any(|part| part == b"__pycache__")
+}
+
+/// Whether the path is one that glibc's semaphores or Python's process pools map. Those are their machine's.
+pub fn is_shared_memory(path: &[u8]) -> bool {
+    let name = path.strip_prefix(b"/dev/shm/").unwrap_or_default();
+    ["sem.", "pym-", "joblib_memmapping_folder"].iter().any(|start| name.starts_with(start.as_bytes()))
+}

@@ -1,0 +1,50 @@
+//! The mark by which Holdfast's own system calls pass the seccomp filter over a rank's processes.
+//!
+//! It is the upper half of the sixth argument, which none of these calls uses. It guards against accidents only: the sandbox
+//! is what confines a job.
+
+use libc::*;
+
+/// The calls that use a file by position. They fail on the pipe that a child may have in place of its rank's file.
+pub const POSITIONED: [i64; 7] =
+    [SYS_lseek, SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2];
+
+/// The calls that only look at a name, each with the argument that has its path. A folder's descriptor may come before.
+#[rustfmt::skip]
+pub const LOOKS: [(i64, usize); 9] = [
+    (SYS_stat, 0), (SYS_lstat, 0), (SYS_access, 0), (SYS_readlink, 0), (SYS_newfstatat, 1), (SYS_statx, 1),
+    (SYS_faccessat, 1), (SYS_faccessat2, 1), (SYS_readlinkat, 1),
+];
+
+/// The calls that send a signal, each with the argument that has its number.
+#[rustfmt::skip]
+pub const SIGNALS: [(i64, usize); 6] = [
+    (SYS_kill, 1), (SYS_tkill, 1), (SYS_tgkill, 2), (SYS_rt_sigqueueinfo, 1), (SYS_rt_tgsigqueueinfo, 2),
+    (SYS_pidfd_send_signal, 1),
+];
+
+/// The calls that open or change a file.
+#[rustfmt::skip]
+const CHANGES: [i64; 22] = [
+    SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_mkdir, SYS_mkdirat, SYS_mknod, SYS_mknodat, SYS_symlink,
+    SYS_symlinkat, SYS_link, SYS_linkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat, SYS_rmdir,
+    SYS_truncate, SYS_ftruncate, SYS_chmod, SYS_fchmodat,
+];
+
+/// Whether the supervisor needs to hear of this call only where it bypasses the library.
+#[inline]
+pub fn is_passive(number: i64) -> bool {
+    POSITIONED.contains(&number) || LOOKS.iter().any(|it| it.0 == number)
+}
+
+/// Whether the filter may pick this call, unless it has its mark.
+#[inline]
+pub fn is_supervised(number: i64) -> bool {
+    is_passive(number) || CHANGES.contains(&number) || SIGNALS.iter().any(|it| it.0 == number)
+}
+
+/// Each call has its own, since a signal handler may find another's in the register. Zero if it needs none.
+#[inline]
+pub fn mark(number: i64) -> u64 {
+    if is_supervised(number) { (u64::from(u32::from_be_bytes(*b"hold")) + number as u64) << 32 } else { 0 }
+}

@@ -1,0 +1,74 @@
+//! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
+
+use holdfast_files::wire::supervisor::{RESTORED, START};
+use holdfast_rank::supervision::{is_passive, mark};
+use libc::{c_int, c_long};
+use rustix::io::Result;
+use rustix::time::{ClockId, clock_gettime};
+use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use crate::kernel;
+
+/// The process that is the rank. A child may share its memory.
+static RANK: AtomicI32 = AtomicI32::new(0);
+/// The last snapshot's time by the clock that files get theirs from, and exactly.
+static CAPTURED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+/// The count of demands for a checkpoint when the rank last had no child.
+static DEMANDS: AtomicU32 = AtomicU32::new(0);
+
+fn this_process() -> c_int {
+    rustix::process::getpid().as_raw_pid()
+}
+
+/// What lets this call pass the filter, or else zero. The supervisor must hear of any change or signal of a child's.
+#[inline]
+pub(crate) fn mark_for(number: c_long) -> usize {
+    match mark(number) {
+        0 => 0,
+        mark if is_passive(number) || holdfast_rank::under_agent() && this_process() == RANK.load(Relaxed) => {
+            mark as usize
+        }
+        _ => 0,
+    }
+}
+
+pub(crate) fn request(request: u32, value: u64) -> Result<usize> {
+    // SAFETY: no request takes a pointer, and the kernel knows none of them.
+    rustix::io::retry_on_intr(|| unsafe {
+        kernel::call(libc::SYS_seccomp, [request as usize, value as usize, 0, 0, 0, 0])
+    })
+}
+
+pub(crate) fn after_attach() {
+    RANK.store(this_process(), Relaxed);
+}
+
+pub(crate) fn before_snapshot() {
+    for (time, clock) in CAPTURED.iter().zip([ClockId::RealtimeCoarse, ClockId::Realtime]) {
+        time.store(Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64, Relaxed);
+    }
+}
+
+pub(crate) fn after_snapshot(restored: bool) {
+    if restored {
+        after_attach();
+        // A process that has handed over has changed nothing within the same tick.
+        request(RESTORED, CAPTURED[usize::from(holdfast_rank::is_moved())].load(Relaxed)).ok();
+    }
+}
+
+/// Whether the supervisor may have seen the children do what no transcript has, such as signal the rank.
+pub(crate) fn has_seen_other_channel() -> bool {
+    DEMANDS.load(Relaxed) != holdfast_rank::checkpoint_demands()
+}
+
+pub(crate) fn before_child(is_only_one: bool) {
+    if is_only_one {
+        DEMANDS.store(holdfast_rank::checkpoint_demands(), Relaxed);
+    }
+    // Without a supervisor nobody would hear of its signals.
+    if request(START, 0).is_err() {
+        holdfast_rank::demand_checkpoint();
+    }
+}

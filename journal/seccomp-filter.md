@@ -1,0 +1,41 @@
+# Nothing changes a job's file unseen
+
+**The problem.** Whatever the library missed went to the kernel in silence, so each way round libc was another wrong answer: a static child's failed seek ([M340](m340-child-cannot-write-update-file.md)),
+a bare child's signal ([M51](m51-unrecorded-children.md)), and the rank's own inline calls ([R41](r41-calls-that-bypass-the-launcher.md)). Each had a script that ended with code 0 and wrong bytes.
+
+**The rule.** One seccomp filter, installed before `exec`, covers a rank and all that it starts (`files/src/service/rank_filter.rs`). It picks opens for writing, changes of names, signals, and calls by position.
+In a restored rank it picks opens for reading and `stat` too. `io_uring`, and calls newer than its tables, get `ENOSYS`. A thread of the agent judges each call, and then lets the kernel carry it out.
+The library's own calls pass by a mark in the sixth argument (`image-format/src/supervision.rs`).
+
+## The options
+
+Microseconds a call, in trials outside the product, on a loaded virtual machine:
+
+| Mechanism | `futex` | Write 32 B | `stat` | Open to write |
+| --- | --- | --- | --- | --- |
+| A filter that allows all | 0.30 | 0.8 | 1.1 | 2.4 |
+| **seccomp notifies changes only** | 0.32 | 0.9 | 1.1 | 12.5 |
+| The same by `ptrace`, which excludes debuggers | 0.32 | 1.1 | 1.4 | 25 |
+| Syscall User Dispatch, whose handler does not outlive `exec` | 3.1 | 4.2 | 4.4 | 8.6 |
+| FUSE, which an unprivileged user was refused | 0.28 | 12.8 | 60 | 73 |
+
+## What the supervisor does
+
+- **A signal** that may reach the rank voids the children's transcript, and demands a checkpoint.
+- **A seek or `pwrite`** on a pipe that stands for the rank's file sets that pipe's mode, and the rank stops the job. To make it work would take FUSE. No filter can afford to pick `write`,
+  so a child no longer gets a read-only file for one that is open for update: it gets a copy of up to 256 MiB, or else a decoy.
+- **A child that runs again** has its calls passed to its guard, which had a listener of its own before.
+- **A restored rank's call without libc** stops the job if its file has changed since the snapshot, or if the file is missing and its folder has changed (`raw_calls.rs`).
+  To serve such calls, each later `read` would have to be picked too. Appends to a temporary file outside the job's directory pass: that file is the machine's own, and tracers keep such logs.
+
+A machine without a listener, as before Linux 5.9 or under another supervisor, refuses ranks. With `--allow-unsupervised` it runs them, no child gets a transcript, and one that must run again stops the job.
+A static child's failed seek, and the rank's own calls without libc, then go unseen as before.
+
+## Wrong guesses
+
+- *The loader makes none of these calls.* It reads libc's program headers by `pread`, in every process. The filter lets that one offset pass from the loader's addresses, which are not random in a rank.
+- *Only `kernel::call` needs the mark.* The library had some 60 calls through `rustix`, which a timer could have interrupted. They are `holdfast_rank::marked` now.
+- *The library's own check of refused seeks can go.* `zip` seeks to the -1 that it got for its position, which is harmless only if it has written nothing since. The supervisor sees no writes, so it stops a static program that does so.
+- *A relay for each rank,* as jobs in the home folder had, would double a machine's processes. There is one for each agent.
+- *Redirecting `open` in every child is harmless.* A child that was becoming the rank then sent the library's own private files to the launcher, and its replay differed.
+- Nine test programs looked at a file without libc, just to differ in a replay, and were duly stopped. They use the mark now.

@@ -1,0 +1,41 @@
+#!/usr/bin/env -S python3 -B
+# Bug M340.
+"""A static child's seek or pwrite on the pipe that it has for its rank's file must stop the job. It may ask for the position."""
+import subprocess
+
+from harness import Job, build, fresh, main
+
+CHILD = r"""#include <unistd.h>
+int main(int argc, char **argv) {
+    if (*argv[1] == 'p') return pwrite(9, "1", 1, 0) != 1;
+    if (*argv[1] == 't') return ftruncate(9, 1);
+    lseek(9, *argv[1] == 'b' ? -1 : 0, *argv[1] == 's' ? SEEK_SET : SEEK_CUR);
+    return write(9, "1", 1) != 1;
+}
+"""
+RANK = r"""#include <fcntl.h>
+#include <mpi.h>
+#include <sys/wait.h>
+#include <unistd.h>
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    if (write(dup2(open("data", O_WRONLY | O_CREAT, 0644), 9), "----", 4) != 4) return 2;
+    if (fork() == 0) _exit(execv(argv[1], argv + 1));
+    wait(NULL);
+    return MPI_Finalize();
+}
+"""
+
+
+def test(folder):
+    subprocess.run(["cc", "-static", "-xc", "-o", folder / "child", "-"], input=CHILD, text=True, check=True)
+    (folder / "rank.c").write_text(RANK)
+    program = build(folder, folder / "rank.c")
+    ways = "ask", "pwrite", "seek", "back", "truncate"
+    asks, *others = (Job(fresh(folder, way), "-n", 1, program, folder / "child", way) for way in ways)
+    wrong = [job for job in others if job.wait() != 1 or "by position" not in job.stderr]
+    wrong += [] if (asks.wait(), (asks.cwd / "data").read_text()) == (0, "----1") else [asks]
+    return not wrong, f"wrong: {[(job.cwd.name, job.wait(), job.last_words()) for job in wrong]}"
+
+
+main(test)
