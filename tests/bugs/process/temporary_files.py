@@ -3,11 +3,15 @@ import re
 import shutil
 
 
-def outcome(job):
-    """The last word that it printed; or "stopped" if it printed no result, and named both options. Removes what its ranks have left."""
-    code = job.wait()
-    for left in re.findall(r"have left are in (\S+/holdfast-tmp-\w+)", job.stderr):
+def remove_what_is_left(stderr):
+    for left in re.findall(r"have left are in (\S+/holdfast-tmp-\w+)", stderr):
         shutil.rmtree(left)
+
+
+def outcome(job):
+    """The last word that it printed; or "stopped" if it printed no result, and named both options."""
+    code = job.wait()
+    remove_what_is_left(job.stderr)
     result = job.stdout.replace("holding", "").split()
     if (code, result) == (1, []) and "--tmp rank" in job.stderr and "--tmp shared" in job.stderr:
         return "stopped"
