@@ -34,7 +34,9 @@ Ranks tell it, without waiting, what the program has learnt of its node. Two ran
   `inotify` does not say who wrote, and a preloaded library misses static programs.
 - **Other jobs.** A job locks each temporary name that it has written, as it did in `/dev/shm`. `keep-locks` keeps those locks without a launcher, so each job has a byte of its own for a name, and no launcher meets its forerunner's.
 
-**Cost.** A process for each running command or script, a wait for each call of theirs that changes a file, and [L112](l112-command-calls-interrupted.md) without an archive too. Either option spares all that.
+**Cost.** A process for each running command or script, a wait for each call of theirs that changes a file, and [L112](l112-command-calls-interrupted.md) without an archive too. Only `--tmp` with `--allow-ipc` spares that.
+On a host with three times as much load as cores, `system("true")` took 26 to 38 ms, against 27 to 32 before, and a shell's `: > f` 68 to 147 µs, against 27 to 42.
+The supervisor first took two of the launcher's descriptors, which brought [M790](m790-filters-use-up-descriptors.md) back; its thread now has a table of its own.
 The kernel searches the locks in a list, so a job that keeps tens of thousands of temporary files should take `--tmp rank`. A common log in `/tmp` needs `--tmp shared` once its writers have asked for their node.
 Ranks' children are not judged.
 
@@ -44,3 +46,12 @@ Each rank's folders are plain folders at the launcher (`files/src/service/rank_f
 
 Rejected without a trial: an overlay over the real `/tmp`, which would have shown ranks its files. The launcher would write its upper layer while a script has it mounted, which the kernel leaves undefined.
 And translating paths in the rank, which cannot see that a link in the job's directory leads to `/tmp`.
+
+## System V objects
+
+Namespaces had [failed twice](x643-system-v-memory.md), since they turn another's key into a new, empty object without a word. Now the supervisors that ranks and commands have anyway judge these calls (`sandbox/src/system_v.rs`).
+They carry out each `get` themselves, first with `IPC_EXCL`, which tells whether the job has made the object. Any other id that exists stops the job and names `--allow-ipc`. So both programs that the namespaces spoilt are right or loud.
+
+The ids are kept in the agent's and the launcher's memory. Locks on `/dev/shm` would have joined those two, but a job can take such locks itself; and only segments name their maker.
+
+**Cost.** Without the option each such call waits for the supervisor, and fails once the agent or launcher is gone. `shm_cpid` is the supervisor's.

@@ -1,8 +1,8 @@
 //! What a job's code may use on this machine.
 
 use holdfast_sandbox::{
-    Access, Grants, HIDE_LINKS, OwnFolders, Policy, PrivatePaths, Searches, TemporaryFolders, Tmp, folder_of_jobs,
-    resolved,
+    Access, Grants, HIDE_LINKS, OwnFolders, Policy, PrivatePaths, Searches, SystemV, TemporaryFolders, Tmp,
+    folder_of_jobs, resolved,
 };
 use std::io;
 use std::path::{Path, PathBuf};
@@ -16,17 +16,23 @@ pub(crate) struct Confinement {
     /// See [`Config::takes_grants`].
     takes_grants: bool,
     searches: Searches,
+    system_v: SystemV,
 }
 
 impl Confinement {
     pub fn of(config: &Config) -> Confinement {
         let secrets = config.token_file.iter().chain([&config.data_dir]).cloned().collect();
-        Confinement { secrets, takes_grants: config.takes_grants, searches: Searches::default() }
+        Confinement {
+            secrets,
+            takes_grants: config.takes_grants,
+            searches: Searches::default(),
+            system_v: SystemV::default(),
+        }
     }
 
     /// For a job for which no home folder has been searched yet.
     pub fn for_new_job(&self) -> Confinement {
-        Confinement { searches: Searches::default(), ..self.clone() }
+        Confinement { searches: Searches::default(), system_v: SystemV::default(), ..self.clone() }
     }
 
     /// Takes the pool's word for what is private in these home folders, if it takes grants.
@@ -42,7 +48,9 @@ impl Confinement {
             grants.0.retain(|(_, access)| *access == Access::Hidden);
             grants.0.extend(hidden_by_user()?.into_iter().map(|path| (path, Access::Hidden)));
         }
-        Ok(installation.policy(&grants, &self.secrets)?.sharing(&self.searches))
+        let mut policy = installation.policy(&grants, &self.secrets)?.sharing(&self.searches);
+        policy.system_v.iter_mut().for_each(|own| *own = self.system_v.clone());
+        Ok(policy)
     }
 }
 

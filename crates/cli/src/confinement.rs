@@ -33,6 +33,9 @@ pub struct Confinement {
     /// Keep the job from reading this, but for its own directory and what is allowed
     #[arg(long, value_name = "PATH", env = "HOLDFAST_HIDE", value_delimiter = ':')]
     hide: Vec<PathBuf>,
+    /// Let the job use the System V shared memory, queues and semaphores of your other programs
+    #[arg(long, env = "HOLDFAST_ALLOW_IPC", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_ipc: bool,
 }
 
 impl Confinement {
@@ -44,7 +47,8 @@ impl Confinement {
         let hidden = self.hide.iter().map(|path| hidden_paths::targets_of(path)).collect::<Result<Vec<_>>>()?.concat();
         let kinds = [(&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
-        Ok(Grants(hidden.into_iter().map(|path| (path, Access::Hidden)).chain(all).collect()))
+        let ipc = self.allow_ipc.then(|| (holdfast_sandbox::SYSTEM_V_GRANT.into(), Access::Write));
+        Ok(Grants(hidden.into_iter().map(|path| (path, Access::Hidden)).chain(all).chain(ipc).collect()))
     }
 
     /// Those of a new job. `$TMPDIR` is temporary although it is granted, unless the user has named it.
@@ -106,6 +110,10 @@ impl Confinement {
         let own = hidden.chain(grants_of_this_computer(&basis)).chain([(program.directory.clone(), Access::Write)]);
         let grants = Grants(own.chain(self.grants()?.0).collect());
         let policy = policy(&grants, None)?;
+        ensure!(
+            force || basis.system_v.is_some() || policy.system_v.is_none(),
+            "{source} says that the job may use others' System V objects; if so, pass `--allow-ipc`, or else --force"
+        );
         let lacking = claimed.iter().filter(|(path, access)| policy.access(path) < *access && path.exists());
         let option = |access| if access == Access::Write { "--allow-write" } else { "--allow-read" };
         let options: Vec<_> = lacking.map(|(path, access)| format!("{} {}", option(*access), path.display())).collect();

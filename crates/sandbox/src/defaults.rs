@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use crate::policy::{Access, Grants, OWN_PREFIX, Policy, entries, resolved, unless_absent};
 use crate::private_files::{is_closed, unless_unreadable};
 use crate::process::Support;
+use crate::system_v::{SYSTEM_V_GRANT, SystemV};
 
 /// How the folder of a local pool begins, which holds that pool's secret.
 pub const LOCAL_POOL_PREFIX: &str = "holdfast-pool-";
@@ -106,6 +107,7 @@ impl Policy {
                 }
             }
         }
+        policy.system_v = (!grants.0.contains(&(SYSTEM_V_GRANT.into(), Access::Write))).then(SystemV::default);
         secrets.iter().for_each(|secret| policy.hide_secret(&resolved(secret)));
         Ok(policy)
     }

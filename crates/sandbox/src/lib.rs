@@ -14,6 +14,7 @@ mod policy;
 mod private_files;
 mod process;
 mod ruleset;
+mod system_v;
 mod temporary;
 
 pub use data_folders::{DATA_MARK, data_folders_in_use};
@@ -23,4 +24,5 @@ pub use name_locks::NameLocks;
 pub use policy::{Access, Grants, OWN_PREFIX, Policy, RECORD_LINKS, resolved};
 pub use private_files::{PrivatePaths, Searches};
 pub use process::{Sandbox, Support, without_loader_settings};
+pub use system_v::{Ruling, SYSTEM_V_GRANT, SystemV};
 pub use temporary::{OwnFolders, TemporaryFolders, Tmp};

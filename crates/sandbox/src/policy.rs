@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data_folders::{cover_for, data_folders_in_use, is_data_folder};
 use crate::private_files::{PrivateFiles, PrivatePaths, Searches};
+use crate::system_v::SystemV;
 use crate::temporary::OwnFolders;
 
 /// How the names of Holdfast's own files begin. They are hidden wherever they lie.
@@ -65,6 +66,8 @@ pub struct Policy {
     pub(crate) private_files: PrivateFiles,
     /// For a rank's sandboxes under `--tmp rank`.
     pub own_folders: OwnFolders,
+    /// The System V objects that the job may use, unless it may use all.
+    pub system_v: Option<SystemV>,
 }
 
 /// `path` without links or dots, as far as it exists.
@@ -88,6 +91,7 @@ impl Policy {
             login_homes: Vec::new(),
             private_files: PrivateFiles::default(),
             own_folders: OwnFolders::default(),
+            system_v: None,
         }
     }
 

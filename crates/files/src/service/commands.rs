@@ -150,7 +150,7 @@ impl Commands {
     }
 
     /// Starts `command`, which is in its sandbox. It has a supervisor if there are `terms`, if it needs names made, or
-    /// if its temporary files are watched.
+    /// if its temporary files or System V objects are watched.
     pub fn spawn_supervised(
         &self,
         rank: u32,
@@ -167,7 +167,7 @@ impl Commands {
         (terms, orders): (Option<Terms>, Option<&Orders>),
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
-        let making = self.policy.writable_homes().next().map(|_| self.policy.clone());
+        let making = Some(self.policy.clone());
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
         let answer = |event| {
             if let Event::Changes(_, logged) = event {
@@ -176,7 +176,7 @@ impl Commands {
         };
         let unlogged =
             || Some(Terms { report: Arc::new(answer), mark: (unnamed_file().ok()?, Vec::new()), record: None });
-        let terms = terms.or_else(|| making.as_ref().and_then(|_| unlogged()));
+        let terms = terms.or_else(|| self.policy.writable_homes().next().and_then(|_| unlogged()));
         let record = || {
             orders.and_then(|it| {
                 Some((it.record.open().ok()?, it.is_inheritable.then(|| it.record.listen().ok()).flatten()))
@@ -186,18 +186,21 @@ impl Commands {
         let is_only_watched = terms.is_none();
         if let Some(watch) = self.watch.get() {
             // Without a record its calls do not wait for the next launcher.
-            let watched = terms.or_else(|| watch.is_needed().then(unlogged).flatten());
+            let watched =
+                terms.or_else(|| (watch.is_needed() || self.policy.system_v.is_some()).then(unlogged).flatten());
             terms = watched.map(|it| Terms { report: watch.before(rank, it.report), ..it });
         }
         if self.rank_folders(rank).is_some() {
             // Its directory may exist only in the sandbox, which enters it.
             command.current_dir("/");
         }
-        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it).ok());
+        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
         let child = spawn(&mut command);
         drop(command);
         if is_only_watched {
-            supervisor.into_iter().for_each(|it| it.follow_apart(None));
+            if let Some(supervisor) = supervisor {
+                supervisor.follow_apart(making);
+            }
             return (child, None);
         }
         (child, supervisor.and_then(|it| it.follow(making)))

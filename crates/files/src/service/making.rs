@@ -7,7 +7,7 @@
 
 use std::os::fd::{AsRawFd, OwnedFd};
 
-use holdfast_sandbox::Policy;
+use holdfast_sandbox::{Policy, Ruling};
 use libc::seccomp_notif;
 use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags};
 use rustix::io::{Errno, Result};
@@ -27,6 +27,20 @@ pub(super) struct Maker {
 impl Maker {
     pub fn new(policy: Policy, listener: OwnedFd) -> Maker {
         Maker { paths: Paths { policy, refusal: None }, listener }
+    }
+
+    /// False unless it is a System V call. One that is refused fails after the reason has been given to `stop`.
+    pub fn answer_system_v(&self, call: &seccomp_notif, stop: impl FnOnce(String)) -> bool {
+        let result = match self.paths.policy.system_v.as_ref().and_then(|own| own.judge(&call.data)) {
+            None => return false,
+            Some(Ruling::Allowed(result)) => result,
+            Some(Ruling::Refused(reason)) => {
+                stop(reason);
+                Some(Err(Errno::ACCESS))
+            }
+        };
+        self.respond(call, result);
+        true
     }
 
     /// Answers the `call` if it is one to carry out. The thread is left with the caller's umask.
@@ -61,6 +75,7 @@ impl Maker {
     }
 
     fn make(&mut self, call: &seccomp_notif) -> Option<Result<i32>> {
+        self.paths.policy.writable_homes().next()?;
         let (path, entry) = self.entry(call)?;
         let (follow, usage) = match entry {
             Entry::File(flags, _) => (!flags.intersects(OFlags::NOFOLLOW | OFlags::EXCL), Use::Write),

@@ -7,8 +7,6 @@ use super::bpf::*;
 use super::system_calls::{self, I386, NATIVE};
 use crate::wire::supervisor::JOIN;
 
-/// The calls that are picked whoever makes them.
-const UNMARKABLE: [c_long; 0] = [];
 /// Calls from this number on are newer than the tables here, so nobody knows what they change.
 const FIRST_UNKNOWN: u32 = 452;
 /// The 32-bit calls that send signals or use a position, each with the native one that has its first three arguments.
@@ -51,7 +49,6 @@ pub(super) fn filter(replays: bool) -> Steps {
         assert_ne!(mark(number), 0, "call {number} has a mark");
         steps.extend(case(number as u32, &[marked, then].concat()));
     }
-    steps.extend(UNMARKABLE.map(|number| case(number as u32, &[NOTIFY])).concat());
     steps.extend(case(libc::SYS_seccomp as u32, &only_if(0, BPF_JGE, JOIN)));
     steps.push(ALLOW);
     steps

@@ -63,7 +63,8 @@ impl RankSupervisor {
         }
         let ((socket, other), (report, result)) = (socket_pair()?, channel());
         let (number, policy, raw_calls) = (other.as_raw_fd(), policy.clone(), rank.repeats_since().map(RawCalls::new));
-        let filter = rank_filter::filter(raw_calls.is_some());
+        let mut filter = rank_filter::filter(raw_calls.is_some());
+        filter.splice(..0, policy.system_v.iter().flat_map(|_| holdfast_sandbox::SystemV::filter()));
         relay::add(&socket)?;
         let supervisor = RankSupervisor { sockets: [socket, other], filter };
         std::thread::Builder::new().name("supervisor".into()).spawn(move || {
@@ -160,6 +161,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
+        if self.maker.answer_system_v(&call, |reason| self.rank.stop_job(reason)) {
+            return;
+        }
         match rank_filter::as_native(&call) {
             Some((libc::SYS_seccomp, [request, value, ..])) => {
                 let result = self.serve_request(&call, request as u32, value);

@@ -85,7 +85,10 @@ fn relay_one_ranks(agent: &OwnedFd) -> io::Result<()> {
         for call in taken.extract_if(.., |_| !has_agent) {
             // A child that runs again must not go on without its guard.
             let has_guard = mark_of(call.pid) != mark_of(std::process::id());
-            maker.respond(&call, has_guard.then_some(Err(Errno::NOSYS)));
+            maker.respond(
+                &call,
+                (has_guard || holdfast_sandbox::SystemV::picks(&call.data)).then_some(Err(Errno::NOSYS)),
+            );
         }
     }
 }

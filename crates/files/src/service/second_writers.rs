@@ -20,8 +20,8 @@ use super::system_calls::Change;
 use super::{Action, FileService, disk};
 use crate::wire::{Answer, Request, Timestamp, WriterFact};
 
-/// A rank, what its command is about to do, and the way to let that go on.
-type Question = (u32, Change, Sender<Change>);
+/// A rank, what its command is about to do or has been refused, and the way to let that go on.
+type Question = (u32, Result<Change, String>, Sender<Change>);
 
 /// What the threads of commands need of this. It uses no descriptor.
 #[derive(Clone)]
@@ -43,17 +43,22 @@ impl Watch {
             Event::Changes(change, logged) => {
                 watch.admit(rank, change).into_iter().for_each(|it| report(Event::Changes(it, logged.clone())))
             }
+            Event::Refused(reason) => _ = watch.ask(rank, Err(reason)),
             other => report(other),
         })
+    }
+
+    fn ask(&self, rank: u32, change: Result<Change, String>) -> Option<Change> {
+        let (answer, wait) = channel();
+        self.asker.send((rank, change, answer)).ok()?;
+        wait.recv().ok()
     }
 
     fn admit(&self, rank: u32, mut change: Change) -> Option<Change> {
         if let Some(own) = RankFolders::of(&self.folders, rank) {
             own.translate_change(&mut change);
         } else if !effects(&self.folders, &change).is_empty() {
-            let (answer, wait) = channel();
-            self.asker.send((rank, change, answer)).ok()?;
-            return wait.recv().ok();
+            return self.ask(rank, Ok(change));
         }
         Some(change)
     }
@@ -218,6 +223,10 @@ impl FileService {
         while let Some((folders, questions)) = &self.second_writers.job
             && let Ok((rank, change, answer)) = questions.try_recv()
         {
+            let Ok(change) = change else {
+                change.err().into_iter().for_each(|what| self.stop(format!("a command of rank {rank} {what}")));
+                continue;
+            };
             for (name, mut effect) in effects(folders, &change) {
                 match effect {
                     // Fortran opens its inputs so.

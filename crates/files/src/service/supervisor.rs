@@ -15,7 +15,7 @@ use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
 
-use holdfast_sandbox::Policy;
+use holdfast_sandbox::{Policy, SystemV};
 use libc::{seccomp_notif, sock_filter};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
@@ -40,6 +40,8 @@ const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 pub(super) enum Event {
     /// It waits until the sender is used or dropped. The latter means that the launcher has left.
     Changes(Change, Sender<()>),
+    /// It has been refused something, so the job must stop. The reason goes on from "a command ".
+    Refused(String),
     /// What it changes cannot be learnt.
     Unseen,
     /// Its rank gets its result, but it has left something running.
@@ -73,11 +75,12 @@ pub(super) struct Supervised {
 
 impl Supervisor {
     /// Starts one for `command`, which must be in its sandbox already.
-    pub fn start(command: &mut Command, terms: Terms) -> io::Result<Supervisor> {
+    pub fn start(command: &mut Command, terms: Terms, policy: &Policy) -> io::Result<Supervisor> {
         // It came with Linux 5.9, as did the news that a filter's last process has ended.
         close_range(u32::MAX, u32::MAX)?;
         let (socket, other) = socket_pair()?;
         let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter());
+        filter.splice(..0, policy.system_v.iter().flat_map(|_| SystemV::filter()));
         // SAFETY: the child only makes system calls, and neither allocates nor locks.
         let Some(pid) = Pid::from_raw(check(unsafe { libc::fork() }.into())?) else {
             let code = i32::from(supervise(other.as_fd(), &terms).is_err());
@@ -96,7 +99,7 @@ impl Supervisor {
     }
 
     /// For when the `Command` has been spawned and dropped. None if it has no filter, as under another supervisor.
-    /// The names that its sandbox withholds are made by the policy for `making`.
+    /// The names that its sandbox withholds, and System V objects, are made by the policy for `making`.
     pub fn follow(self, making: Option<Policy>) -> Option<Supervised> {
         let (listener, report) = (receive(self.socket.as_fd(), RecvFlags::DONTWAIT).ok(), self.report.clone());
         let has_filter = listener.is_some();
@@ -134,6 +137,7 @@ pub(super) fn relay(socket: &OwnedFd, report: &dyn Fn(Event), mut maker: Option<
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
         let mut is_logged = true;
+        maker.iter().for_each(|maker| _ = maker.answer_system_v(&call, |reason| report(Event::Refused(reason))));
         match Change::of(&call) {
             Ok(Some(change)) => {
                 let (logged, wait) = channel();
@@ -246,7 +250,9 @@ fn serve(listener: OwnedFd, first: BorrowedFd, Terms { mark: (marks, mark), reco
     let mut let_go = |words, is_logged: bool| {
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
-        if !is_logged && mark.is_some() && system_calls::may_change(&call) {
+        // A launcher that has judged one of those has answered it already.
+        let is_refused = SystemV::picks(&call.data);
+        if !is_logged && !is_refused && mark.is_some() && system_calls::may_change(&call) {
             if door.is_some_and(|(_, record)| waiter::expects_heir(record)) {
                 return false;
             }
@@ -255,8 +261,9 @@ fn serve(listener: OwnedFd, first: BorrowedFd, Terms { mark: (marks, mark), reco
                 record.iter().for_each(|(record, _)| waiter::note_unserved(record));
             }
         }
-        let flags = libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32;
-        let response = libc::seccomp_notif_resp { id: call.id, val: 0, error: 0, flags };
+        let (error, flags) =
+            if is_refused { (-libc::EACCES, 0) } else { (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32) };
+        let response = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
         // SAFETY: the kernel reads one response.
         unsafe { libc::ioctl(listener.as_raw_fd(), RESPOND as _, &raw const response) };
         true

@@ -109,6 +109,7 @@ impl Unlogged {
         let Some(command) = self.commands.get_mut(&id) else { return };
         match event {
             Event::Changes(..) => command.has_changed = true,
+            Event::Refused(_) => {}
             Event::Unseen => command.is_unseen = true,
             Event::Returned => command.is_awaited = false,
             Event::Ended => _ = self.commands.remove(&id),
@@ -135,6 +136,7 @@ impl UndoLog {
         self.note_change();
         let is_seen = match event {
             Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
+            Event::Refused(_) => true,
             Event::Unseen => false,
             Event::Returned => (command.is_awaited = false, true).1,
             Event::Ended => return self.note_ends(command).or(Ok(())),
