@@ -70,3 +70,21 @@ file, in which an edit that has kept the time looks the same, so `restart` names
 A checksum has 32 bits, so one random damage in four billion passes. A second copy elsewhere would move the limit, and double the cost of each overwrite.
 
 Tests: `damage_to_a_file_with_hard_links_is_found_and_is_repaired_unless_somebody_has_a_name_for_it`, and `undo-copy-lost.sh` for step 5.
+
+## M40
+
+[A shared mapping](m40-mapping-misses-writes.md) beyond the 80th, or of a thread without MPI, kept its old bytes, and the job ended with 0.
+
+A rank tells the launcher of each shared mapping that it will not refresh, and of its `munmap`, which the library now sees. The launcher has `inotify` watch the file, which takes no descriptor, and looks before each
+request and each command's result (`files/src/service/unfollowed.rs`). A writer of such a file counts as sharing it, so its next message waits for the launcher, and after a write it gets no answer.
+Size and time stand in where there is no watch, across a change of launcher, and at the `munmap` or exit, which is when a child's write on another computer shows.
+A mapping whose file had a writer is now followed for good, and not only until that one closes. A thread without MPI refreshes the others at its own file calls, once a reply has said that one may have changed.
+
+**Not taken.** To follow them all: on another thread scheduling decides after which message the looks begin, so a replay would make other requests. Nor to have the agent read `/proc/PID/maps` at the write,
+which takes a round of new protocol. The price is that a mapping that ends without libc's `munmap`, or piece by piece, stops the job needlessly.
+
+**Tests.** `mapping-is-never-stale.py`. `mapping-beyond-limit-misses-writes.sh` wants the new byte, and is still expected to fail.
+
+**Two limits.** Ranks on different nodes share a file by a network file system. NFS promises only that an `open` sees what was written before a `close`. A mapped page that is resident is read without any call, so nothing asks
+the server, and the server does not tell the client. A thread that only watches the memory is therefore stale under any MPI there, for as long as it likes. So is a rank that hears of an outside writer by a message, and does not open or lock the file again.
+Nor could any replay do better: the load that first sees an outside store is a race that no call records. This is an argument; no NFS was at hand for a run.

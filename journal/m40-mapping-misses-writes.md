@@ -33,18 +33,4 @@ No byte was stale. Locks on a mapped file showed [M301](m301-lock-copies-mapping
 
 **Attacked again** with a mapping of a removed file that two ranks write in turn, through the faults of [M470](m470-removed-file-has-a-link.md). No byte was stale.
 
-## What cannot be followed stops the job
-
-A rank tells the launcher of each shared mapping that it will not refresh, and of its `munmap`, which the library now sees. The launcher has `inotify` watch the file, which takes no descriptor, and looks before each
-request and each command's result (`files/src/service/unfollowed.rs`). A writer of such a file counts as sharing it, so its next message waits for the launcher, and after a write it gets no answer.
-Size and time stand in where there is no watch, across a change of launcher, and at the `munmap` or exit, which is when a child's write on another computer shows.
-A mapping whose file had a writer is now followed for good, and not only until that one closes. A thread without MPI refreshes the others at its own file calls, once a reply has said that one may have changed.
-
-**Not taken.** To follow them all: on another thread scheduling decides after which message the looks begin, so a replay would make other requests. Nor to have the agent read `/proc/PID/maps` at the write,
-which takes a round of new protocol. The price is that a mapping that ends without libc's `munmap`, or piece by piece, stops the job needlessly.
-
-**Tests.** `mapping-is-never-stale.py`. `mapping-beyond-limit-misses-writes.sh` wants the new byte, and is still expected to fail.
-
-**Two limits.** Ranks on different nodes share a file by a network file system. NFS promises only that an `open` sees what was written before a `close`. A mapped page that is resident is read without any call, so nothing asks
-the server, and the server does not tell the client. A thread that only watches the memory is therefore stale under any MPI there, for as long as it likes. So is a rank that hears of an outside writer by a message, and does not open or lock the file again.
-Nor could any replay do better: the load that first sees an outside store is a race that no call records. This is an argument; no NFS was at hand for a run.
+**Now** what cannot be followed [stops the job](current-or-refused.md#m40), and the rest is a limit.

@@ -22,7 +22,7 @@ def test(folder):
         job.wait()
         (cwd / "hold").unlink()
         done = subprocess.run([HOLDFAST, last[0], "--pool", pool.addresses(), last[1]], cwd=cwd, env=pool.env,
-                              stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
+                              stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60, check=False)
         remove_what_is_left(done.stderr)
         found[last[0]] = done.stdout.split()[-1:] if done.returncode == 0 else done.stderr[-400:]
     return found == {"attach": ["1"], "restart": ["1"]}, f"the sizes of rank 0's file: {found}"

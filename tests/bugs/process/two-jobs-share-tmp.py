@@ -35,7 +35,7 @@ def test(folder):
     second("unattended", *ways["rank"])
     (first.cwd / "hold").unlink()
     attach = subprocess.run([HOLDFAST, "attach", "--pool", pool.addresses(), "1"], cwd=first.cwd, env=pool.env,
-                            stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
+                            stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60, check=False)
     found["first"] = attach.returncode, attach.stdout.split()[-1:]
     sharing = holding("sharing", "--tmp", "shared", *ways["rank"])
     second("both", "--tmp", "shared", *ways["rank"])
