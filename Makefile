@@ -57,7 +57,7 @@ test:
 quick-test: dist
 	cargo test --lib -p holdfast-protocol -p holdfast-mpi
 	cargo test -p holdfast-testbed --test tidy
-	cargo test -p holdfast-testbed --test commands -- habits:: launchers:: pipes::
+	cargo test -p holdfast-testbed --test commands -- counts:: habits:: launchers:: pipes::
 
 test-binaries: | packages
 	cargo test --no-run --workspace --exclude holdfast-testbed

@@ -18,3 +18,13 @@ We had a barrier only before a collective access, so a slow rank's fill landed o
 **Cost.** One more barrier for each collective access, and one for each view. Neither waits for the launcher, unless the rank has writes that it has not confirmed.
 
 **Test.** `tests/bugs/mpi/collective-order.py` has a slow rank in each of 22 calls. Before the fix, 18 let the fast one overtake it.
+
+**The libraries' own suites,** on four ranks of a local pool and a heavily loaded host, with conda-forge's builds and its MPICH 4.3.2 as the oracle. One run each.
+
+| Suite | Pass on MPICH | Pass here | |
+| --- | --- | --- | --- |
+| PnetCDF 1.14.1, `testcases` and `nonblocking` | 56 | 56 | Every file equals MPICH's |
+| netCDF 4.10.0, the parallel tests of `nc_test4` | 9 of 10 | 9 | `tst_parallel5` fails on MPICH as we built it |
+| HDF5 1.14.6, `testphdf5` and ten others of `testpar` | 11 | 10 | `t_cache_image` had not ended after 900 s, against 67 |
+
+Many small accesses are slow: `testphdf5` took 48 s against 9, `t_filters_parallel` 211 against 18, and `t_pmulti_dset` 418 against 13.

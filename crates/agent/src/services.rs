@@ -10,6 +10,7 @@ use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 
 use crate::child::Dying;
 use crate::janitor::Janitor;
@@ -60,3 +61,6 @@ impl Services {
         self.serials.replace(self.serials.get() + 1)
     }
 }
+
+/// How many determinants this agent has collected from its ranks, those with the default result included.
+pub(crate) static DETERMINANTS: AtomicU64 = AtomicU64::new(0);

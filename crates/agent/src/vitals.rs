@@ -4,8 +4,10 @@ use holdfast_protocol::host::Processes;
 use holdfast_protocol::pool::{Job, Place, Protect};
 use holdfast_protocol::{Machine, Millis, Rank};
 use holdfast_wire::{NO_MAJORITY, Vitals};
+use std::sync::atomic::Ordering::Relaxed;
 
 use crate::host::RealHost;
+use crate::services::DETERMINANTS;
 
 pub(crate) fn vitals(machine: &Machine, host: &mut RealHost, now: Millis) -> Vitals {
     let (pool, me) = (machine.pool(), machine.spec().id);
@@ -45,6 +47,8 @@ pub(crate) fn vitals(machine: &Machine, host: &mut RealHost, now: Millis) -> Vit
         disk_free: disk.as_ref().map_or(0, |disk| disk.f_bavail * disk.f_frsize),
         disk_size: disk.map_or(0, |disk| (disk.f_blocks - disk.f_bfree + disk.f_bavail) * disk.f_frsize),
         load: rustix::system::sysinfo().loads[0] as f32 / 65_536.0,
+        syncs: holdfast_net::syncs(),
+        determinants: DETERMINANTS.load(Relaxed),
         pool_machines: members.live.len() as u32,
         pool_jobs: pool.running().count() as u32,
         pauses: pool.running().filter_map(|(id, job)| Some((id.0, pause(job)?))).collect(),

@@ -22,6 +22,7 @@ mod links;
 mod records;
 mod relay;
 mod scribe;
+mod syncs;
 #[cfg(any(test, feature = "tap"))]
 pub mod tap;
 mod tcp_info;
@@ -38,6 +39,7 @@ pub use direct::dial_direct;
 pub use links::{LinkEvent, Links, RequestId};
 pub use relay::Routes;
 pub use scribe::{Scribe, Synced};
+pub use syncs::syncs;
 pub use worker::spawn;
 
 /// The largest frame, request or reply, in bytes.

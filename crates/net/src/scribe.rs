@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 
+use crate::syncs::counted;
 use crate::worker::{self, lock};
 
 /// The answer to [`Scribe::sync`].
@@ -162,8 +163,9 @@ impl Desk {
     }
 
     fn settle(&mut self) {
-        let files = self.unsynced_files.drain().map(|(path, file)| (file.sync_data(), path));
-        let folders = self.unsynced_folders.drain().map(|path| (File::open(&path).and_then(|f| f.sync_all()), path));
+        let files = self.unsynced_files.drain().map(|(path, file)| (counted(file.sync_data()), path));
+        let folders =
+            self.unsynced_folders.drain().map(|path| (File::open(&path).and_then(|f| counted(f.sync_all())), path));
         for (result, path) in files.chain(folders) {
             if let Err(error) = result {
                 self.sync_failure.get_or_insert_with(|| named(&path, &error));
@@ -194,7 +196,8 @@ impl Desk {
         self.prepare_entry(path)?;
         let draft = path.with_added_extension("draft");
         let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        let written = file.write_all(bytes).and_then(|()| file.sync_data()).and_then(|()| fs::rename(&draft, path));
+        let written =
+            file.write_all(bytes).and_then(|()| counted(file.sync_data())).and_then(|()| fs::rename(&draft, path));
         written.inspect_err(|_| drop(fs::remove_file(&draft)))?;
         self.broken.remove(path);
         Ok(())

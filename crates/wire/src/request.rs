@@ -64,6 +64,8 @@ pub struct Vitals {
     pub disk_size: u64,
     /// The load average of the last minute.
     pub load: f32,
+    pub syncs: u64,
+    pub determinants: u64,
     pub pool_machines: u32,
     pub pool_jobs: u32,
     /// The jobs that make no progress, and why.

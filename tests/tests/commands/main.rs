@@ -1,6 +1,7 @@
 //! The `holdfast` command's verbs, as a user meets them.
 
 mod checking;
+mod counts;
 mod documents;
 mod examples_shown;
 mod habits;

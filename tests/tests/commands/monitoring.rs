@@ -10,7 +10,7 @@ use holdfast_testbed::{programs, wait};
 
 use crate::{hardware, pool};
 
-fn scrape(pool: &Pool, machine: &str) -> String {
+pub fn scrape(pool: &Pool, machine: &str) -> String {
     let mut scrape = pool.site.command(pool.host(machine), "/usr/bin/python3");
     scrape.args(["-c", "import http.client as h; c = h.HTTPConnection('127.0.0.1:7409'); c.request('GET', '/metrics'); print(c.getresponse().read().decode())"]);
     pool.site.start("scrape", &mut scrape).finish().succeeded().stdout

@@ -86,6 +86,8 @@ pub(super) struct Process {
     pub journal: Cursor,
     /// Where the outcomes that have been collected end.
     pub journal_end: Offset,
+    /// How many of the rank's have been collected.
+    pub determinants: u64,
     pub replay: Cursor,
     /// By peer. Their sockets reach the process through the channel.
     pub connections: BTreeMap<Rank, Connection>,

@@ -24,6 +24,7 @@ use crate::child::{Child, Dying};
 use crate::idleness::{idle_time, user_time};
 use crate::log::Log;
 use crate::runnable::Runnable;
+use crate::services::DETERMINANTS;
 use crate::spawner::{Replay, Spawn};
 
 /// The lanes that the agent writes for a rank.
@@ -91,6 +92,7 @@ impl Job {
             notes: Channel::new(&arena),
             journal: Cursor::new_tape(&arena, 0),
             journal_end: start.manifest.journal + start.replay.len() as u64,
+            determinants: start.polled,
             replay: Cursor::new_tape(&arena, 0),
             connections: Default::default(),
             sockets_channel: sockets_channel.into(),
@@ -354,6 +356,8 @@ impl Processes for Job {
             if std::mem::take(&mut process.has_printed) {
                 polled = polled.max(berth.waits.before_round(round));
             }
+            DETERMINANTS.fetch_add(polled.saturating_sub(process.determinants), SeqCst);
+            process.determinants = process.determinants.max(polled);
             process.journal_end += bytes.len() as u64;
             if polled > 0 || !bytes.is_empty() {
                 take(*rank, &bytes, polled);

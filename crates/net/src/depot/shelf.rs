@@ -17,6 +17,7 @@ use rustix::io::Errno;
 
 use super::PullError;
 use super::parcel::Parcel;
+use crate::syncs::counted;
 use crate::worker::lock;
 
 const TRAILER_MAGIC: u64 = u64::from_le_bytes(*b"HFPARCL2");
@@ -59,7 +60,7 @@ impl Draft {
     /// Adds the trailer and makes the contents durable.
     pub fn seal(&self, length: u64, checksum: u64) -> io::Result<()> {
         self.file.write_all_at([length, checksum, TRAILER_MAGIC].map(u64::to_le_bytes).as_flattened(), length)?;
-        self.file.sync_data()
+        counted(self.file.sync_data())
     }
 }
 
@@ -70,7 +71,7 @@ impl Shelf {
         let missing = folder.ancestors().take_while(|folder| !folder.exists()).count();
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
         for parent in folder.ancestors().skip(1).take(missing) {
-            File::open(parent)?.sync_all()?;
+            counted(File::open(parent)?.sync_all())?;
         }
         let mut stored = HashMap::new();
         for entry in fs::read_dir(&folder)? {
@@ -181,7 +182,7 @@ impl Shelf {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        File::open(&self.folder)?.sync_all()
+        counted(File::open(&self.folder)?.sync_all())
     }
 
     /// Takes a parcel's name away, and keeps its file as a spare if nobody reads it and it has no other name.

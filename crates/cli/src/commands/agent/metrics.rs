@@ -99,6 +99,8 @@ fn render(vitals: &Vitals) -> Result<String> {
     ];
     let counters = [
         ("pool_losses_total", "Machines that were lost with ranks, once for each job.", vitals.pool_losses.into()),
+        ("syncs_total", "Syncs of checkpoints and determinant logs on its disk.", vitals.syncs),
+        ("determinants_total", "Determinants of its ranks.", vitals.determinants),
         ("ledger_entries_total", "Entries of the cluster log that this machine has applied.", vitals.view),
     ];
     let registry = Registry::new_custom(Some("holdfast".into()), None)?;
