@@ -13,7 +13,8 @@ from harness import HALTED, Job, NotLanded, Pool, say, until
 
 
 def main(folder):
-    pool = Pool(folder, 7)
+    # The three may have most of the seats, and the job can halt only if those resume without the third.
+    pool = Pool(folder, 7, "--slots 2 --cores 1 --trust-disks")
     job = Job(pool, 10, "wild", "--checkpoint-every 1s --sync-determinants")
     if not job.goes_on():
         raise NotLanded("the job did not start")

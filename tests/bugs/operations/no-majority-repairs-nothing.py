@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug S2.
 """Three of the five coordinators are off. Meanwhile the machines of the other copyset go one at a time, each replaced at
-once. When the coordinators are back, the job must go on."""
+once. When the coordinators are back, and the other two are declared destroyed, the job must go on."""
 import sys
 import time
 
@@ -28,6 +28,7 @@ def scenario(pool):
         time.sleep(8)
     for name in off:
         pool.start(name)
+    need("the others to be declared", lambda: pool.ask("rebuild", "--destroyed", ",".join(seats - off)).returncode == 0)
     need("a majority", lambda: pool.status()["majority"])
     if job.wait(20) == 0 and job.text() == expected(6, STEPS):
         return True, "the job ended with the right bytes"

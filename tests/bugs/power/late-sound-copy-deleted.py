@@ -11,7 +11,7 @@ import powercut as pc
 def test(lab):
     job, control = ["-n", "5", lab.compile("scribbler.c"), "200", "a"], os.environ.get("CONTROL")
     expected, stdout = lab.undisturbed(*job)
-    lab.start_pool(5, slots=1)
+    lab.start_pool(5, slots=1, options=["--trust-disks"])  # or the pool would wait for the late one
     launcher = lab.run("--checkpoint-every", "4s", *job)
     saved = lab.wait_event("saved", rank=0)
     pc.time.sleep(1.5)

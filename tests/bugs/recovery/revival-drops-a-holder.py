@@ -18,7 +18,7 @@ CONTROL = "--control" in sys.argv
 
 
 def attempt(delay):
-    with Pool(RANKS, ["--patience", "3s"]) as pool:
+    with Pool(RANKS, ["--patience", "3s", *["--trust-disks"] * CONTROL]) as pool:
         pool.run("-n", RANKS, "--checkpoint-every", "4s", pool.compile("ring.c"), STEPS, 96)
         saved = need("a saved checkpoint of every rank", lambda: pool.saved(RANKS), 60)
         time.sleep(0.5)
