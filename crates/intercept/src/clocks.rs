@@ -129,6 +129,18 @@ impl Source {
     }
 }
 
+/// Gives a replay from the start the first machine's monotonic clocks. Its first reading may be an unrecorded one, and they never go back.
+pub(crate) fn after_attach() {
+    for source in &SOURCES[..4] {
+        let (now, mut is_replayed) = (source.real(), true);
+        let first = outcome(Kind::FirstReading as u8, || {
+            is_replayed = false;
+            now.to_le_bytes()
+        });
+        is_replayed.then(|| source.resume(i64::from_le_bytes(first)));
+    }
+}
+
 pub(crate) fn before_snapshot() {
     for source in SOURCES {
         source.with_steady(|steady| steady.now(|| source.real()));

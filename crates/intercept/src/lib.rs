@@ -54,6 +54,7 @@ enum Kind {
     Exec,
     ChildWrites,
     OpenFiles,
+    FirstReading,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

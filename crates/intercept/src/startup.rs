@@ -155,6 +155,7 @@ fn after_attach(world: World) {
     // In a replay, the first run reads ahead no further than this record.
     LUGGAGE.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
     joining::withdraw_offer();
+    clocks::after_attach();
     files::start(world.rank, SETTING.get().cloned(), LUGGAGE.get().cloned().unwrap_or_default());
     wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.

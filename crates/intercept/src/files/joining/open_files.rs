@@ -132,12 +132,15 @@ impl Files {
 
     fn open_files(&self) -> Vec<OpenFile> {
         let scratch = holdfast_rank::scratch_dir();
+        // A wrapper may have entered a folder that only the launcher has.
+        let is_in_scratch = rustix::process::getcwd([]).is_ok_and(|it| it.as_bytes() == scratch.as_os_str().as_bytes());
+        let folder = if is_in_scratch { &self.folder } else { &self.places.launched_in };
         let job_path = |number| {
             let path = path_of(number)?;
             let is_input = borrowed(number).and_then(rustix::fs::fcntl_getfl).ok()? & OFlags::ACCMODE == OFlags::RDONLY;
             // That folder stands in for the job's directory, on a machine that lacks it.
             let path = match path.strip_prefix(scratch.as_os_str().as_bytes()) {
-                Some(rest @ [b'/', ..]) => [&self.places.launched_in, rest].concat(),
+                Some(rest @ [b'/', ..]) => [folder, rest].concat(),
                 _ if installed::is_agents(&path) => return None,
                 _ => self.places.respell(path),
             };
