@@ -66,6 +66,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The solver and the testbed](testbed.md)
 - [The independent check](independent-check.md)
 - [The check of every promise](promise-check.md)
+- [Which process is the rank](joining.md)
 - [What became of the limits that were admitted before](admitted-limits.md)
 
 **What was measured**

@@ -212,6 +212,11 @@ pub(crate) fn install() -> Result<(), String> {
     redirect(&[on_descriptors(), on_names(), on_processes()].concat())
 }
 
+/// For a script's process at the launcher.
+pub(crate) fn install_for_names() {
+    redirect(&on_names()).ok();
+}
+
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
 /// Nor must a signal make a call fail that waits for the supervisor of the seccomp filter.
 pub(crate) fn install_for_writes() {

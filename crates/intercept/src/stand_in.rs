@@ -51,8 +51,15 @@ pub(crate) fn stand_in(late: bool) {
 /// Runs in `MPI_Init`, in a process that was not seen to be the MPI program.
 pub(crate) fn stand_in_late() {
     if std::env::var_os(SOCKET_VARIABLE).is_some() {
-        stand_in(true);
-        eprintln!("holdfast: this rank has already run an MPI program; start each with its own `holdfast run`");
+        if let Some(path) = crate::files::joining::changes::first() {
+            eprintln!(
+                "holdfast: a script's program was not seen to use MPI until MPI_Init. Its rank would run it again, and change \
+                 {path} twice. Start it with `python -m mpi4py`, or put HOLDFAST_ATTACH=load before its command"
+            );
+        } else {
+            stand_in(true);
+            eprintln!("holdfast: this rank has already run an MPI program; start each with its own `holdfast run`");
+        }
         // SAFETY: it has no preconditions.
         unsafe { libc::_exit(1) }
     }

@@ -68,16 +68,16 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
 }
 
 fn join_if_due() {
-    let early = std::env::var_os("HOLDFAST_ATTACH").is_none_or(|when| when != "init");
+    let when = std::env::var_os("HOLDFAST_ATTACH").unwrap_or_default();
     let is_python = python::find();
     let imports_mpi = || is_python && arguments().iter().any(|argument| python::names_mpi4py(argument));
     let links_mpi = loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || loaded::needs_any(&LAYERS);
-    let is_program = || early && (links_mpi || imports_mpi());
+    let is_program = || when == "load" || when != "init" && (links_mpi || imports_mpi());
     if stand_in::prepare() {
         if is_program() {
             stand_in::stand_in(false);
         }
-        return;
+        return joining::changes::watch();
     }
     // The program's children have no ticket. Such a one may be a tool that is linked against MPI and never starts it.
     if holdfast_rank::launched().is_some() {

@@ -31,6 +31,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
     // SAFETY: each arm uses the arguments as the kernel would.
     unsafe {
         match number {
+            _ if files::joining::changes::are_watched() => return files::joining::changes::dispatch(number, arguments),
             _ if files::joining::has_resigned() => return files::joining::dispatch(number, arguments),
             _ if !from_program() || crate::redirect::is_only_retried(number) => {}
             libc::SYS_exit_group => arguments[0] = files::exit_code(first as c_int) as usize,

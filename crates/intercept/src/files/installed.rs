@@ -17,7 +17,7 @@ const SETTINGS: [&[u8]; 3] = [b"/etc/", b"/var/", b"/boot/"];
 /// first were, and with a `false` the others, while they stay loaded.
 static SERVED: Mutex<BTreeMap<Vec<u8>, bool>> = Mutex::new(BTreeMap::new());
 
-static PLACES: LazyLock<Places> = LazyLock::new(|| {
+pub(super) static PLACES: LazyLock<Places> = LazyLock::new(|| {
     let variable = |name| std::env::var_os(name).unwrap_or_default();
     Places::new(variable("HOLDFAST_DIR").as_bytes(), variable("HOLDFAST_LOCAL_PATHS").as_bytes())
 });

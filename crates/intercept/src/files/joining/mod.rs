@@ -3,6 +3,7 @@
 //! The first one joins as it is loaded. Unless it is seen to be the MPI program, it is *provisional* until `MPI_Init`: its place
 //! passes on through any `exec`, at its exit, or to a descendant that proves to be the program. `journal/joining.md` has the reasons.
 
+pub(crate) mod changes;
 mod open_files;
 mod processes;
 pub(crate) mod program;
