@@ -38,6 +38,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The checkpointer](checkpointer.md)
 - [Files, clocks and seeds](files.md)
 - [What is ambiguous is declared](declared.md)
+- [An episode of children ends in a record or a checkpoint](episodes.md)
 - [Mixed machines](mixed-machines.md)
 - [Programs built for Open MPI, and the MPI-5 ABI](other-interfaces.md)
 - [One build for glibc 2.28 and later](installing.md)

@@ -19,7 +19,7 @@ That is known for `posix_spawn` and `popen`, and is read from the frame of Pytho
 The tests are `threads-starts-stop-replay.py` and `threads-children-share-log.py`. The cost is that such a replay stands still once, for 2 s, or for 10 s if some thread is at work or wakes on a timer.
 It was attacked with pools of four threads and 24 or 40 children that write their own files, a common log or pipes, or read files, with the kill at a random point. That found [M630](m630-renumbered-descriptors.md).
 
-**Open.** Tasks that begin with the same command, or with a plain `fork`, and open their files only afterwards (`same-commands-stop-replay.py`, expected to fail). Nothing at such a start shows which task it is for.
+**Third fix.** Such children are now [followed by a checkpoint](episodes.md). Only a loss before that can still meet this case, as a part of M12: tasks that begin with the same command, or with a plain `fork`, and open their files only afterwards (`same-commands-stop-replay.py`). Nothing at such a start shows which task it is for.
 The thread's last call does not either, since that may be of its task before.
 
 **The second fix was attacked** with pools, `asyncio`, `multiprocessing`, OpenMP and Fortran. Two programs that had replayed no longer did ([M710](m710-timed-command.md), [M711](m711-server-beside-threads.md)), and two never had ([M712](m712-logging-threads.md), [M713](m713-teams-commands.md)).

@@ -14,7 +14,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use crate::binding::Binding;
-use crate::child::Dying;
+use crate::child::{Dying, reap_orphans};
 use crate::coordination::Coordination;
 use crate::crowding::Crowding;
 use crate::data_dir::{records_file, set_aside};
@@ -58,6 +58,7 @@ impl RealHost {
     /// What is done about ten times a second.
     pub fn tidy(&mut self) {
         self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
+        reap_orphans();
         self.jobs.values_mut().for_each(Job::tidy);
         self.watch_for_strangers();
         self.binding.follow(self.jobs.values().flat_map(Job::pids).collect(), self.ranks_have_cores());

@@ -11,7 +11,7 @@ use rustix::fs::Mode;
 use rustix::io::Errno;
 use rustix::process::{Resource, Rlimit, WaitId, WaitIdOptions};
 
-use crate::error::{Context, Failure};
+use crate::error::{Context, Error, Failure};
 use crate::inheritance;
 use crate::procfs::{self, PATH_MAX};
 
@@ -182,15 +182,19 @@ impl Landmarks {
     }
 }
 
-/// Whether any process lives that this one has started, and so bars a snapshot.
-pub fn has_descendants() -> bool {
-    // A child that has ended counts too, until the program has collected its status.
+/// A child that has ended counts too, until the program has collected its status.
+pub fn has_children() -> bool {
     let peek = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     rustix::process::waitid(WaitId::All, peek).is_ok()
 }
 
+/// Fails as a snapshot would for a child.
+pub fn refuse_children() -> Result<(), Error> {
+    if has_children() { Err(Failure::Child.into()) } else { Ok(()) }
+}
+
 fn refuse_children_and_timers() -> Result<(), Failure> {
-    if has_descendants() {
+    if has_children() {
         return Err(Failure::Child);
     }
     if procfs::read(c"/proc/self/timers", &mut [0]).is_ok_and(|timers| !timers.is_empty()) {

@@ -26,7 +26,7 @@ mod threads;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
 
-pub use attributes::has_descendants;
+pub use attributes::{has_children, refuse_children};
 pub use holdfast_image_format::addresses::RESERVED;
 pub use holdfast_image_format::kernel::RESTORE_FAILED;
 pub use holdfast_image_format::supervision;

@@ -1,6 +1,7 @@
 //! Output commit by checkpoint: a rank that has done what no replay could repeat is saved before it next publishes anything.
 
 use holdfast_shm::Demands;
+use holdfast_shm::tree::Tree;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -24,8 +25,9 @@ fn demands() -> Option<&'static Demands> {
 #[derive(Default)]
 pub(crate) struct Waits {
     total: f64,
-    /// After a snapshot has failed, no wait begins before this. The pause doubles with each failure in a row.
+    /// No wait begins before this.
     next_at: f64,
+    /// That after a snapshot has failed. It doubles with each failure in a row.
     pause: f64,
 }
 
@@ -53,7 +55,12 @@ pub fn await_demanded_checkpoint() {
 #[cold]
 fn wait_if_affordable() {
     let began = CLOCK.now();
-    if !recording() || !visit().may_wait(began) || holdfast_image::has_descendants() {
+    if !recording() || !visit().may_wait(began) || holdfast_image::has_children() {
+        return;
+    }
+    if Tree::own_orphan().is_some() {
+        // A search takes longer than a send.
+        visit().waits.next_at = began + LOOK_EVERY.as_secs_f64();
         return;
     }
     wait();

@@ -42,13 +42,13 @@ pub use exec::{
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{
-    NAME_CLOCK, entry_point, has_started_threads, marked, open, parent_name, refuse_outputs, replace_stream, request,
-    revived_clock, serve_requests, stack, supervision, thread_name,
+    NAME_CLOCK, entry_point, has_children, has_started_threads, marked, open, parent_name, refuse_outputs,
+    replace_stream, request, revived_clock, serve_requests, stack, supervision, thread_name,
 };
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;
-pub use holdfast_shm::Port;
 pub use holdfast_shm::descriptors::{BEQUEST, STAGED_PATH, TICKET};
+pub use holdfast_shm::{Port, tree};
 pub use hooks::{
     Hooks, OPENED_TOGETHER, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading,
     note_told_alone, set_hooks, told_alone,

@@ -1,6 +1,7 @@
 //! Safe points: where the rank reads its mail, is captured, and wakes up restored.
 
-use holdfast_image::{Capture, Exclusions, RESTORE_FAILED, capture_then, detach_from_files};
+use holdfast_image::{Capture, Error, Exclusions, RESTORE_FAILED, capture_then, detach_from_files};
+use holdfast_shm::tree::Tree;
 use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
@@ -18,6 +19,13 @@ pub fn defer_snapshots(is_deferred: bool) {
     IS_DEFERRED.store(is_deferred, SeqCst);
 }
 
+/// A restored process would have none, and their work would be missing. Children come first, since only one of those can
+/// leave a new orphan.
+fn refuse_descendants() -> Result<(), Error> {
+    holdfast_image::refuse_children()?;
+    Tree::own_orphan().map_or(Ok(()), |orphan| Err(Error::Unsaveable(orphan.as_left_running())))
+}
+
 impl Runtime {
     #[inline]
     pub fn safe_point(&mut self) {
@@ -31,7 +39,10 @@ impl Runtime {
         self.read_mail();
         if self.snapshot_wanted && self.can_snapshot() && self.lull.as_mut().is_none_or(Lull::has_come) {
             (self.snapshot_wanted, self.lull) = (false, None);
-            self.snapshot();
+            match refuse_descendants() {
+                Ok(()) => self.snapshot(),
+                Err(error) => self.give_up_snapshot(error.to_string()),
+            }
         }
     }
 

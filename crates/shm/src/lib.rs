@@ -16,6 +16,7 @@ mod spill;
 mod stash;
 mod supply;
 mod tape;
+pub mod tree;
 
 pub use arena::{Arena, BLOCK, Pressure, SEGMENT_BLOCKS, Spinning};
 pub use berth::{Berth, BerthId};

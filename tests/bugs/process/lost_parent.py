@@ -12,7 +12,8 @@ def undisturbed(folder, case):
 
 
 def disturbed(folder, case, env=None):
-    """The outcome, and stderr."""
+    """The outcome, and stderr. The rank cannot be saved, so its replay goes through all of its children."""
+    env = {"BAR_CHECKPOINTS": "1", **(env or {})}
     (hold := fresh(folder, case) / "hold").touch()
     job = Job(hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", sys.executable, HERE / "starts_children.py", case, env=env)
     job.until("it holds", (job.cwd / "holding").exists)

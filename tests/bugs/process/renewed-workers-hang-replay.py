@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M770. Expected to fail.
+# Bug M770.
 """A replay must end although a pool with `maxtasksperchild` has the time to replace a worker, which at first it had not."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M420. Expected to fail.
+# Bug M420.
 """A replay must go on although two threads start the same command in another order, and open their files only afterwards."""
 import sys
 sys.dont_write_bytecode = True

@@ -378,6 +378,8 @@ def forkserver():
 
 if __name__ == "__main__":
     mpi.MPI_Init(None, None)
+    if "BAR_CHECKPOINTS" in os.environ:
+        assert ctypes.CDLL("librt.so.1").timer_create(0, None, ctypes.byref(ctypes.c_void_p())) == 0
     results = list(globals()[sys.argv[1]]())
     hold()
     print(*results, sep="\n", flush=True)

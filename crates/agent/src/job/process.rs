@@ -5,6 +5,7 @@ use holdfast_protocol::host::Exit;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::pool::Crash;
 use holdfast_protocol::{JobId, Lane, Offset, Rank};
+use holdfast_shm::tree::Tree;
 use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port};
 use mio::Token;
 use rustix::event::{PollFd, PollFlags, poll};
@@ -58,7 +59,8 @@ pub(super) enum State {
         child: Child,
         _pidfd: OwnedFd,
     },
-    Exited,
+    /// It may have left processes running in its tree.
+    Exited(Option<Tree>),
     Crashed,
 }
 
@@ -210,6 +212,10 @@ impl Process {
         self.last_words.drain(..self.last_words.len().saturating_sub(LAST_WORDS));
     }
 
+    pub fn tree(&self) -> Option<Tree> {
+        if let State::Alive { child, .. } = &self.state { Some(child.tree) } else { None }
+    }
+
     pub fn has_ended(&self) -> bool {
         matches!(&self.state, State::Alive { child, .. } if child.has_exited().is_some())
     }
@@ -223,10 +229,12 @@ impl Process {
             // The job may be paused.
             signal_group(child, Signal::CONT);
             services.left_groups.borrow_mut().push((job, child.pid));
-        } else {
-            signal_group(child, Signal::KILL);
+            return Some((child.try_wait().ok()??, child.id()));
         }
-        Some((child.try_wait().ok()??, child.id()))
+        let mut dying = Dying::kill(child.clone());
+        let status = dying.try_wait()?;
+        services.dying.borrow_mut().push(dying);
+        Some((status, child.id()))
     }
 
     /// Returns the heads of its own tapes.

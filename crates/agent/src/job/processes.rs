@@ -20,7 +20,7 @@ use std::time::Instant;
 use super::Job;
 use super::process::{Channel, Process, ProcessToken, State};
 use super::tapes::made;
-use crate::child::{Child, Dying};
+use crate::child::{Child, Dying, orphan_in};
 use crate::idleness::{idle_time, user_time};
 use crate::log::Log;
 use crate::runnable::Runnable;
@@ -85,7 +85,7 @@ impl Job {
         let (image, logs) = self.fetches.remove(&rank).map(|fetch| fetch.into_parts()).unwrap_or_default();
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
-            state: if start.manifest.exited { State::Exited } else { State::Spawning(serial) },
+            state: if start.manifest.exited { State::Exited(None) } else { State::Spawning(serial) },
             serial,
             berth: self.take_berth(&arena, start.replays)?,
             mail: Channel::new(&arena),
@@ -216,7 +216,7 @@ impl Job {
                 self.report_crash(rank, Crash { is_from_outside: crash.is_from_outside || is_shutting_down, ..crash });
             }
             Ok(exit) => {
-                process.state = State::Exited;
+                process.state = State::Exited(process.tree());
                 // A replay may print more or less on stderr, and must still end with the same record.
                 let end =
                     |lane| Some((lane, ends.iter().find(|(stream, _)| *stream == Stream::to_launcher(rank, lane))?.1));
@@ -277,7 +277,13 @@ impl Processes for Job {
         process.image = None;
         self.left_images.clear();
         process.post(arena, &Mail::Snapshot);
-        if matches!(process.state, State::Exited) {
+        // Once its exit was saved, nothing would notice that a loss had cut such work off.
+        if let State::Exited(Some(tree)) = process.state
+            && let Some(orphan) = orphan_in(tree)
+        {
+            let reason = format!("{} cannot be saved in a checkpoint", orphan.as_left_running());
+            self.reports.push_back(Report::CannotSnapshot(rank, reason));
+        } else if matches!(process.state, State::Exited(_)) {
             let journal = process.journal_end;
             let incoming = self.inboxes.keys().filter(|stream| stream.to == rank);
             let received = incoming.map(|stream| (*stream, self.read_by_receiver(*stream))).collect();
@@ -302,7 +308,7 @@ impl Processes for Job {
     }
 
     fn has_replayed(&self, rank: Rank) -> bool {
-        let running = self.processes.get(&rank).filter(|process| !matches!(process.state, State::Exited));
+        let running = self.processes.get(&rank).filter(|process| !matches!(process.state, State::Exited(_)));
         running.is_none_or(|process| !made(&self.arena).berth(process.berth).is_replaying.load(SeqCst))
     }
 

@@ -266,7 +266,7 @@ impl Job {
 
     pub(super) fn measure_space(&self) -> Space {
         let (usage, arena) = (self.services.depot.usage(), self.arena.as_ref());
-        let running = self.processes.iter().filter(|(_, process)| !matches!(process.state, State::Exited));
+        let running = self.processes.iter().filter(|(_, process)| !matches!(process.state, State::Exited(_)));
         let computing = running.filter(|(_, it)| it.waited_at.elapsed() > Duration::from_millis(COMPUTING_AFTER));
         let computing: BTreeSet<Rank> = computing.map(|(rank, _)| *rank).collect();
         Space {

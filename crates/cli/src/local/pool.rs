@@ -14,6 +14,7 @@ use anyhow::{Context, Result, bail, ensure};
 use holdfast_coordinators::{Backend, EmbeddedStore, Event, Ledger, Seat};
 use holdfast_protocol::Annals;
 use holdfast_protocol::pool::{Decree, Job, Members, Pool, SEATS};
+use holdfast_shm::tree;
 use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
@@ -195,9 +196,15 @@ impl LocalPool {
         let daemons = Vec::from_iter(waiters.flat_map(groups_of_children));
         self.spared = groups_of_children(process::getpid());
         self.spared.retain(|leader| code == 0 && is_alive(*leader));
-        self.spared.extend(daemons);
+        // What ranks leave running becomes their agents'.
+        let orphans = self.agents.values().flat_map(|(agent, _)| tree::orphans_of(agent.id() as i32));
+        let orphans = Vec::from_iter(orphans.filter_map(tree::Process::read).filter(|it| it.tree().is_some()));
+        let leaders = orphans.iter().filter(|it| code == 0 && it.group == it.id).filter_map(|it| Pid::from_raw(it.id));
+        self.spared.extend(daemons.into_iter().chain(leaders));
         if [128 + libc::SIGINT, 128 + libc::SIGTERM].contains(&code) {
-            let groups = groups_with_own_children().into_iter().filter(|group| !self.inherited.contains(group));
+            let groups =
+                groups_with_own_children().into_iter().chain(orphans.iter().filter_map(|it| Pid::from_raw(it.group)));
+            let groups = groups.filter(|group| !self.inherited.contains(group));
             let is_left = |group: &Pid| *group != process::getpgrp() && process::test_kill_process(*group).is_err();
             end_groups(&Vec::from_iter(groups.filter(is_left)));
         }

@@ -14,7 +14,7 @@ use rustix::net::{self, RecvFlags, SendFlags};
 
 use super::making::Maker;
 use super::supervisor::{NOTIFICATION, socket_pair};
-use crate::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK};
+use crate::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK, GUARD_MARK_BITS};
 
 /// How often it looks whether a guard still has a process.
 const LOOK: Duration = Duration::from_millis(100);
@@ -26,7 +26,7 @@ pub(super) fn mark_of(process: u32) -> Option<u64> {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: the kernel writes one limit.
     (unsafe { libc::prlimit(process as i32, GUARD_MARK, std::ptr::null(), &raw mut limit) } == 0)
-        .then_some(limit.rlim_max)
+        .then_some(limit.rlim_max & GUARD_MARK_BITS)
 }
 
 struct Guard {

@@ -14,6 +14,8 @@ pub const START: u32 = JOIN + 2;
 
 /// A limit that the kernel ignores, and that all of a child's descendants inherit. Its hard value names their guard.
 pub const GUARD_MARK: libc::__rlimit_resource_t = libc::RLIMIT_LOCKS;
+/// The bits of it that do. The others name the rank's process tree.
+pub const GUARD_MARK_BITS: u64 = (1 << 22) - 1;
 
 /// The call goes on.
 pub const ALLOW: u8 = 0;

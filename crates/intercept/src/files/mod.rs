@@ -412,6 +412,7 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
     if let Some(mut files) = enter() {
         files.report(notice());
         files.client.settle_all();
+        holdfast_rank::demand_checkpoint();
     }
 }
 

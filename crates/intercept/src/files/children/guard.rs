@@ -114,7 +114,7 @@ pub(super) fn submit(socket: RawFd, monitor: pid_t) {
 
 /// Returns the socket on which the supervisor passes the calls on.
 fn join_supervisor(monitor: pid_t) -> Result<usize> {
-    let mark = [monitor as u64; 2];
+    let mark = [holdfast_rank::tree::Tree::own_limit_with(monitor); 2];
     // SAFETY: the kernel only reads the limit.
     unsafe { kernel::call(libc::SYS_setrlimit, [GUARD_MARK as usize, mark.as_ptr() as usize, 0, 0, 0, 0]) }?;
     crate::supervisor::request(JOIN, 0)

@@ -1,7 +1,8 @@
 //! The program's child processes. They run on the rank's machine, and a replay must not repeat their effects.
 //!
-//! All that the rank learns from its children, from the start of one until it has none left, is a [`Transcript`]. A replay that
-//! finds that in the determinant log reads it, and runs no child. Any other child that has run before runs under a [`guard::Guard`].
+//! An *episode* lasts from a child's start until the rank's tree has no other process, and it ends in a record or a checkpoint.
+//! The record is a [`Transcript`] of all that the rank has learnt from its children: a replay reads that, and runs no child.
+//! Without one the rank is saved before it next publishes anything. If it is lost sooner, the child runs again under a [`guard::Guard`].
 
 mod backlog;
 mod collection;
@@ -20,6 +21,8 @@ mod unwatched;
 mod updates;
 mod writes;
 
+pub(super) use holdfast_rank::has_children as has_real_children;
+use holdfast_rank::tree::Tree;
 use libc::{c_int, c_long, pid_t};
 use rustix::io::{Errno, Result};
 use std::collections::BTreeSet;
@@ -124,11 +127,6 @@ pub(super) fn note_renamed(from: &[u8], to: &[u8]) {
     });
 }
 
-pub(super) fn has_real_children() -> bool {
-    use rustix::process::{WaitId, WaitIdOptions as Options, waitid};
-    waitid(WaitId::All, Options::EXITED | Options::NOHANG | Options::NOWAIT).is_ok()
-}
-
 /// Whether a child runs that another thread without MPI has started, as a pool's threads do. The others' may never end.
 pub(super) fn is_task_running() -> bool {
     use rustix::process::{Pid, WaitId, WaitIdOptions as Options, waitid};
@@ -177,6 +175,7 @@ pub(crate) fn start(
     command: impl FnOnce() -> Vec<u8>,
     real: impl FnOnce() -> Result<usize>,
 ) -> Result<usize> {
+    super::before_publishing();
     before_process();
     // While the files are entered, a child that still shares this process's memory leaves its calls to the kernel.
     let Some(mut files) = enter_for_start(command) else { return real() };
@@ -270,12 +269,13 @@ impl Children {
                 || child.monitor.as_mut().is_some_and(|it| !it.is_spent())
         });
         self.pipes = inventory.pipes_to_children(&self.pipes);
-        self.transcript.take_if(|_| !has_others);
+        self.transcript.take_if(|_| !has_others).iter_mut().for_each(Transcript::give_up);
         let transcript = match past {
             Some(past) => self.transcript.insert(Transcript::read(&past)),
             None => self.transcript.get_or_insert_with(|| Transcript::begin(key + TRANSCRIPT, !has_others)),
         };
         if !is_plain
+            || !transcript.is_whole()
             || inventory.has_other_channels
             || !holdfast_rank::recording()
             || transcript.thread != this_thread()
@@ -415,6 +415,9 @@ fn end_transcript_if_last() {
         note_other_channel();
     }
     crate::supervisor::has_seen_other_channel().then(note_other_channel);
+    if IS_TRANSCRIBING.load(Relaxed) && Tree::own_orphan().is_some() {
+        note_other_channel();
+    }
     // The program may read the rest later, when there is no transcript.
     if IS_TRANSCRIBING.load(Relaxed) {
         let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;
@@ -434,7 +437,7 @@ fn end_transcript_if_last() {
 fn note_end() {
     if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !has_real_children() {
         let ended = with_children(|children| take(&mut children.unended));
-        if !starts::have_left_processes() {
+        if Tree::own_orphan().is_none() {
             ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &[]));
         }
     }

@@ -1,10 +1,11 @@
 //! What the determinant log has of each start of a child, and what a replay may conclude from that.
 
 use holdfast_files::wire::{frame, script};
+use holdfast_rank::tree::{Process, Tree, processes};
 use holdfast_rank::{earlier_record, leave_record};
-use rustix::fs::{Dir, FileType, Mode, OFlags};
+use rustix::fs::FileType;
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, getpgrp, getpid, kill_process, test_kill_process_group};
+use rustix::process::{Pid, Signal, getpid, kill_process, test_kill_process_group};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -22,8 +23,8 @@ const WENT_ON: u64 = 1;
 pub(super) const TRANSCRIPT: u64 = 2;
 pub(super) const ENDED: u64 = 3;
 
-/// The time, and the rank's process group with the kernel and namespace that give its id a meaning.
-type Start = (u64, i32, (Vec<u8>, u64));
+/// The time, and the rank's tree with the kernel and namespace that give its ids a meaning.
+type Start = (u64, Option<Tree>, (Vec<u8>, u64));
 
 /// The key of the last start, until the next request to the launcher.
 static LAST_START: AtomicU64 = AtomicU64::new(0);
@@ -48,7 +49,7 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     let namespace = holdfast_rank::marked::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
     let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id(), namespace));
     if first.is_none() {
-        leave_record(key, &frame(&(now, getpgrp().as_raw_pid(), &here)));
+        leave_record(key, &frame(&(now, Tree::own(), &here)));
     }
     if !super::has_real_children() || LAST_START.swap(0, Relaxed) == 0 {
         note_going_on();
@@ -59,7 +60,9 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     // Other threads may start theirs in another order.
     let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
     let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;
-    let is_gone = |(time, group, there): &Start| *there == here && !here.0.is_empty() && have_ended(*group, *time);
+    let is_gone = |(time, tree, there): &Start| {
+        *there == here && !here.0.is_empty() && tree.is_some_and(|tree| have_ended(tree, *time))
+    };
     let is_alone = is_last_act && first.as_ref().is_some_and(is_gone);
     LAST_START.store(key, Relaxed);
     // The guard tells by files' times what the child has changed.
@@ -73,50 +76,21 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     (first_start.map(|time| Guard::new(files, time, standing, ended.is_some() && !is_unsure)), transcript)
 }
 
-struct Process {
-    status: String,
-    is_zombie: bool,
-    id: i32,
-    parent: i32,
-    group: i32,
-}
-
-/// Not by `opendir`, since the program's heap must not depend on timing.
-fn processes() -> impl Iterator<Item = Process> {
-    let open = |path: &str| holdfast_rank::open(path, OFlags::CLOEXEC, Mode::empty());
-    open("/proc").and_then(Dir::new).into_iter().flatten().flatten().filter_map(move |entry| {
-        let (id, mut bytes) = (entry.file_name().to_str().ok()?.parse().ok()?, [0; 256]);
-        let length = rustix::io::read(open(&format!("/proc/{id}/stat")).ok()?, &mut bytes).ok()?;
-        let status = String::from_utf8_lossy(&bytes[..length]).into_owned();
-        let mut fields = status.rsplit(')').next()?.split_whitespace();
-        let (is_zombie, parent, group) =
-            (fields.next()? == "Z", fields.next()?.parse().ok()?, fields.next()?.parse().ok()?);
-        Some(Process { status, is_zombie, id, parent, group })
-    })
-}
-
-/// Whether a rank's children, which have all ended, may have left something running in its group.
-pub(super) fn have_left_processes() -> bool {
-    let (rank, group) = (getpid().as_raw_pid(), getpgrp().as_raw_pid());
-    let living = Vec::from_iter(processes().filter(|it| it.group == group && !it.is_zombie));
-    // The rank's own are monitors.
-    living.is_empty() || living.iter().any(|it| it.id != rank && it.parent != rank)
-}
-
-/// Whether anything besides these `monitors` lives in the rank's group.
+/// Whether anything besides the rank and these `monitors` lives in its tree.
 pub(super) fn has_left_running(monitors: &[i32]) -> bool {
-    let (files, rank) = (enter_out_of_turn(), getpid().as_raw_pid());
-    files.is_some()
-        && processes().any(|it| it.group == rank && it.id != rank && !it.is_zombie && !monitors.contains(&it.id))
+    let rank = getpid().as_raw_pid();
+    processes().any(|it| it.parent == rank && !it.is_zombie && !monitors.contains(&it.id))
+        || Tree::own_orphan().is_some()
 }
 
-/// Kills all else in the rank's group, which the agent does only before `MPI_Finalize`. One of the `monitors` might have the heap's lock.
+/// Kills all else in the tree of which the rank is the root, which the agent does only before `MPI_Finalize`. One of the `monitors` might have the heap's lock.
 pub(super) fn kill_left_running(monitors: &[i32]) {
     let Some(_files) = enter_out_of_turn() else { return };
     let (rank, mut seen) = (getpid().as_raw_pid(), BTreeSet::from_iter(monitors.iter().copied()));
+    let Some(tree) = Tree::own().filter(|tree| tree.root() == rank) else { return };
     // Any of them may have started another meanwhile.
     loop {
-        let new = Vec::from_iter(processes().filter(|it| it.group == rank && it.id != rank && seen.insert(it.id)));
+        let new = Vec::from_iter(processes().filter(|it| tree.has_living(it) && it.id != rank && seen.insert(it.id)));
         if new.is_empty() {
             return;
         }
@@ -139,10 +113,11 @@ pub(super) fn has_printing_child(monitors: &[i32]) -> bool {
     children.any(|child| pipes(child.id).any(|pipe| pipes(rank).any(|own| own == pipe)))
 }
 
-/// Whether only zombies are left of the first run's process group, and of the monitors of any later runs. That may take a moment.
-fn have_ended(group: i32, first_start: u64) -> bool {
-    let monitor = format!("({}) ", monitor_name(first_start));
-    let is_zombie = |it: Process| (it.group == group || it.status.contains(&monitor)).then_some(it.is_zombie);
+/// Whether only zombies are left of the first run's tree, and of the monitors of any later runs. That may take a moment.
+fn have_ended(tree: Tree, first_start: u64) -> bool {
+    let (monitor, group) = (monitor_name(first_start), tree.root());
+    let is_zombie =
+        |it: Process| (it.group == group || it.name == monitor || tree.has_living(&it)).then_some(it.is_zombie);
     (0..100).any(|_| {
         std::thread::sleep(Duration::from_millis(50));
         let found = Vec::from_iter(processes().filter_map(is_zombie));

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use crate::files::this_thread;
 
-/// All replicas keep it in memory. Children that say more than this run again.
+/// All replicas keep it in memory. Children that say more than this are followed by a checkpoint.
 pub(super) const BYTES_MAX: usize = 1 << 20;
 
 /// A call's result, and the bytes that it gave.
@@ -54,9 +54,13 @@ impl Transcript {
         matches!(self.state, State::Reading(_)) && self.thread == this_thread()
     }
 
+    /// Only a checkpoint can now keep the children from running again.
     pub fn give_up(&mut self) {
         if matches!(self.state, State::Writing { .. }) {
             self.state = State::GivenUp;
+        }
+        if !self.is_whole() {
+            holdfast_rank::demand_checkpoint();
         }
     }
 
