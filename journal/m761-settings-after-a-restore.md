@@ -9,9 +9,13 @@ Its `umask`, name, floating-point modes and flags, signal stack, mask and pendin
 
 **Cost.** Two system calls at a snapshot, and one more for the limit.
 
-**Left to the machine.** Priority, scheduling policy, the real binding to cores, timer slack, hard limits, and limits on time, processes and queues. The agent changes a rank's priority itself,
-and a saved priority or hard limit that is below the new machine's could never be raised again.
-So that part is open, and `tests/bugs/process/priority-lost-in-restore.py` is expected to fail.
+**Second fix.** The nice value, the scheduling policy and the hard limits were at first left to the machine, since an unprivileged process can never get back what its new machine has lowered.
+Now the image has each thread's nice value and policy, and every limit but that on file locks, which [marks the rank's tree](episodes.md). A restore sets them as far as the machine allows, and never a lower nice value than its agent gives ranks.
+Where the kernel then has another value, libc's calls answer with the program's own, and allow what that would (`image/src/limits.rs`, `image/src/threads/scheduling.rs`). The limit on processes is only answered so, since it counts all of the user's.
+Before a move the agent may lend a rank a lower nice value, just when the snapshot is taken, so it leaves the rank's own in shared memory.
+The tests are `priority-lost-in-restore.py` and `settings-lost-in-move.py` in `tests/bugs/process`.
+
+**Left to the machine.** The real binding to cores, and timer slack. `/proc`, children, and a thread that asks about another see what the kernel has granted.
 
 **Attacked.** After two restores a subreaper collected its orphan, and used `popen` and `system`, as under stock MPICH, and its checkpoints went on. No other rank became one.
-A rank that moved to a machine with a hard limit of 4 KiB on locked memory was restored, and got that limit.
+A rank that moved to a machine with a hard limit of 4 KiB on locked memory was restored.

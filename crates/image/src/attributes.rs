@@ -9,22 +9,11 @@ use std::sync::OnceLock;
 use holdfast_image_format::syscall;
 use rustix::fs::Mode;
 use rustix::io::Errno;
-use rustix::process::{Resource, Rlimit, WaitId, WaitIdOptions};
+use rustix::process::{WaitId, WaitIdOptions};
 
 use crate::error::{Context, Error, Failure};
-use crate::inheritance;
 use crate::procfs::{self, PATH_MAX};
-
-/// The limits that change what a program can do. Those on time and on processes are the new machine's to set.
-const LIMITS: [Resource; 7] = [
-    Resource::Stack,
-    Resource::Nofile,
-    Resource::Core,
-    Resource::Fsize,
-    Resource::Data,
-    Resource::As,
-    Resource::Memlock,
-];
+use crate::{inheritance, limits};
 
 /// The kernel's `struct sigaction`.
 #[repr(C)]
@@ -72,7 +61,7 @@ pub struct Attributes {
     actions: [Action; 64],
     /// `struct itimerval` for each of the three interval timers.
     timers: [[u64; 4]; 3],
-    limits: [Option<u64>; LIMITS.len()],
+    limits: limits::Saved,
     umask: Mode,
     is_subreaper: bool,
     refuses_huge_pages: bool,
@@ -98,7 +87,7 @@ impl Attributes {
                 let _ = unsafe { syscall!(libc::SYS_getitimer, which, timer.as_mut_ptr()) };
                 timer
             }),
-            limits: LIMITS.map(|resource| rustix::process::getrlimit(resource).current),
+            limits: limits::Saved::save(),
             umask,
             is_subreaper: rustix::process::child_subreaper().is_ok_and(|it| it.is_some()),
             refuses_huge_pages: rustix::thread::transparent_huge_pages_are_disabled().unwrap_or(false),
@@ -125,11 +114,7 @@ impl Attributes {
         if self.refuses_huge_pages {
             rustix::thread::disable_transparent_huge_pages(true).ok();
         }
-        for (resource, wanted) in LIMITS.into_iter().zip(self.limits) {
-            let maximum = rustix::process::getrlimit(resource).maximum;
-            let current = [wanted, maximum].into_iter().flatten().min();
-            rustix::process::setrlimit(resource, Rlimit { current, maximum }).to("set a resource limit")?;
-        }
+        self.limits.restore().to("set a resource limit")?;
         for (action, signal) in self.actions.iter().zip(1..) {
             // SAFETY: it was this signal's action, and its code is mapped again.
             unsafe { action.set(signal) };

@@ -14,6 +14,7 @@ mod detach;
 mod draft;
 mod error;
 mod inheritance;
+pub mod limits;
 mod maps;
 pub mod marked;
 mod memory;
@@ -42,6 +43,7 @@ pub use crate::inheritance::replace_stream;
 use crate::scratch::Scratch;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
 pub use crate::threads::requests::{request, serve_requests};
+pub use crate::threads::scheduling;
 pub use crate::threads::{NAME_CLOCK, revived_clock};
 use crate::threads::{Standstill, Woke};
 

@@ -1,7 +1,7 @@
 //! The process's id and its machine's name: recorded when first asked for, and the same for ever after.
 
 use holdfast_rank::{outcome, recording};
-use libc::{c_int, c_uint, pid_t, utsname};
+use libc::{c_int, pid_t, utsname};
 use std::sync::OnceLock;
 
 use crate::kernel::{self, Plain, interpose};
@@ -51,10 +51,6 @@ pub(crate) fn pid() -> pid_t {
 /// The kernel's name for the process that the program calls `pid`.
 pub(crate) fn to_kernel(pid: pid_t) -> pid_t {
     if PID.get() == Some(&pid) && from_program() { real_pid() } else { pid }
-}
-
-fn if_process(kind: c_uint, id: pid_t) -> pid_t {
-    if kind == libc::PRIO_PROCESS { to_kernel(id) } else { id }
 }
 
 /// Tells the agent of a signal that the program sends to itself or its group, by the kernel's name for that. One that is
@@ -119,22 +115,6 @@ interpose! {
         into.write(libc::CLOCK_PROCESS_CPUTIME_ID);
         0
     };
-
-    fn getpriority(kind: c_uint, id: pid_t) -> c_int = |real| real(kind, if_process(kind, id));
-
-    fn setpriority(kind: c_uint, id: pid_t, nice: c_int) -> c_int = |real| real(kind, if_process(kind, id), nice);
-
-    fn prlimit(pid: pid_t, kind: c_uint, new: usize, old: usize) -> c_int = |real| real(to_kernel(pid), kind, new, old);
-
-    fn prlimit64(pid: pid_t, kind: c_uint, new: usize, old: usize) -> c_int = |real| real(to_kernel(pid), kind, new, old);
-
-    fn sched_getscheduler(pid: pid_t) -> c_int = |real| real(to_kernel(pid));
-
-    fn sched_setscheduler(pid: pid_t, policy: c_int, new: usize) -> c_int = |real| real(to_kernel(pid), policy, new);
-
-    fn sched_getparam(pid: pid_t, into: usize) -> c_int = |real| real(to_kernel(pid), into);
-
-    fn sched_setparam(pid: pid_t, new: usize) -> c_int = |real| real(to_kernel(pid), new);
 }
 
 /// Another signal may end the wait for the supervisor, before this one is sent.

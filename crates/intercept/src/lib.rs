@@ -24,6 +24,7 @@ mod python_time;
 mod random;
 mod redirect;
 mod script_tools;
+mod settings;
 mod singles;
 mod staged;
 mod stand_in;

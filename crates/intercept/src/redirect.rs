@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use crate::files;
 use crate::kernel::{Arguments, returned};
+use crate::settings::NICENESS_BASE;
 use crate::system_calls::dispatch;
 
 const PAGE: usize = 4096;
@@ -180,6 +181,15 @@ fn on_processes() -> Table {
         (&[c"getpgid"], same!(SYS_getpgid)),
         (&[c"getsid"], same!(SYS_getsid)),
         (&[c"sched_setaffinity"], same!(SYS_sched_setaffinity)),
+        (&[c"sched_getscheduler"], same!(SYS_sched_getscheduler)),
+        (&[c"sched_setscheduler"], same!(SYS_sched_setscheduler)),
+        (&[c"sched_getparam"], same!(SYS_sched_getparam)),
+        (&[c"sched_setparam"], same!(SYS_sched_setparam)),
+        (&[c"getpriority"], replacement!(|kind, id| call(SYS_getpriority, [kind, id]).map(|it| NICENESS_BASE.wrapping_sub(it)))),
+        (&[c"setpriority"], same!(SYS_setpriority)),
+        (&[c"getrlimit"], replacement!(|resource, old| call(SYS_prlimit64, [0, resource, 0, old]))),
+        (&[c"setrlimit"], replacement!(|resource, new| call(SYS_prlimit64, [0, resource, new]))),
+        (&[c"prlimit"], same!(SYS_prlimit64)),
         // The child of a real vfork would change this process's table of files.
         (&[c"vfork"], replacement!(|_| crate::children::fork_for(files::children::Way::Vfork))),
         (&[c"execve"], same!(SYS_execve)),

@@ -57,6 +57,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                 hardware::forget_cores();
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
             }
+            _ if crate::settings::is_concerned(number) => return crate::settings::carry_out(number, arguments),
             libc::SYS_uname => {
                 (first as *mut libc::utsname).write(identity::host());
                 return Ok(0);

@@ -2,11 +2,10 @@
 
 use holdfast_shm::Demands;
 use holdfast_shm::tree::Tree;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use crate::link::{CLOCK, DEMANDS};
-use crate::runtime::{Runtime, recording, under_agent, visit};
+use crate::link::CLOCK;
+use crate::runtime::{Runtime, berth, recording, visit};
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// Looks are counted and not timed, so that a pause of the job ends no wait.
@@ -17,8 +16,7 @@ const SHORTEST_RUN: f64 = 60.0;
 
 #[inline]
 fn demands() -> Option<&'static Demands> {
-    // SAFETY: a process that has attached never unmaps its arena.
-    under_agent().then(|| unsafe { DEMANDS.load(Relaxed).as_ref() }).flatten()
+    berth().map(|berth| &berth.demands)
 }
 
 /// What the waits have cost. All are seconds, by the job's clock.

@@ -42,8 +42,8 @@ pub use exec::{
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{
-    NAME_CLOCK, entry_point, has_children, has_started_threads, marked, open, parent_name, refuse_outputs,
-    replace_stream, request, revived_clock, serve_requests, stack, supervision, thread_name,
+    NAME_CLOCK, entry_point, has_children, has_started_threads, limits, marked, open, parent_name, refuse_outputs,
+    replace_stream, request, revived_clock, scheduling, serve_requests, stack, supervision, thread_name,
 };
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::envelope::Envelope;

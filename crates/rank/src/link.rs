@@ -1,6 +1,6 @@
 //! The process's connection to its agent. It is all that a restore replaces.
 
-use holdfast_shm::{Arena, Attention, Bequest, Berth, Cursor, Demands, Note, Spinning, Ticket, descriptors};
+use holdfast_shm::{Arena, Attention, Bequest, Berth, Cursor, Note, Spinning, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering::*};
@@ -10,8 +10,8 @@ use crate::installed::{Opened, find_difference};
 /// Whether the send in progress is unhurried, and whether one has been since the last [`crate::hurry`].
 pub(crate) static UNHURRIED: AtomicBool = AtomicBool::new(false);
 pub(crate) static LEFT_WORD: AtomicBool = AtomicBool::new(false);
-/// Those in the process's berth. They are reached without entering the runtime, which a signal handler could not.
-pub(crate) static DEMANDS: AtomicPtr<Demands> = AtomicPtr::new(std::ptr::null_mut());
+/// The process's berth, for what must not enter the runtime, such as a signal handler.
+pub(crate) static BERTH: AtomicPtr<Berth> = AtomicPtr::new(std::ptr::null_mut());
 
 pub(crate) struct Link {
     pub arena: Arena,
@@ -57,7 +57,7 @@ impl Link {
         // Under a wrapper script this process is not the agent's child, and would outlive a killed agent.
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
-        DEMANDS.store(std::ptr::from_ref(&link.berth().demands).cast_mut(), Relaxed);
+        BERTH.store(std::ptr::from_ref(link.berth()).cast_mut(), Relaxed);
         if is_new && let Some(reason) = find_difference(&link.arena, &link.ticket, opened) {
             link.note(&Note::CannotRun(reason));
             crate::runtime::exit(holdfast_image::RESTORE_FAILED);

@@ -178,6 +178,7 @@ fn join() -> World {
         exec::close_bequest();
     }
     unnumbered::prepare();
+    holdfast_image::scheduling::OWN_NICENESS.set(|| berth()?.own_niceness()).ok();
     runtime.notice_end_of_replay();
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
     unsafe {
@@ -193,6 +194,12 @@ fn join() -> World {
 #[inline]
 pub fn under_agent() -> bool {
     SHARED.attached.load(Acquire)
+}
+
+#[inline]
+pub(crate) fn berth() -> Option<&'static holdfast_shm::Berth> {
+    // SAFETY: a process that has attached never unmaps its arena.
+    under_agent().then(|| unsafe { crate::link::BERTH.load(Relaxed).as_ref() }).flatten()
 }
 
 /// On whose behalf the calling thread runs.

@@ -2,7 +2,7 @@
 
 use rustix::thread::futex;
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::time::Duration;
 
 use crate::arena::{Arena, Line};
@@ -43,12 +43,15 @@ pub struct Berth {
     pub is_replaying: AtomicBool,
     /// It must serve no message out of turn, until the agent finds that no rank of the job replays.
     pub keeps_to_turn: AtomicBool,
+    /// Its own nice value while the agent lets it run ahead, and otherwise [`Berth::NO_NICENESS`].
+    own_niceness: AtomicI32,
     /// For a checkpoint of it.
     pub demands: Demands,
 }
 
 impl Berth {
     const ANY: u32 = u32::MAX;
+    const NO_NICENESS: i32 = i32::MIN;
 
     /// Readies it for a new process.
     pub fn reset(&self, replays: bool) {
@@ -57,8 +60,19 @@ impl Berth {
         self.waits.reset();
         self.is_polling.store(false, SeqCst);
         self.demands.reset();
+        self.set_own_niceness(None);
         self.is_replaying.store(replays, SeqCst);
         self.keeps_to_turn.store(replays, SeqCst);
+    }
+
+    /// The rank's own nice value, while the agent lets it run ahead with another.
+    pub fn own_niceness(&self) -> Option<i32> {
+        Some(self.own_niceness.load(SeqCst)).filter(|it| *it != Berth::NO_NICENESS)
+    }
+
+    /// Says that.
+    pub fn set_own_niceness(&self, niceness: Option<i32>) {
+        self.own_niceness.store(niceness.unwrap_or(Berth::NO_NICENESS), SeqCst);
     }
 
     /// Says where the rank spins until there is more to read, or that it has stopped.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M822. Expected to fail.
+# Bug M822.
 """With `SIGPIPE` ignored, `pclose` must give -1 if the command has ended before the stream's last bytes, as glibc's does."""
 import sys
 sys.dont_write_bytecode = True

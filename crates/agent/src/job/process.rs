@@ -145,16 +145,21 @@ impl Process {
     }
 
     /// Gives it a worker thread's precedence over the other ranks. False if that is not allowed.
-    pub fn run_ahead(&mut self) -> bool {
+    pub fn run_ahead(&mut self, arena: &Arena) -> bool {
         let Some(pid) = self.running_as().and_then(|pid| Pid::from_raw(pid as i32)) else { return false };
         self.usual_niceness = self.usual_niceness.or(getpriority_process(Some(pid)).ok());
-        self.usual_niceness.is_some_and(|usual| setpriority_process(Some(pid), usual - PRECEDENCE).is_ok())
+        arena.berth(self.berth).set_own_niceness(self.usual_niceness);
+        let is_ahead =
+            self.usual_niceness.is_some_and(|usual| setpriority_process(Some(pid), usual - PRECEDENCE).is_ok());
+        (!is_ahead).then(|| self.fall_back(arena));
+        is_ahead
     }
 
-    pub fn fall_back(&mut self) {
+    pub fn fall_back(&mut self, arena: &Arena) {
         let pid = self.usual_niceness.and_then(|_| Pid::from_raw(self.running_as()? as i32));
         if let Some((pid, niceness)) = pid.zip(self.usual_niceness.take()) {
             let _ = setpriority_process(Some(pid), niceness);
+            arena.berth(self.berth).set_own_niceness(None);
         }
     }
 

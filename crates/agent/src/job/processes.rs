@@ -296,14 +296,14 @@ impl Processes for Job {
     fn seek_lull(&mut self, rank: Rank) {
         let shares_a_core = self.processes.len() > self.services.cores as usize;
         let Some(process) = self.processes.get_mut(&rank).filter(|_| shares_a_core) else { return };
-        if process.run_ahead() {
+        if process.run_ahead(made(&self.arena)) {
             process.post(made(&self.arena), &Mail::SeekLull);
         }
     }
 
     fn carry_on(&mut self, rank: Rank) {
         let Some(process) = self.processes.get_mut(&rank) else { return };
-        process.fall_back();
+        process.fall_back(made(&self.arena));
         process.post(made(&self.arena), &Mail::CarryOn);
     }
 

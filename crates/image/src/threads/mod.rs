@@ -11,6 +11,7 @@ pub mod names;
 mod own_state;
 mod pending;
 pub mod requests;
+pub mod scheduling;
 mod tids;
 
 pub(crate) use tids::rename_robust_mutexes;

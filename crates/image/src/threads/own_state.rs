@@ -2,7 +2,7 @@
 
 use holdfast_image_format::syscall;
 
-use super::tids;
+use super::{scheduling, tids};
 use crate::context::thread_pointer;
 use crate::error::{Context, Failure};
 
@@ -13,6 +13,8 @@ pub struct OwnState {
     robust_list: u64,
     robust_list_length: u64,
     alternate_stack: libc::stack_t,
+    niceness: i32,
+    policy: scheduling::Policy,
 }
 
 impl OwnState {
@@ -25,7 +27,7 @@ impl OwnState {
             let _ =
                 syscall!(libc::SYS_get_robust_list, 0, &raw mut state.robust_list, &raw mut state.robust_list_length);
             let _ = syscall!(libc::SYS_sigaltstack, 0, &raw mut state.alternate_stack);
-            state
+            OwnState { niceness: scheduling::niceness(), policy: scheduling::policy(), ..state }
         }
     }
 
@@ -50,6 +52,7 @@ impl OwnState {
             }
             tids::note_revived(self.cached_tid);
         }
+        scheduling::restore(self.niceness, self.policy);
         Ok(())
     }
 }

@@ -15,6 +15,7 @@ use libc::{cpu_set_t, pthread_attr_t, pthread_mutexattr_t, pthread_t, sched_para
 use super::attendance::THREADS_MAX;
 use super::mask::SignalMask;
 use super::names;
+use super::scheduling;
 use crate::context::thread_pointer;
 use crate::stack;
 
@@ -223,6 +224,10 @@ unsafe fn pthread_getschedparam(thread: pthread_t, policy: *mut c_int, priority:
         let Some(tid) = real_tid(thread) else {
             return next!(c"pthread_getschedparam" as Function)(thread, policy, priority);
         };
+        if thread == libc::pthread_self() {
+            [*policy, (*priority).sched_priority] = scheduling::policy();
+            return 0;
+        }
         let found = syscall!(libc::SYS_sched_getscheduler, tid).inspect(|&found| policy.write(found as c_int));
         error_number(found.and_then(|_| syscall!(libc::SYS_sched_getparam, tid, priority)))
     }
@@ -313,7 +318,11 @@ unsafe fn pthread_create(
     // SAFETY: the caller keeps to the C function's contract, and `begin` takes the box that is made here.
     unsafe {
         let glibc = next!(c"pthread_create" as Function);
-        let start = Box::into_raw(Box::new((Start { routine, argument }, names::name_next_child(routine as _))));
+        let start = Box::into_raw(Box::new((
+            Start { routine, argument },
+            names::name_next_child(routine as _),
+            scheduling::REFUSED.get(),
+        )));
         let mut result = glibc(thread, attributes, begin, start.cast());
         // The cores that the program knows are those of the rank's first machine, which this one may lack.
         if result == libc::EINVAL && !attributes.is_null() {
@@ -379,7 +388,7 @@ struct Start {
 /// Jumps to the routine, so that `pthread_exit` and cancellation have no Rust frame to unwind.
 ///
 /// # Safety
-/// `start` must be a boxed [`Start`] and name, which this takes.
+/// `start` must be the box that [`prepare_thread`] takes.
 #[unsafe(naked)]
 unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     std::arch::naked_asm!(
@@ -393,8 +402,9 @@ unsafe extern "C-unwind" fn begin(start: *mut c_void) -> *mut c_void {
     )
 }
 
-extern "C" fn prepare_thread(start: Box<(Start, [u64; 2])>) -> Start {
+extern "C" fn prepare_thread(start: Box<(Start, [u64; 2], scheduling::Refused)>) -> Start {
     names::adopt(start.1);
+    scheduling::REFUSED.set(start.2);
     stack::install_in_new_thread();
     if !renamed().is_empty() {
         avoid_cached_ids();

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use super::descriptors::{Backing, Operation};
 use super::order::enter_for_pclose;
 use super::{Files, enter, enter_for_command, print_output};
-use crate::kernel::returned;
+use crate::kernel::{last_error, returned};
 
 /// Each write waits for the launcher, so stdio gets a larger buffer than it would take.
 const BUFFER: usize = 256 << 10;
@@ -67,9 +67,10 @@ pub(crate) unsafe fn close(stream: *mut FILE) -> Option<Result<usize>> {
     let spare = files.duplicate(descriptor, 0, true);
     drop(files);
     // SAFETY: the caller says so.
-    unsafe { libc::fclose(stream) };
+    let flushed = if unsafe { libc::fclose(stream) } == 0 { Ok(0) } else { Err(last_error()) };
     spare.and_then(|spare| enter().ok_or(Errno::BADF)?.operate(spare as c_int, Operation::Close)).ok();
-    Some(finish(filter, true))
+    // As in glibc, the command's failure comes before that of the last write.
+    Some(finish(filter, true).and_then(|status| if status == 0 { flushed } else { Ok(status) }))
 }
 
 /// Waits for a filter whose descriptor has just been closed, unless it has others.
