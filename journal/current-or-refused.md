@@ -88,3 +88,24 @@ which takes a round of new protocol. The price is that a mapping that ends witho
 **Two limits.** Ranks on different nodes share a file by a network file system. NFS promises only that an `open` sees what was written before a `close`. A mapped page that is resident is read without any call, so nothing asks
 the server, and the server does not tell the client. A thread that only watches the memory is therefore stale under any MPI there, for as long as it likes. So is a rank that hears of an outside writer by a message, and does not open or lock the file again.
 Nor could any replay do better: the load that first sees an outside store is a race that no call records. This is an argument; no NFS was at hand for a run.
+
+## M53: a child's writes that its rank still holds
+
+A child has a pipe in place of its rank's open file, and the rank passes the bytes on at a point that a replay repeats ([M53](m53-child-and-open-files.md)). Another rank that was told to read the file found it without them.
+
+| Option | Result |
+| --- | --- |
+| Pass them on before each message | Tried earlier, and undone: a child that logs times cannot repeat them, so any loss of its rank stopped the job. |
+| Have the other's request wait until they are passed on | Not built. The rank is mostly in a barrier with that very reader, so both would wait for good. |
+| Write them at once, and cut them off if a replay differs | Not built: it takes back what a user may have seen. |
+| **Offer them** | Chosen. |
+
+Before each message or change of a file, the rank records what its children have written since, and offers that to the launcher (`intercept/src/files/children/offers.rs`). The launcher writes it only before a request that could see it,
+which any command or child's start is (`files/src/service/offers.rs`). The rank withdraws its offers before it passes the bytes on itself, and leaves out those that were accepted.
+A replay makes the same offers from its records. Its child must repeat only what was accepted, or the job stops. Beyond 256 KiB the bytes are passed on instead.
+
+The cost, only while a child has a job file to write, is a determinant and a round trip to the child's monitor for each message or write, and a wait for the launcher if there are new bytes.
+The tests are `rank-misses-others-childs-write.py` and `offered-writes-go-wrong.py` in `tests/bugs/process`.
+
+**Open.** Only the thread that uses MPI offers, and only for its own children, since a replay would not repeat the order of its messages and other threads' starts. And a child may tell another rank by a file of its own, of which its rank knows nothing.
+Both need a way from the launcher to the monitor that is outside the rank's replayed stream.

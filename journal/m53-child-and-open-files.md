@@ -26,9 +26,9 @@ A child that runs again must repeat them, or the job stops. Once any child has h
 **Open.**
 
 - A larger file ends the job (`child-misses-huge-nameless-input.py`). A copy of any size would exhaust the memory of a rank whose child never reads it.
-- Other ranks do not make the rank pass its child's writes on, and a command or child does so only if the thread that uses MPI starts both. Those may read any file, so all children's writes would be due, which is what failed below.
+- Other ranks now find what the rank has [offered](current-or-refused.md#m53-a-childs-writes-that-its-rank-still-holds) the launcher. They still miss the writes of other threads' children, and those of which only the child has told them.
 
-**What failed.** Passing the writes on before each message. Another rank then found them, also in a replay (`rank-misses-others-childs-write.py`, expected to fail), and a barrier beside such a child took 536 µs instead of 18.
+**What failed.** Passing the writes on before each message. Another rank then found them, also in a replay (`rank-misses-others-childs-write.py`), and a barrier beside such a child took 536 µs instead of 18.
 But a child that logs times or loads beside its rank then had its first lines in the file at once, and could not repeat them. So any loss of that rank stopped the job, which now goes on. That is far more common, and the change was undone.
 Recording the bytes instead would splice the output of two runs.
 

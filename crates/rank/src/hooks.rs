@@ -20,6 +20,8 @@ pub struct Hooks {
     pub after_snapshot: fn(restored: bool),
     /// Runs before the first message that is sent after [`arm_before_send`].
     pub before_send: fn(),
+    /// Runs before that, and before every message while [`watch_sends`] says so.
+    pub before_each_send: fn(),
     /// Runs before the first message or write after [`note_loading`].
     pub after_loading: fn(),
     /// Runs when the first message has come after [`arm_after_receive`].
@@ -39,6 +41,7 @@ pub struct Hooks {
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 static ARMED: AtomicBool = AtomicBool::new(false);
+static WATCHES_SENDS: AtomicBool = AtomicBool::new(false);
 static HAS_LOADED: AtomicBool = AtomicBool::new(false);
 static ARMED_FOR_RECEIVE: AtomicBool = AtomicBool::new(false);
 static TOLD_ALONE: AtomicU8 = AtomicU8::new(0);
@@ -52,6 +55,11 @@ pub fn set_hooks(hooks: Hooks) {
 /// Asks for one call of [`Hooks::before_send`].
 pub fn arm_before_send() {
     ARMED.store(true, Relaxed);
+}
+
+/// Says whether [`Hooks::before_each_send`] is wanted.
+pub fn watch_sends(is_wanted: bool) {
+    WATCHES_SENDS.store(is_wanted, Relaxed);
 }
 
 /// The process is about to load code. Asks for one call of [`Hooks::after_loading`].
@@ -97,6 +105,9 @@ pub(crate) fn run(hook: impl FnOnce(&Hooks)) {
 
 #[inline]
 pub(crate) fn before_send() {
+    if WATCHES_SENDS.load(Relaxed) {
+        run(|hooks| (hooks.before_each_send)());
+    }
     if ARMED.load(Relaxed) {
         ARMED.store(false, Relaxed);
         run(|hooks| (hooks.before_send)());

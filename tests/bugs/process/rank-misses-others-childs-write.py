@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M53. Expected to fail.
+# Bug M53.
 """A rank must find what another's child has written before that rank's message, and so must a replay."""
 import sys
 sys.dont_write_bytecode = True

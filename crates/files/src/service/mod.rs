@@ -22,6 +22,7 @@ mod making;
 mod mappings;
 mod mounts;
 mod nameless;
+mod offers;
 mod open_files;
 mod paths;
 mod rank_filter;
@@ -47,7 +48,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{self, Answer, Reply, Request};
+use crate::wire::{self, Answer, FileId, Reply, Request};
 use errands::Errands;
 pub use handover::{Commit, Doubt};
 use input::Input;
@@ -309,7 +310,8 @@ impl FileService {
             let arrivals = &mut self.stream(rank).arrivals;
             while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
             let (_, arrived_at) = arrivals[0];
-            if self.hold_for_owners(rank, &request, arrived_at) {
+            let concerned = self.files.concerned(rank, &request);
+            if self.hold_for_owners(rank, &concerned, arrived_at) {
                 self.stream(rank).held = true;
                 break;
             }
@@ -322,7 +324,8 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if !self.blocked.is_empty() || !self.carry_out(rank, &request) {
+            if !self.blocked.is_empty() || !self.accept_offers(&request, &concerned) || !self.carry_out(rank, &request)
+            {
                 self.stream(rank).held = true;
                 self.blocked.push(rank);
                 break;
@@ -338,10 +341,10 @@ impl FileService {
         }
     }
 
-    /// Whether `request` must wait for writes that other ranks made before it and that may not be here yet.
-    fn hold_for_owners(&mut self, rank: u32, request: &Request, arrived_at: u64) -> bool {
+    /// Whether a request about these files must wait for writes that other ranks made before it and that may not be here yet.
+    fn hold_for_owners(&mut self, rank: u32, concerned: &[FileId], arrived_at: u64) -> bool {
         let mut awaited = None;
-        for owner in self.files.owners_concerned(rank, request) {
+        for owner in self.files.other_owners(rank, concerned) {
             let stream = self.streams.entry(owner).or_default();
             if stream.held || stream.flushed_at >= arrived_at {
                 continue;

@@ -1,6 +1,6 @@
 //! The files that ranks have open: who uses each, who owns it, and whose cache is out of date.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -82,6 +82,15 @@ pub(super) struct Usage {
     /// By rank, the inode that a process of it may be writing directly.
     pub granted: HashMap<u32, Inode>,
     pub locks: Locks,
+    pub offers: VecDeque<Offer>,
+}
+
+/// A [`Request::Offer`] that stands.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct Offer {
+    pub key: Key,
+    pub offset: Option<u64>,
+    pub bytes: serde_bytes::ByteBuf,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -176,8 +185,13 @@ impl OpenFiles {
         self.handles.get(&key).ok_or(Errno::BADF)?.file.try_clone()
     }
 
-    /// The other ranks whose unsettled writes `request` could see or overwrite.
-    pub fn owners_concerned(&self, rank: u32, request: &Request) -> BTreeSet<u32> {
+    /// The other ranks that may have unsettled writes to these files.
+    pub fn other_owners(&self, rank: u32, files: &[FileId]) -> BTreeSet<u32> {
+        files.iter().filter_map(|id| self.files[id].owner).filter(|&owner| owner != rank).collect()
+    }
+
+    /// The open files whose contents `request` could see or overwrite.
+    pub fn concerned(&self, rank: u32, request: &Request) -> Vec<FileId> {
         let id = match *request {
             Request::Run { .. }
             | Request::OpenFilter { .. }
@@ -187,7 +201,7 @@ impl OpenFiles {
             | Request::Sync
             | Request::BeforeChild
             | Request::Settle => {
-                return self.files.values().filter_map(|usage| usage.owner).filter(|&owner| owner != rank).collect();
+                return self.files.keys().copied().collect();
             }
             Request::Open { path, .. }
             | Request::Status { path, .. }
@@ -198,7 +212,7 @@ impl OpenFiles {
             Request::Close { .. } | Request::Lock { .. } | Request::TestLock { .. } | Request::Unlock { .. } => None,
             _ => self.opened_by(rank, request).map(|opened| opened.id),
         };
-        id.and_then(|id| self.files.get(&id)?.owner).filter(|&owner| owner != rank).into_iter().collect()
+        id.filter(|id| self.files.contains_key(id)).into_iter().collect()
     }
 
     /// The name under which the file of `request` was opened.
@@ -215,7 +229,7 @@ impl OpenFiles {
     }
 
     pub fn opened_by(&self, rank: u32, request: &Request) -> Option<&Opened> {
-        self.handles.get(&(rank, handle_of(request)?))
+        self.handles.get(&(rank, request.handle()?))
     }
 
     pub fn found_at(&self, path: &[u8]) -> Option<Status> {
@@ -311,7 +325,7 @@ impl OpenFiles {
             Request::Rename { .. } => disk::carry_out(&mut self.paths, request).inspect_err(|_| {
                 self.undo_log.iter_mut().for_each(UndoLog::retract);
             }),
-            _ => match handle_of(request) {
+            _ => match request.handle() {
                 Some(handle) => self.carry_out_on_handle(rank, handle, request),
                 None => disk::carry_out(&mut self.paths, request).map(|answer| match answer {
                     Answer::Status(status) => Answer::Status(self.as_job_sees(status, None)),
@@ -333,6 +347,14 @@ impl OpenFiles {
                     let end = disk::append(file, bytes, &mut self.failed_append)?;
                     usage.users.get_mut(&rank).expect("a handle has a user").appended_to.insert(handle, end);
                 }
+            }
+            Request::Offer { offset, bytes, .. } => {
+                usage.offers.push_back(Offer { key: (rank, handle), offset, bytes: bytes.to_vec().into() })
+            }
+            Request::Withdraw { .. } => {
+                let before = usage.offers.len();
+                usage.offers.retain(|offer| offer.key != (rank, handle));
+                return Ok(Answer::Withdrawn(before - usage.offers.len()));
             }
             Request::Resize { size, grow_only, .. } => {
                 let status = disk::status(fs::fstat(file)?);
@@ -425,6 +447,7 @@ impl OpenFiles {
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
         user.handles -= 1;
         user.appended_to.remove(&handle);
+        usage.offers.retain(|offer| offer.key != (rank, handle));
         user.writable_handles -= u32::from(opened.writable);
         if user.writable_handles == 0 {
             usage.owner.take_if(|owner| *owner == rank);
@@ -459,24 +482,5 @@ impl Usage {
     fn changed_by(&mut self, rank: u32) {
         self.changes += 1;
         self.users.get_mut(&rank).expect("a handle has a user").changes_seen += 1;
-    }
-}
-
-fn handle_of(request: &Request) -> Option<Handle> {
-    match *request {
-        Request::Read { handle, .. }
-        | Request::Write { handle, .. }
-        | Request::Resize { handle, .. }
-        | Request::Lock { handle, .. }
-        | Request::TestLock { handle, .. }
-        | Request::Unlock { handle }
-        | Request::Close { handle }
-        | Request::Grant { handle }
-        | Request::Release { handle, .. }
-        | Request::Persist { handle }
-        | Request::List { handle, .. }
-        | Request::SetMode { target: Target::Open(handle), .. }
-        | Request::SetTimes { target: Target::Open(handle), .. } => Some(handle),
-        _ => None,
     }
 }

@@ -83,6 +83,17 @@ pub enum Request<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
+    /// A write that is made only before another request that could see it.
+    Offer {
+        handle: Handle,
+        offset: Option<u64>,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
+    /// Takes back the offers that still stand, which are the last. Answered by [`Answer::Withdrawn`], with their number.
+    Withdraw {
+        handle: Handle,
+    },
     /// One-way. With `grow_only`, a longer file is left alone.
     Resize {
         handle: Handle,
@@ -325,6 +336,28 @@ pub enum Target<'a> {
 }
 
 impl Request<'_> {
+    /// That of the open file that it is about.
+    pub fn handle(&self) -> Option<Handle> {
+        match *self {
+            Request::Read { handle, .. }
+            | Request::Write { handle, .. }
+            | Request::Offer { handle, .. }
+            | Request::Withdraw { handle }
+            | Request::Resize { handle, .. }
+            | Request::Lock { handle, .. }
+            | Request::TestLock { handle, .. }
+            | Request::Unlock { handle }
+            | Request::Close { handle }
+            | Request::Grant { handle }
+            | Request::Release { handle, .. }
+            | Request::Persist { handle }
+            | Request::List { handle, .. }
+            | Request::SetMode { target: Target::Open(handle), .. }
+            | Request::SetTimes { target: Target::Open(handle), .. } => Some(handle),
+            _ => None,
+        }
+    }
+
     /// Whether the launcher sends no [`Reply`] to this.
     pub fn is_one_way(&self) -> bool {
         use Request::{Close, Release, Report, Resize, Write, Writer};
@@ -347,6 +380,7 @@ pub enum Answer {
     Space(Space),
     Grant(Grant),
     Lock(Option<Lock>),
+    Withdrawn(usize),
     Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
     Script(script::Progress),
 }

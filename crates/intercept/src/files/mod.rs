@@ -104,6 +104,7 @@ pub(crate) struct Files {
     client: Client<Launcher>,
     descriptors: Descriptors,
     closed: children::Closed,
+    offers: children::Offers,
     /// Those on job files, since a child first had one to write.
     numbered_calls: u64,
     places: Places,
@@ -229,6 +230,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, luggage: exec::Luggage)
         client: Client::new(Launcher),
         descriptors: Descriptors::default(),
         closed: Vec::new(),
+        offers: BTreeMap::new(),
         numbered_calls,
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: folder.unwrap_or_else(|| if at_start { launched_in } else { places.respell(here) }),

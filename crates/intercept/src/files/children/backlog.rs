@@ -5,14 +5,16 @@
 
 use holdfast_files::wire::{FileId, frame, script};
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::destination::Destination;
 use super::monitor::Monitor;
+use super::offers::Name;
 use super::{Child, Children, with_children};
 use crate::files::decode::Call;
 use crate::files::descriptors::Operation;
+use crate::files::order::enter_out_of_turn;
 use crate::files::places::tidy;
 use crate::files::{Entered, Files, this_thread};
 
@@ -22,8 +24,6 @@ const FIRST_KEY: u64 = 1 << 62;
 /// Whether any child has had a job file to write. Calls are numbered from then on.
 pub(super) static IS_ON: AtomicBool = AtomicBool::new(false);
 
-/// A child's key, a file, and which of its outputs to that file is meant. Timing may decide their indices.
-pub(super) type Name = (u64, FileId, usize);
 pub(super) type Backlogs = BTreeMap<Name, Backlog>;
 
 /// Both begin where the child's own thread has left off.
@@ -54,7 +54,12 @@ pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
     let key = FIRST_KEY + files.numbered_calls;
     let live = || with_children(|children| children.news(&path, id)).map(|news| frame(&news));
     let Some(record) = holdfast_rank::keyed_outcome(key, live) else { return files };
-    let news: Vec<(Name, Vec<u8>)> = script::receive(&record[..]).expect("we made it");
+    let mut news: Vec<(Name, Vec<u8>)> = script::receive(&record[..]).expect("we made it");
+    for file in BTreeSet::from_iter(news.iter().map(|(name, _)| name.1)) {
+        for (name, length) in files.end_offers(file) {
+            news.iter_mut().filter(|it| it.0 == name).for_each(|(_, bytes)| _ = bytes.drain(..length.min(bytes.len())));
+        }
+    }
     for (name, bytes) in news.into_iter().filter(|(_, bytes)| !bytes.is_empty()) {
         let destination = with_children(|children| {
             let backlog = children.backlog(name)?;
@@ -71,11 +76,18 @@ pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
 
 /// For the child's own thread, with the next of its bytes.
 pub(super) fn write(name: Option<Name>, destination: &Destination, bytes: &[u8]) {
+    // A child that runs again may have written nothing where its first run's bytes are on offer.
+    if bytes.is_empty()
+        && name.is_none_or(|name| enter_out_of_turn().is_none_or(|it| it.offered(name).next().is_none()))
+    {
+        return;
+    }
     let Some(name) = name else { return destination.write(bytes) };
     if crate::files::joining::has_resigned() {
         return crate::files::joining::append(name.1, bytes).unwrap_or_else(|_| destination.give_up());
     }
     let Some(mut files) = destination.enter(Some(bytes)) else { return };
+    files.end_offers(name.1);
     let rest = with_children(|children| {
         let Some(mut backlog) = children.backlogs.remove(&name) else { return Some(Cow::from(bytes)) };
         // Another thread may have collected the child meanwhile, and come first with later bytes.
@@ -104,6 +116,15 @@ fn diverged() -> ! {
 }
 
 impl Files {
+    /// Withdraws those for this file. Gives the length of each that has been written.
+    pub(super) fn end_offers(&mut self, file: FileId) -> Vec<(Name, usize)> {
+        let note = |(name, bytes): (Name, Vec<u8>)| {
+            with_children(|children| children.backlog(name).into_iter().for_each(|it| it.written.extend(&bytes)));
+            (name, bytes.len())
+        };
+        self.withdraw(file).into_iter().map(note).collect()
+    }
+
     /// The job file that a call is about: its path, and its identity if it is open.
     pub(super) fn file_of(&self, call: &Call) -> Option<(Vec<u8>, Option<FileId>)> {
         match call {
@@ -125,6 +146,11 @@ impl Children {
             self.backlogs.insert(name, Backlog { destination, taken: Vec::new(), written: Vec::new() });
         }
         self.backlogs.get_mut(&name)
+    }
+
+    /// What has been written of the bytes that the monitor still has. None while earlier ones are on their way.
+    pub(super) fn written_ahead(&self, name: Name) -> Option<&[u8]> {
+        self.backlogs.get(&name).map_or(Some(&[]), |it| it.written.get(it.taken.len()..))
     }
 
     /// Keeps bytes that are on their way to [`write`] within other threads' reach.

@@ -79,7 +79,7 @@ impl Child {
         let has_run = self.monitor.is_some();
         for (index, destination) in self.destinations.iter().enumerate() {
             let (_, bytes) = observe(libc::SYS_tee, 0, || (Ok(0), gathered.next().unwrap_or_default()));
-            if !(bytes.is_empty() || has_run && destination.is_stderr()) {
+            if !(has_run && destination.is_stderr()) {
                 backlog::write(self.name_of(index), destination, &bytes);
             }
         }

@@ -13,6 +13,7 @@ mod guard;
 pub(super) mod handover;
 mod inheritance;
 mod monitor;
+mod offers;
 mod put_back;
 mod refusals;
 mod starts;
@@ -48,8 +49,10 @@ pub(super) use exit::finish;
 pub(super) use inheritance::set_aside;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
+pub(super) use offers::Offers;
 pub(crate) use refusals::note_result;
 pub(crate) use unwatched::close_ended;
+pub(crate) use writes::offer_writes;
 pub(super) use writes::{Closed, before_call, before_process};
 
 #[derive(Default)]
@@ -104,6 +107,7 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
     IS_AWAITING.store(IS_TRANSCRIBING.load(Relaxed) || children.all.iter().any(|it| it.pid.is_some()), Relaxed);
     HAS_UNENDED.store(!children.unended.is_empty(), Relaxed);
     writes::HAS_UNFINISHED.store(children.all.iter().any(|it| !it.unfinished.is_empty()), Relaxed);
+    holdfast_rank::watch_sends(writes::HAS_UNFINISHED.load(Relaxed));
     drop(guard);
     mask(libc::SIG_SETMASK, signals);
     result

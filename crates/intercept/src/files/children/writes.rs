@@ -13,10 +13,10 @@ use super::monitor::{Monitor, pause};
 use super::{Child, Children, backlog, observe, with_children};
 use crate::Kind;
 use crate::files::decode::Call;
-use crate::files::descriptors::Description;
+use crate::files::descriptors::{Description, Operation};
 use crate::files::order::enter_out_of_turn;
 use crate::files::places::tidy;
-use crate::files::{Files, is_entered, this_thread};
+use crate::files::{Files, enter, is_entered, this_thread};
 
 /// Whether any child has [`Child::unfinished`] files.
 pub(super) static HAS_UNFINISHED: AtomicBool = AtomicBool::new(false);
@@ -29,6 +29,8 @@ pub(in crate::files) type Closed = Vec<(Output, Rc<RefCell<Description>>)>;
 
 /// Each takes a descriptor of the launcher's, and a thread may never hear of its child's end.
 const CLOSED_MAX: usize = 256;
+/// The determinant log and each of the launcher's commits have what is on offer, so more than this is written instead.
+const OFFERED_MAX: usize = 256 << 10;
 
 impl Files {
     /// For when the last descriptor of this file has been closed.
@@ -49,7 +51,10 @@ impl Files {
         match (self.descriptors.values().any(has_it), self.closed.iter().any(|(_, it)| has_it(it))) {
             (true, _) => {}
             (_, true) => self.client.flush_and_unlock(handle),
-            _ => self.client.close(handle),
+            _ => {
+                self.offers.contains_key(&handle).then(|| self.end_offers(self.client.id_of(handle)));
+                self.client.close(handle);
+            }
         }
     }
 
@@ -74,13 +79,20 @@ fn may_be_due() -> bool {
     HAS_UNFINISHED.load(Relaxed) && holdfast_rank::recording() && !is_entered()
 }
 
-/// Passes on what children have written to the file that this call is about.
+/// Passes on what children have written to the file that this call is about, and offers the rest if others may notice the call.
 #[inline]
 pub(in crate::files) fn before_call(call: &Call) {
     let file = may_be_due().then(enter_out_of_turn).flatten().and_then(|files| files.file_of(call));
     if let Some((path, id)) = file.map(|(path, id)| (tidy(&path), id)) {
         let is_same = |(other, others_id): (&[u8], FileId)| id == Some(others_id) || tidy(other) == path;
         pass_on(with_children(|children| children.unfinished(|_, it| it.file().is_some_and(is_same))));
+    }
+    match call {
+        Call::OnName(_, operation) if operation.changes_something() => offer_writes(),
+        Call::OnDescriptor(_, Operation::Write { .. } | Operation::Resize { .. }) | Call::Lock(..) | Call::Sync => {
+            offer_writes()
+        }
+        _ => {}
     }
 }
 
@@ -89,6 +101,29 @@ pub(in crate::files) fn before_process() {
     if may_be_due() {
         pass_on(with_children(|children| children.unfinished(|_, _| true)));
     }
+}
+
+/// Lets other ranks find all that children have written, since this one is about to send a message or change a file.
+pub(crate) fn offer_writes() {
+    let outputs = may_be_due().then(|| with_children(|children| children.unfinished(|_, it| it.file().is_some())));
+    let Some(outputs) = outputs.filter(|it| !it.is_empty()) else { return };
+    let Some(mut files) = enter() else { return };
+    let live = || frame(&with_children(|children| children.unoffered(&outputs, &files)));
+    let record = holdfast_rank::outcome_bytes(Kind::ChildWrites as u8, live);
+    let news: Vec<Option<Vec<u8>>> = script::receive(&record[..]).expect("we made it");
+    let mut offer = |(key, index): Output, bytes: Vec<u8>| {
+        let (name, description) = with_children(|children| {
+            let child = children.with_key(key)?;
+            child.name_of(index).zip(child.destinations[index].description())
+        })?;
+        files.offer(name, description, bytes)
+    };
+    let unless_offered = |(output, bytes): (Output, Option<Vec<u8>>)| {
+        bytes.is_none_or(|bytes| !bytes.is_empty() && offer(output, bytes).is_none()).then_some(output)
+    };
+    let due = Vec::from_iter(outputs.into_iter().zip(news).filter_map(unless_offered));
+    drop(files);
+    pass_on(due);
 }
 
 /// Closes the files that were kept for a child that has ended. A thread without determinants has no other time to find that out.
@@ -112,9 +147,7 @@ fn pass_on(outputs: Vec<Output>) {
             Some((child.name_of(index), child.destinations[index].clone()))
         });
         let Some((name, destination)) = destination else { continue };
-        if !bytes.is_empty() {
-            backlog::write(name, &destination, &bytes);
-        }
+        backlog::write(name, &destination, &bytes);
         if !is_open && is_closed((key, index)) {
             destination.enter(None).iter_mut().for_each(|files| files.release((key, index)));
         }
@@ -149,6 +182,22 @@ impl Children {
         let all = own.flat_map(|child| child.unfinished.iter().map(move |index| (child, *index)));
         let wanted = all.filter(|(child, index)| is_wanted(child, &child.destinations[*index]));
         wanted.map(|(child, index)| (child.key, index)).collect()
+    }
+
+    /// For each, the bytes that have come since its last offer. None if it must be passed on: it has ended, has too many, or
+    /// is from a second run that writes other bytes.
+    fn unoffered(&mut self, outputs: &[Output], files: &Files) -> Vec<Option<Vec<u8>>> {
+        let progress = self.progress(outputs);
+        let news = |(&(key, index), (length, is_open)): (&Output, (usize, bool))| {
+            let child = self.all.iter().find(|child| child.key == key).filter(|_| is_open && length <= OFFERED_MAX)?;
+            let name = child.name_of(index)?;
+            let known = Vec::from_iter([self.written_ahead(name)?].into_iter().chain(files.offered(name)));
+            if length <= known.iter().map(|piece| piece.len()).sum() {
+                return Some(Vec::new());
+            }
+            child.monitor.as_ref()?.copy(index, 0).strip_prefix(&known.concat()[..]).map(<[u8]>::to_vec)
+        };
+        outputs.iter().zip(progress).map(news).collect()
     }
 
     /// For each, how many bytes wait, and whether more may come.
