@@ -25,6 +25,6 @@ We had a barrier only before a collective access, so a slow rank's fill landed o
 | --- | --- | --- | --- |
 | PnetCDF 1.14.1, `testcases` and `nonblocking` | 56 | 56 | Every file equals MPICH's |
 | netCDF 4.10.0, the parallel tests of `nc_test4` | 9 of 10 | 9 | `tst_parallel5` fails on MPICH as we built it |
-| HDF5 1.14.6, `testphdf5` and ten others of `testpar` | 11 | 10 | `t_cache_image` had not ended after 900 s, against 67 |
+| HDF5 1.14.6, `testphdf5` and ten others of `testpar` | 11 | 10 | `t_cache_image` had not ended after 900 s, against 67. It was making progress, in small reads of one rank |
 
 Many small accesses are slow: `testphdf5` took 48 s against 9, `t_filters_parallel` 211 against 18, and `t_pmulti_dset` 418 against 13.

@@ -12,6 +12,9 @@ use crate::procfs;
 /// From this one on a signal may be queued several times, with values that cannot be read without taking it.
 const FIRST_QUEUED: i32 = 34;
 
+/// The last two come when the machine shuts down, and must not follow the rank to another.
+const NOT_KEPT: [i32; 5] = [STOP_SIGNAL, libc::SIGSTOP, libc::SIGKILL, libc::SIGTERM, libc::SIGHUP];
+
 /// The list of the user's groups comes first, and may be long.
 const STATUS_BYTES: usize = 16 << 10;
 
@@ -36,7 +39,7 @@ impl Pending {
         let set = |name: &[u8]| {
             let digits = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(name));
             let set = digits.and_then(|digits| u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok());
-            Ok(set.ok_or(Errno::INVAL).to(ACTION)? & !(bit(STOP_SIGNAL) | bit(libc::SIGSTOP) | bit(libc::SIGKILL)))
+            Ok(set.ok_or(Errno::INVAL).to(ACTION)? & !NOT_KEPT.map(bit).iter().sum::<u64>())
         };
         let pending = Pending { for_thread: set(b"SigPnd:\t")?, for_process: set(b"ShdPnd:\t")? };
         if pending.for_thread | pending.for_process >= bit(FIRST_QUEUED) {
