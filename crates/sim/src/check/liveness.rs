@@ -2,11 +2,15 @@
 //! has lost all of its copies, which one loss cannot do in a pool of three, and its user has stopped waiting for one.
 //! A replay may differ only after a rescue from a synced log that has lost its last writes, and that ends no job.
 
-use holdfast_protocol::JobId;
 use holdfast_protocol::pool::{Decree, JobDecree, Protect, ReplayFailure};
+use holdfast_protocol::{JobId, Millis};
 use rustc_hash::FxHashSet;
 
 use super::{CANCELLED, GIVEN_UP, Sight, Verdict};
+
+/// Logs that hold a few messages need a checkpoint for each step, so no deadline fits every program. Past the deadline such a
+/// job must get further than ever this often, whatever it says of itself. Programs are finite, so it must still end.
+const STEP_WITHIN: Millis = 10_000;
 
 #[derive(Default)]
 pub(super) struct Liveness {
@@ -22,9 +26,10 @@ pub(super) struct Liveness {
 }
 
 impl Liveness {
-    pub fn see(&mut self, sight: &Sight) -> Verdict {
+    pub fn see(&mut self, sight: &Sight, since_progress: Millis) -> Verdict {
         match *sight {
-            Sight::Survey { overdue: true } => return Err("a job has not ended, long after the last fault".into()),
+            Sight::Survey { has_tight_logs: true, .. } if since_progress <= STEP_WITHIN => {}
+            Sight::Survey { overdue: true, .. } => return Err("a job has not ended, long after the last fault".into()),
             Sight::RevivedFromHarmedDisks(job) => _ = self.unsound.insert(job),
             Sight::RevivedFromShortLog(job) => _ = self.short_logs.insert(job),
             Sight::Decreed { decree: Decree::Job(job, JobDecree::ReplayFailed { failure, .. }), .. } => match failure {

@@ -208,7 +208,7 @@ pub(crate) enum Sight<'a> {
         launcher_says_running: bool,
     },
     Survey {
-        overdue: bool,
+        overdue: bool, has_tight_logs: bool,
     },
 }
 
@@ -250,8 +250,8 @@ impl Checkers {
         self.fence.see(sight).map_err(breaks(Promise::Fence))?;
         self.pause.see(now, sight).map_err(breaks(Promise::Pause))?;
         self.returned.see(sight, &self.saved).map_err(breaks(Promise::Returned))?;
-        self.liveness.see(sight).map_err(breaks(Promise::Liveness))?;
-        self.progress.see(sight).map_err(breaks(Promise::Liveness))?;
+        self.liveness.see(sight, now - self.progress.advanced_at).map_err(breaks(Promise::Liveness))?;
+        self.progress.see(now, sight).map_err(breaks(Promise::Liveness))?;
         bounds::see(sight).map_err(breaks(Promise::Bounds))
     }
 }

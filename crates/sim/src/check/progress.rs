@@ -3,7 +3,7 @@
 //! Progress is new output, or a rank getting further than it has ever been. A replay does not count, or a job whose
 //! machines are given up and taken back over and over would pass.
 
-use holdfast_protocol::{JobId, Rank};
+use holdfast_protocol::{JobId, Millis, Rank};
 use rustc_hash::FxHashMap;
 
 use super::{Sight, Verdict};
@@ -15,17 +15,19 @@ const SECONDS_MAX: u32 = 30;
 #[derive(Default)]
 pub(super) struct Progress {
     furthest: FxHashMap<(JobId, Rank), u64>,
+    /// When a rank last got further than ever.
+    pub advanced_at: Millis,
     /// For how many seconds since the job's last progress `status`, and its launcher, have said that it runs.
     said_running: FxHashMap<JobId, [u32; 2]>,
 }
 
 impl Progress {
-    pub fn see(&mut self, sight: &Sight) -> Verdict {
+    pub fn see(&mut self, now: Millis, sight: &Sight) -> Verdict {
         match *sight {
             Sight::Ran { job, rank, progress, .. } => {
                 let furthest = self.furthest.entry((job, rank)).or_default();
                 if progress > *furthest {
-                    *furthest = progress;
+                    (*furthest, self.advanced_at) = (progress, now);
                     self.said_running.remove(&job);
                 }
             }

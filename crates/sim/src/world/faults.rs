@@ -254,7 +254,8 @@ impl World<'_> {
         }
         self.ask_after_jobs();
         self.retry_links();
-        self.see(Sight::Survey { overdue: self.now > self.scenario.deadline });
+        let (overdue, has_tight_logs) = (self.now > self.scenario.deadline, self.scenario.log_disk == Some(0));
+        self.see(Sight::Survey { overdue, has_tight_logs });
         if self.scenario.store.is_some() {
             self.revive_pool_if_need_be();
         }

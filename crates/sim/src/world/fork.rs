@@ -156,7 +156,18 @@ impl World<'_> {
         let serves = self.ledger.in_touch.contains(&other);
         let Role::Agent(agent) = &mut self.sites[other].node.as_mut()?.role else { return None };
         // A rebuilding that came after all the decrees that the exile knows does not tell the two apart.
-        let is_rebuilt = is_rebuilt && agent.lineage().era_at(exile.lineage().length()) > fork.era;
+        let has_learnt = is_rebuilt && agent.lineage().era_at(exile.lineage().length()) > fork.era;
+        // Nor does one that the agent has yet to apply, since it answers with what it has applied.
+        let is_rebuilt = has_learnt && agent.applied_lineage().era_at(exile.lineage().length()) > fork.era;
+        if has_learnt && !is_rebuilt && exile.pool().view > alike {
+            let (before, (from, decrees)) = (exile.lineage().clone(), agent.excerpt(exile.pool().view));
+            exile.handle_survey(&agent.applied_lineage(), from, decrees.to_vec());
+            if *exile.lineage() != before {
+                self.violate(Promise::Fence, format!("a forked ledger is continued from site {other}"));
+            }
+            self.mark(other, "an agent is surveyed before it has applied a rebuilding");
+            return None;
+        }
         if exile.pool().view <= alike || !(is_rebuilt || serves && agent.pool().view > alike) {
             return None;
         }

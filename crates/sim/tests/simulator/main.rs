@@ -2,6 +2,7 @@
 
 mod archives;
 mod cuts;
+mod found;
 mod full_disks;
 mod global;
 mod model;

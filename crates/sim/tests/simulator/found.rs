@@ -1,0 +1,39 @@
+//! Drawn seeds that have failed (`journal/w8-five-seeds.md`). A change to what the protocol sends gives a seed another run,
+//! so each comes with a script that reaches its case.
+
+use holdfast_sim::{Campaign, Fault::*, Scenario, Store, Target::*, When::At, run, run_seeds};
+
+use crate::THREADS;
+
+fn holds(timings: u64, scenario: impl Fn(u64) -> Scenario + Sync) -> Campaign {
+    let campaign = run_seeds(0..timings, THREADS, scenario);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    campaign
+}
+
+#[test]
+fn a_machine_that_learns_without_a_majority_that_it_was_given_up_runs_no_rank() {
+    assert_eq!(run(&Scenario { small_disks: true, ..Scenario::stores(910_060_231) }, false).violation, None);
+    let campaign = holds(40, |timing| {
+        let targets = vec![HostOf(8), HolderOf(8, 0), HolderOf(8, 1)];
+        let plain = Scenario::plain(15 * timing + 3, 9, 9);
+        Scenario { store: Some(Store::Site), small_disks: timing % 2 == 0, calm_at: 60_000, ..plain }
+            .with(At(4_000 + 37 * timing), Isolate { targets, outwards: true, inwards: true, lasting: 36_000 })
+            .with(At(15_000), StoreOutage(40_000))
+    });
+    assert_eq!(campaign.marks["a job completes"], 40);
+}
+
+#[test]
+fn an_old_coordinator_takes_nothing_from_an_agent_that_has_yet_to_apply_the_rebuilding() {
+    assert_eq!(run(&Scenario::random(910_033_508), false).violation, None);
+    let campaign = holds(300, |timing| Scenario { seed: 910_033_508 + 15 * timing, ..Scenario::random(910_033_508) });
+    assert!(campaign.marks.contains_key("an agent is surveyed before it has applied a rebuilding"));
+}
+
+#[test]
+fn a_job_that_needs_a_checkpoint_for_every_step_keeps_advancing_until_it_ends() {
+    let seeds = [910_021_652, 910_043_348, 910_065_070];
+    let campaign = holds(3, |at| Scenario { deadline: 100_000, ..Scenario::direct(seeds[at as usize]) });
+    assert!(campaign.simulated > 3 * 100_000);
+}
