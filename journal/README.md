@@ -190,6 +190,8 @@ One note for each: how it showed, its cause, the fix and its cost, and the test.
 - [L820: a job ended with 0 before the files of its ranks' children were synced](l820-childs-files-not-synced.md)
 - [L821: a disk that fails and is mounted again while a job has no launcher loses a command's writes unnoticed](l821-disk-fails-without-a-launcher.md)
 - [M822: `pclose` gives 0 although its command has ended before the last input](m822-pclose-hides-lost-input.md)
+- [A machine runs a rank only with room for its own copy](room-for-own-copies.md)
+- [W8: five fresh seeds failed](w8-five-seeds.md)
 - [S823: a job with a last checkpoint is lost to several harmed disks](s823-job-lost-with-a-last-checkpoint.md)
 - [L731: without `lock` among a job's records, `attach` blamed another file](l731-removed-lock.md)
 - [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)

@@ -54,3 +54,5 @@ By reading: an own copy that is damaged unnoticed keeps its machine from taking 
 just after the rescue: two by [S14](s14-unused-last-checkpoint.md), which is fixed, and two by what is left of it.
 
 The earlier transfer and the warning were attacked by reading, and by the 5,000 seeds of [S2](s2-paused-job-loses-copies.md#without-a-majority), a third of which came to an `OwnCopies` entry. Nothing was found in them.
+
+**Since then** a machine runs a rank [only with room for its own copy](room-for-own-copies.md). Last checkpoints and borrowed room are gone, and own copies do not come out of `--log-disk`.

@@ -13,3 +13,5 @@ and the pool lost power before it had started. With the slow holder back, the jo
 
 **What is left.** If both holders are destroyed, that same power cut loses the job, since no disk has what the last checkpoint depends on. That takes a machine without room for
 [its own copy](s11-last-checkpoint.md#the-restart), and is then that bug and no other: the machine restarts while both holders are destroyed, a moment before the repair has made a copy that can be used.
+
+**Since then** a machine runs a rank [only with room for its own copy](room-for-own-copies.md). Last checkpoints and borrowed room are gone, and own copies do not come out of `--log-disk`.

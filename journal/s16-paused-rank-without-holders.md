@@ -49,3 +49,5 @@ That was found by reading, and no run showed it. The waiver would have to hold o
 
 **Attacked again** with 1,100 seeds on small disks that take a second copyset away during the wait, with old, damaged and full disks aimed at the borrowed copies; 550 came to one. None gave a wrong answer.
 Two halted needlessly, also without that room ([S811](s811-syncing-job-without-room-halts.md)). The records do not say that a copy is borrowed, so after a restart it may be offered. It then claims no settled log, like an old disk.
+
+**Since then** a machine runs a rank [only with room for its own copy](room-for-own-copies.md). Last checkpoints and borrowed room are gone, and own copies do not come out of `--log-disk`.

@@ -9,3 +9,5 @@ The default is six budgets, each a quarter of the machine's memory. So they fit 
 
 **Cost.** Logs have less disk, down to a sixth, so large ranks that send much are checkpointed sooner. Still larger ranks, or those on agents with a small `--log-budget`, have no own copy
 unless `run --log-disk` makes room.
+
+**Since then** a machine runs a rank [only with room for its own copy](room-for-own-copies.md). Last checkpoints and borrowed room are gone, and own copies do not come out of `--log-disk`.

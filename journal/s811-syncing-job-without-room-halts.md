@@ -17,3 +17,5 @@ One that is needed must still count, or a rollback after a failed verification c
 
 **Attacked** with over 1,100 seeds that mix a last checkpoint with old, empty and damaged disks, and a power cut after the rescue. None gave a wrong answer. In 19, with two to four harmed disks, the job is lost though the
 checker expects it to go on, just as without the fix. Of 147 that were run both ways, two differ: they waited until the user gave up, and now halt and complete after `--go-back`.
+
+**Since then** a machine runs a rank [only with room for its own copy](room-for-own-copies.md). Last checkpoints and borrowed room are gone, and own copies do not come out of `--log-disk`.

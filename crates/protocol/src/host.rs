@@ -187,8 +187,6 @@ pub struct Space {
     /// The memory and the disk that the logs are meant to keep to.
     pub log_budget: u64,
     pub log_disk: u64,
-    /// They are held to that, as on every real machine.
-    pub is_limited: bool,
     /// What is free, less a reserve for small writes.
     pub free: u64,
     /// What checkpoints take, with the files that are kept for the next ones; and what the logs take.

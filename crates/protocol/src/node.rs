@@ -250,13 +250,6 @@ impl Node {
         (self.unapplied, self.contradicted) = Default::default();
     }
 
-    /// The fold of all decrees that have arrived.
-    pub fn look_ahead(&self) -> Pool {
-        let mut pool = Pool::clone(&self.pool);
-        self.unapplied.iter().for_each(|decree| _ = pool.apply(decree));
-        pool
-    }
-
     /// Applies one decree, if there is one.
     pub fn apply_next(&mut self, driver: &dyn Network) -> Option<Vec<Change>> {
         let decree = self.unapplied.pop_front()?;

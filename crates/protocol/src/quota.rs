@@ -1,6 +1,6 @@
 //! How a machine divides its disk between one job's checkpoints and its sender logs, and what it does when those are full.
 //!
-//! Checkpoints come first: those that it holds, and then those of its own ranks if they fit.
+//! Checkpoints come first: those that it holds, and those of its own ranks.
 //! The logs get their memory, and of the rest of the disk at most what they are meant to keep to.
 //! At that limit ranks wait before they send, until a checkpoint trims the logs. If every rank of the job waits and a
 //! checkpoint has not helped, the program needs more messages in transit than that, so the limit doubles. When the disk
@@ -22,7 +22,7 @@ const DEADLOCK_AFTER: Millis = COMPUTING_AFTER + 500;
 const PROBABLE_DEADLOCK_AFTER: Millis = 15_000;
 /// So many generations are waited for first. The snapshots of the first may be older than the wait.
 const TRIES: u32 = 2;
-/// A holder has a rank's last checkpoint until the next is saved.
+/// A holder has a rank's checkpoint until the next is saved.
 pub(crate) const GENERATIONS: u64 = 2;
 /// Logs leave this much of the disk, or an eighth of what they could have, to records and coordinators.
 pub(crate) const RESERVE: u64 = 256 << 20;
@@ -42,23 +42,16 @@ pub(crate) struct Situation {
     pub replaying: bool,
 }
 
-/// Whether the disk can take copies of the machine's own ranks, beside those that it holds.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) enum Room {
-    #[default]
-    Lacking,
-    /// No checkpoint is begun while a rank is stranded, so until that is over they have the room of the next one.
-    Borrowed,
-    Enough,
-}
-
 #[derive(Default)]
 pub(crate) struct Quota {
     /// What the logs may hold, in memory and on disk, before the limit is raised.
     pub capacity: u64,
     /// The memory that the logs can have touched by now, at a cost that does not show.
     pub warm: u64,
-    pub room_for_own: Room,
+    /// What this machine has for checkpoints, once the logs have given way. None until the disk has been measured.
+    pub for_checkpoints: Option<u64>,
+    /// How many of the pool's machines share its file system, itself included.
+    pub sharers: u64,
     pub is_computing: bool,
     pub is_backlogged: bool,
     pub awaited_transfer: Option<u64>,
@@ -78,7 +71,6 @@ pub(crate) struct Quota {
     retry_at: Option<Millis>,
     retries: u32,
     has_warned: bool,
-    has_warned_of_own: bool,
 }
 
 /// The agents that share this machine's file system, and what they need of it for the job's checkpoints.
@@ -102,21 +94,12 @@ impl Need {
         };
         let size = u64::from(job.spec.size);
         let each = size.div_ceil(live.len() as u64).max(spec.slots.into());
-        let held = (COPIES as u64 * size.min(sharers as u64 * each)).min(sharers as u64 * size);
+        let held = ((COPIES as u64 + 1) * size.min(sharers as u64 * each)).min(sharers as u64 * size);
         Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
-    }
-
-    /// What copies of their own ranks take, if those fit. They come out of the logs' part, and leave those half of it or as
-    /// much as their budget of memory.
-    fn for_own_copies(&self, space: &Space, usable: u64) -> Option<u64> {
-        let own = self.checkpoints / COPIES as u64;
-        let is_allowed =
-            !space.is_limited || own / self.sharers + space.log_budget.min(space.log_disk / 2) <= space.log_disk;
-        (is_allowed && usable >= self.checkpoints + own + RESERVE).then_some(own)
     }
 }
 
-fn mebibytes(bytes: u64) -> String {
+pub(crate) fn mebibytes(bytes: u64) -> String {
     format!("{} MiB", bytes.div_ceil(1 << 20))
 }
 
@@ -149,16 +132,8 @@ impl Quota {
             let rest = usable.saturating_sub(checkpoints.max(need.sharers * space.checkpoints));
             (rest - RESERVE.min(rest / 8)) / need.sharers
         };
-        let own = need.for_own_copies(&space, usable);
-        let can_borrow = self.room_for_own != Room::Lacking || space.free >= need.checkpoints / COPIES as u64;
-        self.room_for_own = match own {
-            Some(_) => Room::Enough,
-            None if can_borrow && !context.job.stranded.is_empty() => Room::Borrowed,
-            None => Room::Lacking,
-        };
-        let (own, limit) = (own.unwrap_or(0), space.log_disk);
-        let limit = if space.is_limited { limit - own / need.sharers } else { limit };
-        let on_disk = limit.min(for_logs((need.checkpoints + own) * 9 / 8));
+        (self.for_checkpoints, self.sharers) = (Some(usable / need.sharers), need.sharers);
+        let on_disk = space.log_disk.min(for_logs(need.checkpoints * 9 / 8));
         self.capacity = space.log_budget + on_disk;
         let (cores, age) =
             (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));
@@ -184,8 +159,6 @@ impl Quota {
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);
         if usable < need.checkpoints + u64::from(on_disk == 0 && space.log_disk > 0) {
             self.warn(context, &need, usable, space.log_disk);
-        } else if self.room_for_own != Room::Enough && !self.has_warned_of_own && context.job.image_bytes > 0 {
-            self.warn_of_own_copies(context, &need, usable);
         }
     }
 
@@ -240,35 +213,12 @@ impl Quota {
         let shared =
             if need.sharers > 1 { format!(" for the {} machines that share it", need.sharers) } else { "".into() };
         let warning = format!(
-            "its machine {} has {} of disk{shared}. Checkpoints need four times the ranks' memory ({} so far), and \
+            "its machine {} has {} of disk{shared}. Checkpoints need six times the ranks' memory ({} so far), and \
              message logs can use up to {} more; free some, or the job may pause",
             context.members.name(context.me),
             mebibytes(usable),
             mebibytes(need.checkpoints),
             mebibytes(need.sharers * log_disk),
-        );
-        context.tell_launcher(rank, context.post(rank).epoch, RankEvent::Warning(warning));
-    }
-
-    fn warn_of_own_copies(&mut self, context: &mut Context, need: &Need, usable: u64) {
-        let (me, live) = (context.me, &context.members.live);
-        // A copy on the holders' own file system would not outlast theirs.
-        let shares_disk = |it| it == me || live[&me].spec.volume != 0 && live[&it].spec.volume == live[&me].spec.volume;
-        let is_exposed = |rank: &&Rank| {
-            let post = context.post(**rank);
-            post.is_secure() && !post.sources(context.members).any(shares_disk)
-        };
-        let Some(&rank) = context.job.posts.hosted_by(me).iter().find(is_exposed) else { return };
-        self.has_warned_of_own = true;
-        let own = need.checkpoints / COPIES as u64;
-        let remedy = match (need.checkpoints + own + RESERVE).checked_sub(usable) {
-            Some(lacking @ 1..) => format!("free {} of its disk", mebibytes(lacking)),
-            _ => format!("run with a --log-disk of {} or more", mebibytes(2 * own / need.sharers)),
-        };
-        let warning = format!(
-            "its machine {} has no room for copies of its own ranks, so they are lost if it restarts just as both of their \
-             holders are destroyed; {remedy}",
-            context.members.name(me),
         );
         context.tell_launcher(rank, context.post(rank).epoch, RankEvent::Warning(warning));
     }

@@ -79,10 +79,20 @@ impl Scenario {
             ..Scenario::plain(seed, machines, 1)
         };
         (scenario.sync_determinants, scenario.limits_wait) = syncs_and_limits_wait(seed);
-        scenario.small_disks = seed % 7 == 3;
         scenario.add_rare_faults(rng, span, &kinds);
         scenario.add_launcher_faults(span);
+        scenario.shrink_disks(span);
         scenario
+    }
+
+    /// In one seed of seven, some disks or all lack the room for their machines' own ranks for a while.
+    fn shrink_disks(&mut self, span: Millis) {
+        let rng = &mut Rng::with_seed(self.seed ^ 0x5a11_d15c);
+        let (at, spread, one_in) = (rng.u64(..span), pick(rng, &[1, 300, 3_000]), pick(rng, &[1, 1, 2, 4]));
+        for turn in (0..self.machines).filter(|_| self.seed % 7 == 3) {
+            let shrink = Fault::ShrinkDisk(Target::Any(turn), rng.u64(2_000..20_000));
+            self.faults.extend((rng.u32(..one_in) == 0).then(|| (When::At(at + rng.u64(..spread)), shrink)));
+        }
     }
 
     /// A launcher is lost or stands still, perhaps as it writes, and its successor may be lost as it takes over.
@@ -262,7 +272,7 @@ impl Scenario {
         let size = rng.u32(5..=14);
         let mut scenario = Scenario::plain(seed, machines, size);
         (scenario.sync_determinants, scenario.limits_wait) = syncs_and_limits_wait(seed);
-        scenario.small_disks = seed % 7 == 3;
+        scenario.shrink_disks(6_000);
         scenario.log_budget = pick(rng, &[1 << 30, 1 << 30, 40_000, 8_000]);
         (scenario.delays.link, scenario.delays.disk) = (pick(rng, &[1, 2, 10]), pick(rng, &[1, 10, 150]));
         scenario.flakiness = pick(rng, &[0, 0, 0, 3]);

@@ -28,7 +28,7 @@ pub struct Scenario {
     pub log_disk: Option<u64>,
     /// Jobs sync their determinants from the start, as large ones do.
     pub sync_determinants: bool,
-    /// The disks have room for what their machines hold, and not for copies of their own ranks.
+    /// Until it is calm, every disk is as after [`Fault::ShrinkDisk`].
     pub small_disks: bool,
     /// The user limits the wait for copies, as in one seed of three.
     pub limits_wait: bool,
@@ -177,6 +177,8 @@ pub enum Fault {
     /// The machine's clock leaps this far ahead.
     ClockJump(Target, Millis),
     FillDisk(Target, Millis),
+    /// For a while the disk says that it has too little room for a rank's checkpoints, though no write fails yet.
+    ShrinkDisk(Target, Millis),
     /// No write of records reaches the disk, or is answered, for a while.
     StallDisk(Target, Millis),
     /// Damages some of the parcels on a disk, and the end of its records.

@@ -1,4 +1,4 @@
 #!/bin/bash
-# Bug S11. Expected to fail.
+# Bug S11.
 # The script of this name in scenarios.rs.
 exec "$(dirname "$(readlink -f "$0")")/simulate.sh" restart-without-room-for-own-copies "$@"

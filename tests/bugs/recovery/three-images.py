@@ -3,7 +3,7 @@
 """docs/promises.md sizes a disk for two images of each rank that it holds or runs. This counts the images on each disk while
 ranks are killed between their seal and their generation's commit. With `--control` nothing is killed.
 
-The agents' logs have no room to give to own copies, so four images are all that a disk may have (S62). With `--own-copies` they have."""
+However small the agents' logs are, each disk has its own rank too."""
 
 import os
 import signal
@@ -12,8 +12,7 @@ import time
 
 from loopback import NoVerdict, Pool, main, need, send
 
-OWN_COPIES = "--own-copies" in sys.argv
-RANKS, MIB, SECONDS = 3, 48, 20 if OWN_COPIES else 70
+RANKS, MIB, SECONDS = 3, 48, 70
 
 
 def parcels(pool, machine):
@@ -30,13 +29,15 @@ def parcels(pool, machine):
 def too_many(images):
     """Drafts and spares do not say whose they are, so they count only towards the whole."""
     of_each = [sum(name.startswith(f"1-{rank}-") for name in images) for rank in range(RANKS)]
-    return max(of_each) > 2 or len(images) > (6 if OWN_COPIES else 4)
+    return max(of_each) > 2 or len(images) > 6
 
 
 def test():
-    with Pool(RANKS, ["--patience", "3s"], "256M" if OWN_COPIES else "12M") as pool:
+    with Pool(RANKS, ["--patience", "3s"], "12M") as pool:
         pool.run("-n", RANKS, "--checkpoint-every", "1s", pool.compile("ring.c"), 100000, MIB)
         need("a saved checkpoint of every rank", lambda: pool.saved(RANKS))
+        if not all(any(name.startswith(f"1-{rank}-") for name in parcels(pool, it)[0]) for it in pool.address for rank in range(RANKS)):
+            return False, "a machine runs a rank of which it has no copy"
         began, kills, killed_at, known, saves = time.time(), 0, 0, None, 0
         # The moment for a kill is brief, so the count goes on until one has come, and been recovered from.
         lacks_kill = lambda: "--control" not in sys.argv and (not kills or kills == 1 and saves < killed_at + 2 * RANKS)

@@ -21,13 +21,15 @@ fn memory_and_disk_level_off_within_twenty_budgets_of_traffic() {
 
     // No checkpoint is due by the clock, so only the budget keeps the logs down.
     let mut job = pool.holdfast("run", &format!("-n 16 --log-budget 64M --checkpoint-every 3600s {ocean}"));
-    let mut samples = Vec::new();
+    let (mut samples, mut image) = (Vec::new(), 0);
     while job.stdout().len() < expected.len() * 19 / 20 {
         job.until_printed(1);
         let late = job.stdout().len() > expected.len() / 2;
         let machines = pool.machines();
         let memory = machines.iter().map(|machine| pool.host(machine).memory()).max().unwrap();
         let disk = machines.iter().map(|machine| pool.disk_usage(machine)).max().unwrap();
+        let parcels = pool.files("m1").into_iter().filter(|(path, _)| path.to_string_lossy().contains("/parcels/"));
+        image = parcels.map(|(_, size)| size).fold(image, u64::max);
         samples.push((late, [memory, disk]));
     }
     judge(job.finish(), &expected, &pool);
@@ -37,6 +39,7 @@ fn memory_and_disk_level_off_within_twenty_budgets_of_traffic() {
         let (early, late) = (peak(false), peak(true));
         // The second half logs ten budgets more. Samples may miss the top of a sawtooth one budget high.
         assert!(late <= early + BUDGET, "{what} grew from {} to {} MiB", early / MIB, late / MIB);
-        assert!(late <= 6 * BUDGET, "a machine used {} MiB of {what}", late / MIB);
+        let own_copies = [0, 2 * SLOTS * image][index];
+        assert!(late <= 6 * BUDGET + own_copies, "a machine used {} MiB of {what}", late / MIB);
     }
 }

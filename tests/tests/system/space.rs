@@ -156,6 +156,28 @@ fn disks_with_room_for_records_but_not_for_checkpoints_pause_a_job_once() {
     assert_eq!(resumptions(&history), 1, "{pauses:#?}");
 }
 
+/// Each disk has room for the four images that it holds, and not for six.
+#[test]
+fn ranks_wait_for_room_for_their_own_copies() {
+    let lane = Lane::take();
+    let pool = pool(&lane, 3, Hardware { disk_size: Some(800 * MIB), ..hardware(&lane, 1) });
+    let machines = pool.machines();
+    machines.iter().for_each(|machine| fill(&pool.disk(machine), 260 * MIB));
+    let program = programs::compile("tests/programs/tables.c", &pool.site.path("work"));
+    let mut job = pool.holdfast("run", &format!("-n 3 {OFTEN} {program} 48"));
+    let says_how_much = |why: &str| why.contains("of their own ranks") && why.contains(" MiB on each");
+    job.until_events("it paused for room", |history| history.pause().is_some_and(says_how_much));
+    machines.iter().for_each(|machine| fs::remove_file(pool.disk(machine).join("ballast")).unwrap());
+    job.until_events("it resumed", |history| resumptions(history) > 0);
+    job.until_all_saved(3);
+    for rank in 0..3 {
+        let (files, own) = (pool.files(&job.history().machine_of(rank)), format!("/parcels/1-{rank}-"));
+        assert!(files.iter().any(|(path, size)| path.to_string_lossy().contains(&own) && *size >= 48 * MIB));
+    }
+    fs::write(pool.site.path("work/stop"), "").unwrap();
+    judge(job.finish(), "right\n", &pool);
+}
+
 /// Runs `flood write` with a small and full disk under `folder` of the desk, and its stdout in the folder `out`.
 fn pause_for_the_launchers_disk(folder: &str) {
     let lane = Lane::take();

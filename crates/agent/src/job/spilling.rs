@@ -272,7 +272,6 @@ impl Job {
         Space {
             log_budget: self.log_budget(),
             log_disk: self.log_disk(),
-            is_limited: true,
             free: if self.spilling.has_failed() { 0 } else { usage.free },
             checkpoints: usage.stored + usage.spare,
             logs: arena.map_or(0, |arena| arena.spill_length()),

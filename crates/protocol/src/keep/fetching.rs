@@ -6,7 +6,7 @@ use super::{Estate, Keep, OwnCopy};
 use crate::context::Context;
 use crate::host::Storage;
 use crate::ids::*;
-use crate::manifest::{Manifest, Parcel};
+use crate::manifest::Parcel;
 use crate::marks::mark;
 
 /// A parcel that is wanted, and waits for room.
@@ -86,10 +86,9 @@ impl Keep {
     }
 
     fn wants(&self, parcel: Parcel) -> bool {
-        let last = self.last_checkpoints.get(&parcel.rank).into_iter().flat_map(Manifest::parcels);
         let own = self.own_copies.get(&parcel.rank).into_iter().flat_map(OwnCopy::parcels);
         let held = self.estates.get(&parcel.rank).into_iter().flat_map(Estate::parcels);
-        held.chain(own).chain(last).any(|wanted| wanted == parcel)
+        held.chain(own).any(|wanted| wanted == parcel)
     }
 
     /// Deletes the parcels that are no longer wanted, and fetches those that have waited for that.

@@ -4,7 +4,6 @@ mod deposit;
 mod fetching;
 mod hints;
 mod histories;
-mod last_checkpoint;
 mod message_cache;
 mod own_copies;
 mod own_log;
@@ -117,8 +116,6 @@ pub(crate) struct Keep {
     own_copies: BTreeMap<Rank, OwnCopy>,
     own_room_at: Millis,
     handoff: Handoff,
-    /// Of ranks that ran here, until the pool has heard of them.
-    last_checkpoints: BTreeMap<Rank, Manifest>,
     /// The writes that those depend on.
     own_writes: Writes,
     /// What this machine had heard when it was given up.
@@ -153,6 +150,10 @@ impl Keep {
 
     pub fn holds(&self, rank: Rank) -> bool {
         self.estates.contains_key(&rank)
+    }
+
+    pub fn held_count(&self) -> u64 {
+        self.estates.len() as u64
     }
 
     /// The machines whose ranks are held.
@@ -388,7 +389,6 @@ impl Keep {
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
         self.testify(context, storage);
         self.make_deposits(context);
-        self.offer_last_checkpoints(context);
         self.offer_own_copies(context);
         self.apply_seals();
         self.advance_repairs(context);

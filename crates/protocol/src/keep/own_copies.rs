@@ -1,5 +1,6 @@
 //! The copies that a machine keeps of its own ranks, so that they outlast its restart while both holders are destroyed.
 //!
+//! A machine runs a rank only with room for that (`share/room.rs`).
 //! Such a copy has what a holder's has: the saved checkpoint, the next one from its seal on, and the determinant log as far as
 //! roll calls have settled it. The pool does not count it. When a stranded rank has nothing better, the machine offers it and
 //! so becomes a former holder, whose disk a rescue or revival judges by its claim like any other.
@@ -12,7 +13,6 @@ use crate::journal::Journal;
 use crate::manifest::{Manifest, Parcel};
 use crate::marks::mark;
 use crate::pool::JobDecree;
-use crate::quota::Room;
 
 /// Stands for the generation of a checkpoint that goes alone, which no commit names.
 const ALONE: Generation = Generation::MAX;
@@ -46,11 +46,12 @@ pub(super) struct OwnCopy {
     next: Vec<Parcel>,
     /// The write that has the provisional checkpoint.
     ticket: u64,
-    /// Set while it waits to fetch again. No seal waits for it meanwhile.
+    /// Set while it waits to fetch again.
     retry_at: Option<Millis>,
-    /// It is in [`Room::Borrowed`], and has only the saved checkpoint, for new holders to copy. No roll call has settled
-    /// its log, so no restore is offered it.
-    is_borrowed: bool,
+    /// The disk has had no room for a parcel that is still missing.
+    is_refused: bool,
+    /// Its rank is leaving for want of room, and may need a checkpoint to get away. So the copy takes no new one.
+    is_excused: bool,
     /// The rank did not run here: its copy was handed off (`hints.rs`), by this machine unless that was before a restart.
     pub is_hint: bool,
     pub handed_by: Option<MachineId>,
@@ -67,20 +68,18 @@ impl OwnCopy {
 }
 
 impl Keep {
-    /// Brings the copies in line with the ranks that run here. There are none of those unless the disk has `room`.
+    /// Brings the copies in line with the ranks that run here. There are none of those unless the disk `has_room`.
     pub fn follow_originals<'a>(
         &mut self,
         context: &Context,
         storage: &mut dyn Storage,
-        room: Room,
+        has_room: bool,
         originals: impl Iterator<Item = Original<'a>>,
     ) {
-        let has_room =
-            room != Room::Lacking && context.now >= self.own_room_at && !context.members.has_full_disk(context.me);
         self.own_copies.values_mut().for_each(|copy| copy.estate.following = false);
         for original in originals {
             if has_room && !self.holds(original.rank) {
-                self.follow_original(context, storage, original, room);
+                self.follow_original(context, storage, original);
             } else {
                 self.reshaped |= self.own_copies.remove(&original.rank).is_some();
             }
@@ -99,15 +98,15 @@ impl Keep {
         self.reshaped |= self.own_copies.len() != before;
     }
 
-    fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original, room: Room) {
+    fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original) {
         let Original { rank, epoch, journal, base, source, is_overdue, image, sealing } = original;
         let copy = self.own_copies.entry(rank).or_default();
         if copy.epoch != Some(epoch) {
             let estate = Estate { journal: journal.clone(), ..Estate::default() };
             (*copy, self.reshaped) = (OwnCopy { estate, epoch: Some(epoch), ..OwnCopy::default() }, true);
         }
-        copy.is_borrowed = room == Room::Borrowed;
-        let (image, sealing) = if copy.is_borrowed { (None, None) } else { (image, sealing) };
+        copy.is_excused = context.job.is_leaving_for_room(rank, context.me);
+        let (image, sealing, source) = if copy.is_excused { (None, None, None) } else { (image, sealing, source) };
         let estate = &mut copy.estate;
         estate.following = true;
         journal.piece_after(Some(estate.journal.tip())).into_iter().for_each(|piece| estate.journal.extend(piece));
@@ -129,6 +128,7 @@ impl Keep {
         }
         self.tidy &= copy.next == next;
         copy.next.clone_from(&next);
+        copy.is_refused &= next.iter().copied().chain(base.parcels()).any(|it| !self.stored.contains(&it));
         copy.retry_at.take_if(|at| context.now >= *at);
         if copy.retry_at.is_none() {
             let is_pressed = sealing.is_some_and(|(_, generation)| generation.is_none());
@@ -142,9 +142,14 @@ impl Keep {
     }
 
     /// Whether a checkpoint is on its way to this machine's own copy, and must not be called sealed yet.
-    pub fn awaits_own_copy(&self, rank: Rank, manifest: &Manifest) -> bool {
-        let copy = self.own_copies.get(&rank).filter(|copy| copy.retry_at.is_none() && !copy.is_borrowed);
-        copy.filter(|_| self.can_write()).is_some_and(|copy| {
+    pub fn awaits_own_copy(&self, context: &Context, rank: Rank, manifest: &Manifest) -> bool {
+        // A rank that lacks a holder needs that more than this copy, for which there may be no room for days.
+        let is_secure = context.post(rank).is_secure();
+        let is_awaited = |copy: &&OwnCopy| match copy.is_refused || !self.can_write() {
+            true => is_secure,
+            false => copy.retry_at.is_none(),
+        };
+        self.own_copies.get(&rank).filter(|copy| !copy.is_excused).filter(is_awaited).is_some_and(|copy| {
             let is_there = copy.estate.checkpoints.provisional.as_ref().is_some_and(|(_, it)| it == manifest);
             !is_there || !self.is_durable(copy.ticket) || !self.has_parcels(manifest)
         })
@@ -160,14 +165,24 @@ impl Keep {
         let Some(copy) = self.own_copies.get_mut(&parcel.rank) else { return false };
         copy.retry_at = Some(now + RETRY);
         if *error == TransferError::DiskFull {
-            self.own_room_at = now + ROOM_RETRY;
+            (copy.is_refused, self.own_room_at) = (true, now + ROOM_RETRY);
         }
         !self.holds(parcel.rank)
     }
 
+    /// Whether the disk has proved too full for this rank's own copy.
+    pub fn is_own_copy_refused(&self, rank: Rank) -> bool {
+        self.own_copies.get(&rank).is_some_and(|copy| copy.is_refused)
+    }
+
+    /// Whether it has lately for any.
+    pub fn has_refused_own_copy(&self, now: Millis) -> bool {
+        now < self.own_room_at
+    }
+
     /// The checkpoint of an own copy that a restore could use, if any.
     pub(super) fn own_checkpoint(&self, context: &Context, rank: Rank) -> Option<&Manifest> {
-        let copy = self.own_copies.get(&rank).filter(|copy| !copy.is_borrowed)?;
+        let copy = self.own_copies.get(&rank)?;
         let Estate { checkpoints, journal, settled, relied_on, .. } = &copy.estate;
         let alone = checkpoints.provisional.iter().filter(|(of, _)| *of == ALONE).map(|(_, manifest)| manifest);
         alone.chain([&checkpoints.usable]).find(|manifest| {
@@ -175,15 +190,6 @@ impl Keep {
                 && *settled >= manifest.relied_on.max(*relied_on);
             is_current && self.has_parcels(manifest) && journal.covers(manifest.journal)
         })
-    }
-
-    /// Gives up the next checkpoint unless a restore could use it. The rank's machine has been given up, so nothing can
-    /// complete or commit that any more.
-    pub(super) fn keep_one_own_checkpoint(&mut self, context: &Context, rank: Rank) {
-        let usable = self.own_checkpoint(context, rank).cloned();
-        let Some(copy) = self.own_copies.get_mut(&rank) else { return };
-        usable.into_iter().for_each(|manifest| copy.estate.adopt(manifest));
-        (copy.estate.checkpoints.provisional, copy.next, self.reshaped) = (None, Vec::new(), true);
     }
 
     pub fn has_own_copy(&self, context: &Context, rank: Rank) -> bool {

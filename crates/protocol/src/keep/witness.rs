@@ -88,7 +88,6 @@ impl Keep {
     pub fn take_inventory(&mut self, context: &mut Context, mut account: Account) {
         let (job, members, witness) = (context.job, context.members, context.me);
         let Some((revival, heard)) = job.inventory_of(witness) else { return };
-        self.offer_last_checkpoints(context);
         let rescued = job.in_rescue(members);
         let is_summoned = rescued.as_ref().is_some_and(|ranks| job.rescue_witnesses(ranks, members).contains(&witness));
         let ranks = rescued.unwrap_or_else(|| job.ranks().map(|(rank, _)| rank).collect());

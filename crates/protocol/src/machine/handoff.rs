@@ -40,7 +40,7 @@ impl Machine {
                     }
                 }
             }
-            Standing::Checkpointing | Standing::Evicted | Standing::Left => {}
+            Standing::Evicted | Standing::Left => {}
         }
     }
 }

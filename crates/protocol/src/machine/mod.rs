@@ -34,8 +34,6 @@ pub enum Standing {
     Joining,
     /// The fold has it as live.
     Member,
-    /// The pool has given it up, and it is checkpointing ranks that nobody else has a copy of.
-    Checkpointing,
     /// The pool has given it up. It has ended its ranks, and should [`Machine::rejoin`].
     Evicted,
     /// It has drained, and may stop.
@@ -182,7 +180,7 @@ impl Machine {
     pub fn restart(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
         self.spec = Arc::new(MachineSpec { process: id, ..MachineSpec::clone(&self.spec) });
         self.node.become_another(id);
-        self.depart(true, &Pool::default(), now, host);
+        self.depart(true, now, host);
         if self.standing == Standing::Evicted {
             self.rejoin(id);
         }
@@ -371,9 +369,6 @@ impl Machine {
                 _ => self.follow(&changes, now, host),
             }
         }
-        if self.standing == Standing::Checkpointing {
-            self.finish_departing(now, host);
-        }
         let ticking = now >= self.next_tick;
         if ticking || self.shaken {
             self.tend_membership(now, host);
@@ -407,7 +402,7 @@ impl Machine {
                     let too_few = context.members.live.len() < context.job.spec.min_machines as usize;
                     let job = context.job;
                     let held = job.is_suspended() || !job.stranded.is_empty() || job.short_in.is_some();
-                    let held = held || job.awaits_launcher();
+                    let held = held || job.awaits_launcher() || job.disk_limits.are_exceeded;
                     share.advance(context, host, no_majority || too_few || held || job.awaits_room(context.members));
                 }
                 share.carry(context, host);
@@ -423,9 +418,7 @@ impl Machine {
         self.shaken = true;
         for change in changes {
             match *change {
-                Change::Departed { machine, lost } if machine == self.spec.id => {
-                    self.depart(lost, &self.node.look_ahead(), now, host)
-                }
+                Change::Departed { machine, lost } if machine == self.spec.id => self.depart(lost, now, host),
                 Change::Departed { machine, .. } => host.forget(machine),
                 Change::InquestConcluded { job, lost, last } => {
                     self.shares.entry(job).and_modify(|share| {

@@ -199,6 +199,16 @@ pub enum Stall {
     RollCall(Option<MachineId>),
 }
 
+/// How many of a job's ranks a machine can run, since its disk has room for copies of no more.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DiskLimit {
+    pub ranks: u32,
+    /// The bytes that the copy of its largest rank takes.
+    pub each: u64,
+    /// What it lacked for the other ranks that it runs, or has run. Zero if it has room for all of those.
+    pub lacking: u64,
+}
+
 /// Why a rank cannot be brought back to where others have seen it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum ReplayFailure {
@@ -265,8 +275,6 @@ pub enum JobDecree {
         rumours: Vec<Rumour>,
         logs: Vec<(Rank, LogEnd)>,
     },
-    /// The machine that this rank was lost with is back, and has checkpointed its process first.
-    LastCheckpoint { rank: Rank, epoch: Epoch, holder: MachineId },
     /// This machine has kept copies of stranded ranks that it ran, and is to count as their former holder.
     OwnCopies { holder: MachineId, ranks: Vec<(Rank, Epoch)> },
     /// Comes before the holder is reinstated.
@@ -322,6 +330,8 @@ pub enum JobDecree {
     Counted { short_in: View },
     /// Why the job cannot go on for want of room at this machine or launcher; or that it can again.
     NoRoom { node: MachineId, reason: Option<String> },
+    /// How many ranks this machine can run, while it or another lacks room.
+    DiskLimit { machine: MachineId, limit: DiskLimit },
     /// Piggybacking costs this job too much, so its determinants are synced from now on.
     SyncDeterminants,
     /// What this machine waits for, or that it waits no more. It only informs the user.

@@ -6,6 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::deposits::Deposits;
+use super::disk_limits::DiskLimits;
 use super::inquest::Inquest;
 use super::rescue::{Halt, Rescue};
 use super::revival::Revival;
@@ -74,6 +75,7 @@ pub struct Job {
     pub unfit: BTreeMap<MachineId, String>,
     /// The machines and the launcher at which it waits for room, and what for.
     pub(crate) no_room: BTreeMap<MachineId, String>,
+    pub(crate) disk_limits: DiskLimits,
     /// A machine that says that the job is held up, and by what.
     pub(crate) stall: Option<(MachineId, Stall)>,
     pub ending: Option<Ending>,
@@ -139,6 +141,7 @@ impl Job {
             stranded: Vec::new(),
             unfit: BTreeMap::new(),
             no_room: BTreeMap::new(),
+            disk_limits: DiskLimits::default(),
             stall: None,
             ending: None,
             ended_before: None,
@@ -244,6 +247,8 @@ impl Job {
         } else if self.awaits_room(members) {
             let full = members.name_full_disks();
             Some(format!("the disks of {full} are full, and the job needs room on two machines; free some or add one"))
+        } else if let Some(reason) = self.why_over_disk_limit(members) {
+            Some(reason)
         } else if let Some(reason) = self.no_room.values().next() {
             Some(reason.clone())
         } else if let Some(reason) = self.why_launcher_is_needed() {
@@ -261,7 +266,7 @@ impl Job {
         self.ending.get_or_insert(ending);
         (self.posts, self.roster, self.stranded, self.halt, self.musters) = Default::default();
         (self.inquests, self.deposits, self.rescue, self.revival) = Default::default();
-        (self.unverified, self.failure) = (None, None);
+        (self.unverified, self.failure, self.disk_limits) = Default::default();
         (self.slacks, self.offloaded, self.unfit, self.hearsay, self.stall) = Default::default();
     }
 
@@ -275,6 +280,7 @@ impl Job {
         // It may have passed on what it depended on to a machine that has given its account already.
         self.rescue = None;
         self.no_room.remove(&machine);
+        self.disk_limits.set(machine, None);
         self.stall.take_if(|(by, stall)| *by == machine || stall.blames() == Some(machine));
         self.posts.reindex();
         self.posts.note_departure(machine);
@@ -373,7 +379,9 @@ impl Job {
                     self.hear_rumours(rumours);
                 }
             }
-            JobDecree::LastCheckpoint { rank, epoch, holder } => self.note_last_checkpoint(rank, epoch, holder),
+            JobDecree::DiskLimit { machine, limit } if members.is_live(machine) => {
+                self.disk_limits.set(machine, Some(limit));
+            }
             JobDecree::OwnCopies { holder, ref ranks } => self.count_own_copies(holder, ranks, members),
             JobDecree::Deposit { holder, ref deposits } => {
                 self.deposits.offer(holder, deposits);
@@ -435,7 +443,7 @@ impl Job {
             return false;
         }
         post.holders.retain(|holder| holder.wanted);
-        (post.former_holders, post.unsound, post.last_checkpoints) = Default::default();
+        (post.former_holders, post.unsound) = Default::default();
         post.holders.iter_mut().for_each(|holder| holder.ready = true);
         post.tenure += 1;
         true

@@ -8,9 +8,9 @@ mod copysets;
 mod crashes;
 mod decree;
 mod deposits;
+mod disk_limits;
 mod inquest;
 mod job;
-mod last_checkpoint;
 mod members;
 mod parts;
 mod placement;
@@ -276,6 +276,7 @@ impl Pool {
             job.musters.push((self.view, self.digest));
             job.update_roster(members);
         }
+        job.review_disk_limits(members);
         job.review_syncing(members, started, view);
     }
 }

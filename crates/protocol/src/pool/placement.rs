@@ -27,7 +27,7 @@ struct Host<'a> {
     member: &'a Member,
     /// The ranks of all jobs whose home it is.
     load: u32,
-    /// How many it has the memory for, and how many would be its share.
+    /// How many it has the memory and the disk for, and how many would be its share.
     limit: u32,
     fair: u32,
 }
@@ -63,7 +63,7 @@ impl Job {
 
     /// Whether a machine could take one more of its ranks.
     pub(super) fn has_memory_to_spare(&self, id: MachineId, member: &Member) -> bool {
-        self.can_host(id, member) && self.posts.hosted_by(id).len() < self.memory_limit(member) as usize
+        self.can_host(id, member) && self.posts.hosted_by(id).len() < self.rank_limit(member) as usize
     }
 
     /// Whether some rank has no machine to live on.
@@ -91,11 +91,16 @@ impl Job {
 
     /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs. But what has
     /// run and been saved on one machine fits on another like it, whose kernel may report a little less.
-    pub(super) fn memory_limit(&self, machine: &Member) -> u32 {
+    fn memory_limit(&self, machine: &Member) -> u32 {
         let (memory, each) = (u128::from(machine.spec.memory), u128::from(self.image_bytes.max(1)));
         let reckoned = memory / 4 * 3 / (2 * each);
         let proven = (memory + memory / 16) * u128::from(self.fullest) / PER_MILLION / each;
         reckoned.max(proven).min(u32::MAX.into()) as u32
+    }
+
+    /// How many it has both the memory and the disk for.
+    pub(super) fn rank_limit(&self, machine: &Member) -> u32 {
+        self.memory_limit(machine).min(self.disk_limits.ranks(machine.spec.id))
     }
 
     /// Follows a commit. `loads` counts other jobs' ranks, which placement reckons at this job's size too.
@@ -113,20 +118,27 @@ impl Job {
         let parts = self.posts.parts();
         let (mut homeless, mut homes) = (Vec::from_iter(parts.homeless.iter().copied()), parts.iter().peekable());
         let (mut hosts, mut demand) = (Vec::with_capacity(members.live.len()), u64::from(self.spec.size));
+        let heeds_disks = self.can_keep_disk_limits(members);
         for (id, member) in members.live.iter().filter(|(id, member)| self.can_host(**id, member)) {
             while let Some((_, no_host)) = homes.next_if(|(home, _)| home < id) {
                 homeless.extend(&no_host.residents);
             }
-            let own = homes.next_if(|(home, _)| home == id).map_or(0, |(_, part)| part.residents.len() as u32);
+            let disk_limit = if heeds_disks { self.disk_limits.ranks(*id) } else { u32::MAX };
+            let own = homes.next_if(|(home, _)| home == id).map_or(0, |(_, part)| {
+                homeless.extend(part.residents.iter().skip(disk_limit as usize));
+                disk_limit.min(part.residents.len() as u32)
+            });
             let others = loads.get(id).copied().unwrap_or(0);
             demand += u64::from(others);
-            hosts.push(Host { member, load: own + others, limit: self.memory_limit(member), fair: 0 });
+            let limit = self.memory_limit(member).min(disk_limit.saturating_add(others));
+            hosts.push(Host { member, load: own + others, limit, fair: 0 });
         }
         homeless.extend(homes.flat_map(|(_, no_host)| &no_host.residents));
         share_out(&mut hosts, demand);
 
-        // Ranks that have a home give it up only for room that the homeless leave over.
+        // Ranks that have a home give it up only for room that the homeless leave over, and that the disks are known to have.
         let left_over = hosts.iter().map(Host::room).sum::<u32>().saturating_sub(homeless.len() as u32);
+        let left_over = if heeds_disks || self.disk_limits.of.is_empty() { left_over } else { 0 };
         // Ranks that are offloaded to a machine are there on purpose, beyond its share.
         for home in self.offloaded.keys().filter_map(|rank| self.posts[rank.0 as usize].home) {
             let at = hosts.binary_search_by_key(&home, |host| host.member.spec.id);
@@ -228,7 +240,7 @@ impl Job {
         let ranking: BTreeMap<_, _> = self.slacks.idlest().zip(1..).collect();
         let mut part_of = self.posts.parts().in_turn();
         let lodging = |(&id, member): (&MachineId, &Member)| {
-            let (part, cores, limit) = (part_of(id), member.spec.cores, self.memory_limit(member));
+            let (part, cores, limit) = (part_of(id), member.spec.cores, self.rank_limit(member));
             let residents = part.residents.len() as u32;
             let busyness = if residents == 0 { 0 } else { ranking.get(&id).copied().unwrap_or(u32::MAX) };
             Lodging { id, cores, limit, residents, busyness, replaying: part.guests }

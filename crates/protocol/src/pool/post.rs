@@ -59,8 +59,6 @@ pub struct Post {
     pub former_holders: Vec<MachineId>,
     /// The holders whose checkpoint could not be read. Their logs still count, and after a restart they are tried again.
     pub(super) unsound: Vec<MachineId>,
-    /// Those of the former holders whose copy is a last checkpoint, with the epoch that it is of.
-    pub(super) last_checkpoints: Vec<(MachineId, Epoch)>,
     /// Rises whenever `holders` or the epoch changes.
     pub tenure: u32,
     /// The generation in the manifest of the last checkpoint that it saved alone.
@@ -99,7 +97,6 @@ impl Post {
             holders: Vec::new(),
             former_holders: Vec::new(),
             unsound: Vec::new(),
-            last_checkpoints: Vec::new(),
             tenure: 0,
             saved: 0,
             current_since: 0,

@@ -45,11 +45,9 @@ impl Post {
         self.holders.iter().filter(|it| self.has_copy(it)).filter_map(|it| members.heir_to_disk(it.machine)).collect()
     }
 
-    /// Whether `machine` is one of them, and its copy is no last checkpoint.
+    /// Whether `machine` is one of them, and its copy has not proved unsound.
     pub(crate) fn can_be_copied_from(&self, machine: MachineId, members: &Members) -> bool {
-        self.disks_with_copy(members).contains(&machine)
-            && !self.unsound.contains(&machine)
-            && !self.has_unused_last_checkpoint()
+        self.disks_with_copy(members).contains(&machine) && !self.unsound.contains(&machine)
     }
 
     /// Whether `holder` is to copy it from those.
@@ -70,11 +68,9 @@ impl Post {
             keepers = self.sources(members).collect();
         }
         keepers.extend(self.repairs.iter().map(|repair| repair.holder));
-        // A last checkpoint must be neither mixed with another copy nor passed on.
-        keepers.extend(self.last_checkpoints.iter().filter_map(|(holder, _)| members.heir_to_disk(*holder)));
         keepers.retain(|machine| members.live.get(machine).is_some_and(can_hold));
         let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
-        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run && !self.has_unused_last_checkpoint())
+        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)
     }
 
     fn is_due_for_repair(&self, members: &Members) -> bool {

@@ -56,17 +56,10 @@ impl Rescue {
         }
     }
 
-    /// The most that any machine knows to have been relied on. A last checkpoint claims all that it depends on, which no
-    /// roll call may have settled. So one that is not needed must not make the other disks look old.
-    fn relied_on(&self, job: &Job, members: &Members) -> Stamp {
-        let is_left_out = |witness, rank| {
-            let lacks_it = |offers: Offers| offers[0].1.iter().all(|(other, _)| *other != witness);
-            job.post(rank).is_some_and(|post| post.has_last_checkpoint_on(witness, members))
-                && job.offers(&self.inventories, &[rank], members).is_some_and(lacks_it)
-        };
-        let claims = self.inventories.claims().filter(|(witness, claim)| !is_left_out(*witness, claim.rank));
+    /// The most that any machine knows to have been relied on.
+    fn relied_on(&self, job: &Job) -> Stamp {
         let accounts = self.accounts.values().map(|account| account.relied_on);
-        claims.map(|(_, claim)| claim.relied_on).chain(accounts).fold(job.relied_on, Stamp::max)
+        self.inventories.claims().map(|(_, claim)| claim.relied_on).chain(accounts).fold(job.relied_on, Stamp::max)
     }
 
     /// Where the journals start that a rank's own machine has in memory or on its disk, and that lack nothing.
@@ -266,7 +259,7 @@ impl Job {
 
     /// The synced logs on such disks, unless they lack a roll call that is known to have been completed.
     fn whole_logs(&self, rescue: &Rescue, members: &Members) -> BTreeMap<(MachineId, Rank), Offset> {
-        let relied_on = rescue.relied_on(self, members);
+        let relied_on = rescue.relied_on(self);
         let logs = rescue.accounts.iter().flat_map(|(witness, it)| it.synced_logs.iter().map(|log| (*witness, log)));
         let current = logs.filter(|(witness, log)| {
             let host = self.post(log.rank).and_then(Post::last_host);
@@ -294,9 +287,7 @@ impl Job {
         let relied_on = super::revival::relied_on(&offers).max(self.relied_on);
         offers.iter().any(|(rank, claims)| {
             let has_own_log = rescue.whole_journals(*rank).next().is_some();
-            // A rollback would cut the logs below what a last checkpoint depends on.
-            let is_last = |witness| self.posts[rank.0 as usize].has_last_checkpoint_on(witness, members);
-            !claims.iter().any(|(witness, claim)| self.has_saved_checkpoint(claim) && !is_last(*witness))
+            !claims.iter().any(|(_, claim)| self.has_saved_checkpoint(claim))
                 || !has_own_log && claims.iter().all(|(_, claim)| claim.settled < relied_on)
         })
     }
@@ -358,7 +349,7 @@ impl Job {
                     }
                     if below == whole(began) && (self.syncs() || !rescue.whole_logs.is_empty()) {
                         let ranks = offers.iter().map(|(rank, _)| *rank).collect();
-                        let sound_below = rescue.sound_below(rescue.relied_on(self, members));
+                        let sound_below = rescue.sound_below(rescue.relied_on(self));
                         self.await_verification(ranks, sound_below, view);
                     }
                     self.restart_from(offers, below..first_stamp(began), members, view);
@@ -389,7 +380,7 @@ impl Job {
         let returners = post.holders.iter().filter_map(|holder| post.returned_as(holder, members));
         let in_memory: Vec<_> = post.sources(members).chain(returners).collect();
         // The host's disk may lack a log because it is old, but then the replicas' disks show that the rank has run.
-        let need = rescue.relied_on(self, members).max(self.inherited_below);
+        let need = rescue.relied_on(self).max(self.inherited_below);
         let furthest = claims.iter().map(|(_, claim)| claim.tip.polled).max();
         let is_on_disk = |claim: &Claim| {
             let is_inherited = claim.tip.depends <= self.inherited_below && Some(claim.tip.polled) == furthest;

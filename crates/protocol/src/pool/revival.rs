@@ -199,7 +199,6 @@ impl Job {
                 claim.checkpoint.take_if(|_| post.unsound.contains(&witness));
                 claims.push((witness, self.credit(post, claim, revival.began)));
             }
-            self.sift_last_checkpoints(post, &mut claims, members);
             offers.push((rank, claims));
         }
         Some(offers)
@@ -265,8 +264,7 @@ impl Job {
     ) -> bool {
         let Some(revival) = &self.revival else { return false };
         let ranks: Vec<_> = self.ranks().map(|(rank, _)| rank).collect();
-        let Some(offers) = self.offers(revival, &ranks, members) else { return false };
-        let mut offers = self.without_unused_last_checkpoints(&offers, members).unwrap_or(offers);
+        let Some(mut offers) = self.offers(revival, &ranks, members) else { return false };
         // An old disk shows itself by a checkpoint from before the last saved one, or by a journal that stops short of
         // what others know was relied on.
         let relied_on = relied_on(&offers).max(self.relied_on);

@@ -6,7 +6,7 @@ mod caching;
 mod carry;
 mod fitness;
 mod frames;
-mod last_checkpoint;
+mod room;
 mod securing;
 mod unattended;
 
@@ -36,7 +36,7 @@ use crate::tenant::{Restore, Surroundings, Tenant};
 use crate::write_numbers::WriteNumbers;
 use caching::Caching;
 use fitness::Fitness;
-use last_checkpoint::LastCheckpoints;
+use room::Room;
 use securing::Securing;
 
 /// A spare keeps memory ready for logs of this many times the size of the images.
@@ -71,7 +71,7 @@ pub(crate) struct Share {
     fitness: Fitness,
     securing: Securing,
     caching: Caching,
-    last_checkpoints: Option<LastCheckpoints>,
+    room: Room,
     /// The gauges when a checkpoint was last saved.
     at_save: Gauges,
     meter: CostMeter,
@@ -334,9 +334,6 @@ impl Share {
     }
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
-        if !self.heeds(&report) {
-            return;
-        }
         self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..));
         if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
             self.collect_outcomes(host);
@@ -418,8 +415,9 @@ impl Share {
         self.with_tenants(context, host, |tenants, context, around| {
             tenants.values_mut().for_each(|tenant| tenant.advance(context, around));
         });
-        let originals = self.tenants.values().filter(|_| protected).map(|tenant| tenant.original(context));
-        self.keep.follow_originals(context, host, self.quota.room_for_own, originals);
+        if protected {
+            self.advance_own_copies(context, host);
+        }
         self.door.advance(context, host);
         self.advance_caching(context, host);
         self.streams.advance_direct(context, host);

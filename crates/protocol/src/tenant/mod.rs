@@ -129,6 +129,8 @@ pub(crate) struct Tenant {
     saved_away: bool,
     parcels: u32,
     image_bytes: u64,
+    /// Until then that size is the largest of the job's.
+    has_snapshotted: bool,
     warned: Option<String>,
 }
 
@@ -165,6 +167,7 @@ impl Tenant {
             saved_away: false,
             parcels: 0,
             image_bytes: context.job.image_bytes,
+            has_snapshotted: false,
             warned: None,
         };
         if manifest.exited {
@@ -260,7 +263,8 @@ impl Tenant {
 
     pub fn close(mut self, around: &mut Surroundings) {
         around.host.stop(self.rank);
-        self.drop_snapshots(around);
+        self.drop_draft(around);
+        self.call_off_move(around);
     }
 
     pub fn handle_running(&mut self, context: &mut Context, pid: u32) {
@@ -312,6 +316,7 @@ impl Tenant {
         around.streams.cache_from(&snapshot.sent);
         let image = snapshot.image_bytes.map(|_| self.next_parcel());
         image.into_iter().for_each(|image| around.host.publish_image(image));
+        self.has_snapshotted = true;
         (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));
         let (barrier, stamp, waiting_since) = (around.gate.barrier(), around.streams.stamp, context.now);
         let draft = Draft {

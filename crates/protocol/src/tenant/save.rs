@@ -48,6 +48,11 @@ impl Tenant {
             && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context, around))
     }
 
+    /// The size of its latest image, if it has taken one here.
+    pub fn measured_image(&self) -> Option<u64> {
+        self.has_snapshotted.then_some(self.image_bytes)
+    }
+
     /// What this machine's own copy is to have. At first no holder is asked for it while anything more pressing goes on.
     pub fn original(&self, context: &Context) -> Original<'_> {
         let (post, draft) = (context.post(self.rank), self.draft.as_ref());
@@ -176,24 +181,6 @@ impl Tenant {
         self.copies.forget_seals();
     }
 
-    /// Gives up saving and moving.
-    pub fn drop_snapshots(&mut self, around: &mut Surroundings) {
-        self.drop_draft(around);
-        self.call_off_move(around);
-    }
-
-    /// Works towards a checkpoint that only this machine is to have (`share/last_checkpoint.rs`), and publishes it.
-    pub fn pack_last(&mut self, context: &Context, around: &mut Surroundings) -> Option<Manifest> {
-        let Some(draft) = &self.draft else {
-            self.request_snapshot(context, around);
-            return None;
-        };
-        // It has not waited for the outcomes before it to be stable.
-        let relied_on = draft.depends.max(self.journal.outcomes_below()).max(around.streams.relied_on);
-        self.pack(context, around, None);
-        Some(Manifest { relied_on, ..self.draft.as_ref()?.packed.as_ref()?.manifest.clone() })
-    }
-
     /// Takes back the terms of a draft, which stays.
     pub(super) fn unpack(&mut self, around: &mut Surroundings) {
         let Some(draft) = &mut self.draft else { return };
@@ -219,7 +206,7 @@ impl Tenant {
         let Some(Packed { manifest, generation }) = &draft.packed else { return };
         let target = Target { manifest, sources: &[], generation: *generation };
         if !self.copies.seal(context, around.gate, post.wanted_holders(), target)
-            || !draft.sealed && around.keep.awaits_own_copy(self.rank, manifest)
+            || !draft.sealed && around.keep.awaits_own_copy(context, self.rank, manifest)
         {
             return;
         }

@@ -208,7 +208,8 @@ pub(crate) enum Sight<'a> {
         launcher_says_running: bool,
     },
     Survey {
-        overdue: bool, has_tight_logs: bool,
+        overdue: bool,
+        has_tight_logs: bool,
     },
 }
 

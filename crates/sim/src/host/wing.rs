@@ -290,11 +290,10 @@ impl Processes for Wing {
         Space {
             log_budget: self.log_budget,
             log_disk: self.log_disk.unwrap_or(0),
-            is_limited: self.log_disk.is_some(),
             free: if self.disk_is_full {
                 0
             } else if self.disk_is_small {
-                255 << 20
+                1 << 20
             } else {
                 1 << 40
             },

@@ -49,7 +49,6 @@ impl World<'_> {
             programs: scenario.jobs.iter().map(|job| job.program).collect(),
             log_budget: scenario.log_budget,
             log_disk: scenario.log_disk,
-            disk_is_small: scenario.small_disks,
             unfit: scenario.unfit == Some(site - self.machines().start),
             bug: scenario.bug,
             folds: self.ledger.folds.clone(),
@@ -121,7 +120,10 @@ impl World<'_> {
     pub(super) fn poll(&mut self, site: SiteId) {
         let slack = self.scenario.slack(site, self.now);
         let is_full = self.sites[site].full_until > self.now;
+        let is_small =
+            self.sites[site].small_until > self.now || self.scenario.small_disks && self.now < self.scenario.calm_at;
         let (now, node) = (self.clock(site), self.node(site));
+        node.body.disk_is_small = is_small;
         node.body.idle_until(now, slack);
         node.body.wings.values_mut().for_each(|wing| wing.disk_is_full = is_full);
         let view_before = node.role.view();

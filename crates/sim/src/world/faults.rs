@@ -111,6 +111,7 @@ impl World<'_> {
                 (place.clock_offset, place.clock_has_jumped) = (place.clock_offset.wrapping_add(by), true);
             }
             Fault::FillDisk(_, lasting) => self.sites[site].full_until = self.now + lasting,
+            Fault::ShrinkDisk(_, lasting) => self.sites[site].small_until = self.now + lasting,
             Fault::StallDisk(_, lasting) => self.sites[site].stalled_until = self.now + lasting,
             Fault::Corrupt(_) => {
                 self.sites[site].disk.corrupt(&mut self.rng);
@@ -292,6 +293,7 @@ fn targets(fault: &Fault) -> Vec<Target> {
         Fault::Fade(target, _) | Fault::StallDisk(target, _) | Fault::Lossy(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
+        Fault::ShrinkDisk(target, _) => vec![*target],
         Fault::Meddle(target, _) | Fault::DeadLinkToLauncher(target) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),
         Fault::CutLink { ends, .. } | Fault::DeadLink { ends, .. } => vec![ends.0, ends.1],

@@ -351,7 +351,7 @@ fn name_decree(decree: &Decree) -> &'static str {
             JobDecree::Launcher { .. } => "a launcher is silent",
             JobDecree::Testify { .. } => "decree Testify",
             JobDecree::OwnCopies { .. } => "decree OwnCopies",
-            JobDecree::LastCheckpoint { .. } => "decree LastCheckpoint",
+            JobDecree::DiskLimit { .. } => "decree DiskLimit",
             JobDecree::Deposit { .. } => "decree Deposit",
             JobDecree::Canvassed { .. } => "decree Canvassed",
             JobDecree::Stable { .. } => "decree Stable",

@@ -97,6 +97,7 @@ struct Site {
     /// When its disk last came to harm.
     harmed_at: Millis,
     full_until: Millis,
+    small_until: Millis,
     stalled_until: Millis,
     paused_until: Millis,
     lossy_until: Millis,

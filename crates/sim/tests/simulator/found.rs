@@ -34,6 +34,7 @@ fn an_old_coordinator_takes_nothing_from_an_agent_that_has_yet_to_apply_the_rebu
 #[test]
 fn a_job_that_needs_a_checkpoint_for_every_step_keeps_advancing_until_it_ends() {
     let seeds = [910_021_652, 910_043_348, 910_065_070];
-    let campaign = holds(3, |at| Scenario { deadline: 100_000, ..Scenario::direct(seeds[at as usize]) });
-    assert!(campaign.simulated > 3 * 100_000);
+    holds(3, |at| Scenario::direct(seeds[at as usize]));
+    let outcome = run(&Scenario { faults: Vec::new(), deadline: 30_000, ..Scenario::direct(seeds[0]) }, false);
+    assert_eq!((outcome.violation, outcome.endings[0].code, outcome.duration > 60_000), (None, 0, true));
 }

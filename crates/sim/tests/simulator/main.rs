@@ -14,6 +14,7 @@ mod planted;
 mod power_cuts;
 mod races;
 mod rescues;
+mod room;
 mod rumour_model;
 mod seats;
 mod seeds;

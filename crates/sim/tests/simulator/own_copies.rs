@@ -1,7 +1,7 @@
 //! Both holders of a rank are destroyed, and all that is left of it is on its own machine's disk.
 
 use holdfast_protocol::pool::Protect;
-use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Store, Target::*, When, When::At, run, run_seeds};
+use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Store, Target::*, When, When::At, run_seeds};
 
 use crate::THREADS;
 
@@ -127,13 +127,4 @@ fn the_machine_restarts_long_after_a_rank_was_restored_there_in_a_pause() {
             .with(At(5_000 + 37 * timing), Burst(vec![Destroy(HostOf(RANK)), Suspend(50_000)]))
             .with(At(30_000), reboot())
     });
-}
-
-#[test]
-fn a_machine_without_the_room_says_so() {
-    let is_said = |small_disks| {
-        let trace = run(&Scenario { small_disks, ..plain(0) }, true).trace;
-        trace.iter().any(|line| line.contains("no room for copies of its own ranks"))
-    };
-    assert_eq!((is_said(true), is_said(false)), (true, false));
 }

@@ -118,10 +118,6 @@ fn a_rescue_that_lacks_what_survivors_depend_on_is_caught() {
     assert_caught(Bug::NoHeard, &[Promise::Liveness], cut_power_to_a_copyset(false, DiskFate::Same));
     // It takes a disk that has gone back by less than a roll call, which one run in forty has.
     assert_caught_among(200, Bug::NoWriteNumbers, &[Promise::Liveness], cut_power_to_a_copyset(true, DiskFate::Old));
-    assert_caught(Bug::NoWriteNumbers, &[Promise::Liveness], |scenario| Scenario {
-        small_disks: true,
-        ..cut_power_to_a_copyset(true, DiskFate::Old)(scenario)
-    });
     assert_caught(Bug::NoUntold, &[Promise::Liveness], |scenario| {
         // The survivor seldom records anything itself, so only what it is told shows what the holders' disks lack.
         let mut scenario = Scenario { slots: 1, machines: 6, ..cut_power_to_a_copyset(true, DiskFate::Old)(scenario) };

@@ -127,11 +127,11 @@ fn to_the_pool_while_one_holder_is_damaged_and_the_other_returns_late() {
     });
 }
 
-/// The rank's process is all that is left of it, since its machine has no room for a copy.
+/// Its machine has no room for a checkpoint, so the job has paused before it saved one.
 #[test]
 fn to_both_holders_for_good_while_the_machine_is_cut_off() {
     for sync_determinants in [false, true] {
-        completes(60, "decree LastCheckpoint", |timing| {
+        completes(60, "decree OwnCopies", |timing| {
             let cut = Isolate { targets: vec![HostOf(11)], outwards: true, inwards: true, lasting: 6_000 };
             let faults = vec![cut, Destroy(HolderOf(11, 0)), Destroy(HolderOf(11, 1))];
             let scenario = Scenario { sync_determinants, slots: 1 + timing as u32 % 2, ..plain(timing, 14, 12) };
@@ -224,10 +224,9 @@ fn to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_fro
     });
 }
 
-/// It depends on determinants that the power cut takes from the survivors, and the holder that returns does not.
 #[test]
-fn to_the_pool_just_after_a_rescue_from_a_last_checkpoint() {
-    completes(40, "decree LastCheckpoint", |timing| {
+fn to_the_pool_just_after_a_rescue_from_a_machine_without_room() {
+    completes(40, "decree OwnCopies", |timing| {
         let cut = Isolate { targets: vec![HostOf(8)], outwards: true, inwards: true, lasting: 6_000 };
         let faults = vec![cut, Restart(HolderOf(8, 0), DiskFate::Same, 20_000), Destroy(HolderOf(8, 1))];
         let mut scenario = Scenario { calm_at: 40_000, small_disks: true, ..plain(timing, 9, 9) };

@@ -131,12 +131,13 @@ fn a_burst_that_takes_a_rank_and_both_holders_stops_the_job_and_names_it() {
 fn after_a_power_cut_only_the_ranks_without_a_copy_are_said_to_be_lost() {
     let burst = Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1)), PowerCut(1_000)]);
     let scenario = Scenario::plain(1, 9, 9).with(At(5_000), burst);
-    // With room for it, the rank's own machine has a copy.
+    // The rank's own machine has a copy.
     let outcome = run(&scenario, false);
     assert_eq!((outcome.violation, outcome.endings[0].code), (None, 0));
-    let outcome = run(&Scenario { small_disks: true, ..scenario }, false);
+    let burst = Burst(vec![Destroy(HostOf(0)), Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1)), PowerCut(1_000)]);
+    let outcome = run(&Scenario::plain(1, 9, 9).with(At(5_000), burst), false);
     assert_eq!(outcome.violation, None);
-    assert!(outcome.endings[0].reason.as_ref().unwrap().contains("every sound copy of rank 0 is lost"));
+    assert!(outcome.endings[0].reason.as_ref().unwrap().contains("every sound copy of ranks 0, 7-8 is lost"));
 }
 
 #[test]

@@ -1,3 +1,0 @@
-#!/bin/sh
-# Bug H8.
-exec "$(dirname "$0")/three-images.py" --own-copies
