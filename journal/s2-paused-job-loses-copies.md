@@ -61,3 +61,21 @@ If all of those are dead, it and the machine with the copy have no way to find e
 **Attacked again** with 5,000 seeds that add forks, old and damaged disks, and later rollbacks and rescues while hints are about. That gave no wrong answer; two outages in a row, and a spare, showed [S110](s110-stale-hints.md) and [S111](s111-spare-takes-too-few.md).
 On real processes a machine with another secret got nothing, hints were gone after the job, and with every hint damaged the job waited. A hint is read only by a restore, so until then a damaged one passes for a copy.
 Power cuts 3 to 11 s apart trip the simulator's check of progress (7 of 700 seeds). In the one that was read nothing hangs: the launcher takes 4 s to notice each cut, the next comes before the job gets further, and the check adds those up.
+
+## Every machine hands on
+
+What was left above is closed by one rule: whoever has a copy says so and hands it on, and whoever has room takes one, joined or not.
+
+- **Which disks take part.** One that would pass its review if the machine joined now: all on it is readable, and of the history that the machine knows (`machine/handoff.rs`). It is written only once it takes a hint.
+- **What counts as a copy.** [S810](s810-hints-of-restarted-members-take-the-room.md) came of counting no restarted disk, for fear of an old one. Such a disk now counts if its log is settled as far as the counter knows to have been relied on,
+  which is how a rescue tells an old disk. So three sound disks that restart hand nothing on, and S810's test still passes.
+- **How they find each other.** A survey's answer says who gave it, and each machine passes on the addresses of those that it hears itself (`unjoined.rs`).
+
+**What failed.** Holding members to that test too. Their logs grow until the job pauses, and their word is up to a second old, so each took the others for old. Needless hints used up the room, and 3 of 20 timings lost the job.
+And going by the counter's own disk for what was relied on: one that was old by a single roll call passed, in 1 of 20. It now goes by the most that any machine says.
+
+**Tests.** `machines_that_cannot_join_hand_copies_to_each_other` and `machines_that_have_restarted_replace_lost_copies_without_a_majority` in the simulator's `pauses`; the two scripts above; and `operations/restarted-machines-hand-copies-on.py`.
+
+**Cost.** A machine's description in each survey, and up to 32 in each frame that lists copies. A machine that dialled another before it joined goes on dialling it if that one never joins. If far more than 32 machines all restart without a majority, those with the same rank may not meet, and then make needless hints, within the usual room.
+
+**The limit.** No system can give a copy to a new machine N if every address that N was started with is dead, and nothing else can be writ

@@ -307,6 +307,7 @@ mod tests {
             Survey {
                 respondent,
                 lineage,
+                spec: Default::default(),
                 from: 0,
                 decrees,
                 pool: None,

@@ -6,6 +6,7 @@ use crate::ids::*;
 use crate::manifest::Manifest;
 use crate::node::{Node, Outbox};
 use crate::pool::{Decree, Job, JobDecree, Members, Post};
+use crate::unjoined::Unjoined;
 
 pub(crate) struct Context<'a> {
     pub now: Millis,
@@ -24,6 +25,10 @@ impl<'a> Context<'a> {
         let job = node.pool.jobs.get(&id).filter(|job| job.ending.is_none())?;
         let (members, departed_heard_in) = (&node.pool.members, node.departed_heard_in);
         Some(Context { now, me: node.me, id, job, members, departed_heard_in, outbox: &mut node.outbox })
+    }
+
+    pub fn unjoined(&self) -> &Unjoined {
+        &self.outbox.unjoined
     }
 
     pub fn post(&self, rank: Rank) -> &'a Post {

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use crate::event::{Activity, Event, Progress};
 use crate::hearsay::Rumour;
@@ -11,7 +12,7 @@ use crate::ids::*;
 use crate::journal::{Journal, Piece};
 use crate::lineage::Lineage;
 use crate::manifest::{Manifest, Parcel};
-use crate::pool::{Decree, Ending};
+use crate::pool::{Decree, Ending, MachineSpec};
 use crate::provenance::Provenance;
 use crate::slack::Slacks;
 use crate::write_numbers::Writes;
@@ -116,9 +117,8 @@ pub enum JobFrame {
     QueryReplica { rank: Rank, epoch: Epoch },
     /// The answer.
     Replica { rank: Rank, epoch: Epoch, replica: Box<Replica> },
-    /// While there is no majority: the sender has copies of these ranks, and could take so many more. With each rank
-    /// comes how much of its log that copy has and knows to have been relied on.
-    Stock { ranks: Vec<(Rank, Stamp)>, room: u32 },
+    /// While there is no majority.
+    Stock(Box<Stock>),
     /// To such a machine, from one that has heard of no other copy.
     Hint(Box<Hint>),
     /// Down the tree.
@@ -381,6 +381,16 @@ pub struct Replica {
     pub relied_on: Stamp,
     /// The rank could start from this, with all of its outcomes.
     pub is_whole: bool,
+}
+
+/// The copies that a machine has, and how many more it could take.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stock {
+    /// Each with how far its log is settled, and how much of that it knows to have been relied on.
+    pub ranks: Vec<(Rank, Stamp, Stamp)>,
+    pub room: u32,
+    /// Machines that wait to join: the sender, if it does, and some that it hears from.
+    pub unjoined: Vec<Arc<MachineSpec>>,
 }
 
 /// A rank's checkpoints, and its journal as far as that is settled.

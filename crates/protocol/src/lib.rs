@@ -48,6 +48,7 @@ mod soundings;
 mod standstill;
 mod streams;
 mod tenant;
+mod unjoined;
 mod write_numbers;
 
 pub use annals::{Annals, DECREES_KEPT};

@@ -10,6 +10,7 @@ use crate::ids::*;
 use crate::lineage::{Kinship, Lineage};
 use crate::marks::mark;
 use crate::pool::{Change, Decree, Pool};
+use crate::unjoined::Unjoined;
 
 /// How long a proposal is left to take effect before it is made again.
 pub(crate) const PROPOSE_AGAIN: Millis = 400;
@@ -49,6 +50,8 @@ pub(crate) struct Outbox {
     pub frames: Vec<(MachineId, Frame)>,
     /// Whoever wants a decree goes on proposing it until the pool shows its effect.
     pub proposals: Vec<Decree>,
+    /// Where frames can go, beside the ledger's machines.
+    pub unjoined: Unjoined,
 }
 
 /// One node's knowledge of the pool.
@@ -347,7 +350,10 @@ impl Node {
                 }
                 _ if to == self.me || self.pool.members.has_departed(to) => {}
                 frame => {
-                    let address = self.pool.members.spec(to).map(|spec| spec.address.as_str());
+                    // A member only answers those, or it would go on dialling the ones that never join.
+                    let unjoined = || self.outbox.unjoined.get(to).filter(|_| !self.pool.members.is_live(self.me));
+                    let spec = self.pool.members.spec(to).or_else(|| unjoined().map(Arc::as_ref));
+                    let address = spec.map(|spec| spec.address.as_str());
                     network.send(
                         to,
                         address,

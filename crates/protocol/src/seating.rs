@@ -218,6 +218,7 @@ impl Seating {
         let (from, decrees) = machine.excerpt(known);
         Survey {
             respondent: self.respondent(machine),
+            spec: machine.spec().clone().into(),
             lineage: machine.applied_lineage(),
             from,
             decrees: decrees.to_vec(),
@@ -258,6 +259,9 @@ impl Seating {
         let (era, name) = (survey.lineage.era(), survey.respondent.name);
         if self.has_outlived(era) {
             return Finding::Nothing;
+        }
+        if era.pool == machine.lineage().era().pool {
+            machine.hear_of(survey.spec, now);
         }
         let why = match machine.handle_survey(&survey.lineage, survey.from, survey.decrees) {
             Kinship::Supersedes => format!(

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crate::annals::Annals;
 use crate::ids::{DiskId, View};
 use crate::lineage::Lineage;
-use crate::pool::{Decree, Pool};
+use crate::pool::{Decree, MachineSpec, Pool};
 use crate::resumption::Respondent;
 
 /// One agent's knowledge.
@@ -14,6 +14,8 @@ use crate::resumption::Respondent;
 pub struct Survey {
     /// The machine, and its seat.
     pub respondent: Respondent,
+    /// By which machines that cannot join find each other.
+    pub spec: Arc<MachineSpec>,
     /// Which ledger it follows, up to the end of `decrees`.
     pub lineage: Lineage,
     /// The index of the first of `decrees`.
@@ -76,6 +78,7 @@ mod tests {
             Survey {
                 respondent,
                 lineage,
+                spec: Arc::default(),
                 from: 0,
                 decrees,
                 pool: None,

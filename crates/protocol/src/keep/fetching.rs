@@ -60,7 +60,8 @@ impl Keep {
     ) {
         let is_pressed = is_pressed | self.deferred.remove(&parcel).is_some_and(|it| it.is_pressed);
         let is_new = !self.stored.contains(&parcel) && !self.storing.contains(&parcel);
-        if let Some(source) = context.members.spec(from).filter(|_| is_new) {
+        let source = context.members.spec(from).or_else(|| context.unjoined().get(from).map(|spec| &**spec));
+        if let Some(source) = source.filter(|_| is_new) {
             if self.has_obsolete_parcel(parcel.rank) {
                 mark("a parcel waits until an older one is deleted");
                 // While the records cannot be written nothing will be deleted, so its seal fails.

@@ -1,7 +1,8 @@
 //! Hinted handoff: replacing lost copies while the coordinators have no majority, so that nobody can be named a holder.
 //!
-//! Each machine then tells some others which ranks it has, and how many more it could take. So does one that cannot join. Whoever
-//! hears of no other copy of a rank hands its own to such a machine. That keeps it as a *hint*, which is treated like an own copy
+//! Each machine then tells some others which ranks it has, and how many more it could take. So does one that cannot join,
+//! be it new or restarted. Whoever hears of no other copy of a rank that reaches what has been relied on
+//! hands its own to such a machine. That keeps it as a *hint*, which is treated like an own copy
 //! (`own_copies.rs`): the pool counts it only once the rank is stranded. It is deleted when a later checkpoint is saved, or
 //! when another machine has outcomes of the rank that were relied on and that it lacks.
 
@@ -9,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Estate, Keep, OwnCopy};
 use crate::context::Context;
-use crate::frame::{Hint, JobFrame};
+use crate::frame::{Hint, JobFrame, Stock};
 use crate::host::{Checkpoints, JobHost};
 use crate::ids::*;
 use crate::marks::mark;
@@ -22,67 +23,57 @@ const TELL_EVERY: Millis = 1_000;
 pub(crate) const SILENCE: Millis = 3_000;
 /// So many successors on the ring of ids are told, beside the machines that have the same ranks.
 const NEIGHBOURS: usize = 32;
-
-/// What another machine last said.
-struct Stock {
-    heard_at: Millis,
-    ranks: Vec<Rank>,
-    room: u32,
-}
+const INTRODUCERS: usize = 5;
 
 #[derive(Default)]
 pub(super) struct Handoff {
-    stocks: BTreeMap<MachineId, Stock>,
+    /// What other machines last said, and when.
+    stocks: BTreeMap<MachineId, (Stock, Millis)>,
     tell_at: Millis,
     /// How often each rank has been handed off.
     tries: BTreeMap<Rank, usize>,
-    /// The machine has yet to join, and has nothing of the job but the hints that it has taken since it started.
-    began_empty: bool,
+    /// Until then a machine that has yet to join writes nothing.
+    has_taken_hint: bool,
 }
 
 impl Handoff {
-    /// Members come first, since only they can hand a copy on. Each try goes to another machine, as the last may have declined.
+    /// Members come first, since the others can find those. Each try goes to another machine, as the last may have declined.
     fn next_taker(&mut self, context: &Context, rank: Rank) -> Option<MachineId> {
-        let mut takers = Vec::from_iter(self.stocks.iter_mut().filter(|(_, stock)| stock.room > 0));
+        let mut takers = Vec::from_iter(self.stocks.iter_mut().filter(|(_, (stock, _))| stock.room > 0));
         takers.sort_by_key(|(id, _)| !context.members.is_live(**id));
         let tries = self.tries.entry(rank).or_default();
-        let (taker, stock) = takers.swap_remove(tries.checked_rem(takers.len())?);
+        let (taker, (stock, _)) = takers.swap_remove(tries.checked_rem(takers.len())?);
         (stock.room, *tries) = (stock.room - 1, *tries + 1);
         Some(*taker)
     }
 }
 
 impl Keep {
-    /// Whether a machine that has yet to join may write. A disk that awaits its review is left as it is.
-    pub fn is_open_to_hints(&self) -> bool {
-        self.handoff.began_empty || self.is_empty()
+    /// All that a machine which has yet to join does for a job.
+    pub fn advance_unjoined(&mut self, context: &mut Context, host: &mut dyn JobHost, has_paused: bool) {
+        self.advance_handoff(context, host, has_paused);
+        if self.handoff.has_taken_hint {
+            self.write_changes(context.now, host);
+            self.tidy_parcels(context, host);
+        }
     }
 
-    /// All that such a machine does for a job.
-    pub fn advance_unjoined(&mut self, context: &mut Context, host: &mut dyn JobHost) {
-        self.handoff.began_empty = true;
-        self.tell_stock(context, host);
-        self.write_changes(context.now, host);
-        self.tidy_parcels(context, host);
-    }
-
-    /// What a member does without news of a majority. It hands nothing off until it `has_paused` for that.
+    /// What a machine does without news of a majority. It hands nothing off until it `has_paused` for that.
     pub fn advance_handoff(&mut self, context: &mut Context, host: &mut dyn JobHost, has_paused: bool) {
         if !self.tell_stock(context, host) || !has_paused {
             return;
         }
-        self.handoff.stocks.retain(|_, stock| context.now < stock.heard_at + SILENCE);
-        for rank in self.ranks_in_stock(context) {
-            let copies = 1 + self.handoff.stocks.values().filter(|stock| stock.ranks.contains(&rank)).count();
+        for (rank, _, relied_on) in self.ranks_in_stock(context) {
+            // An old disk must not pass for a copy. But a member's log may have grown since it spoke.
+            let has_copy = |(id, (stock, _)): &(&MachineId, &(Stock, Millis))| {
+                let least = if context.members.is_live(**id) { 0 } else { relied_on };
+                stock.ranks.iter().any(|(of, settled, _)| *of == rank && *settled >= least)
+            };
+            let copies = 1 + self.handoff.stocks.iter().filter(has_copy).count();
             let Some(hint) = (copies < COPIES).then(|| self.hint_of(context, rank)).flatten() else { continue };
             let Some(taker) = self.handoff.next_taker(context, rank) else { continue };
             context.send(taker, JobFrame::Hint(Box::new(hint)));
         }
-    }
-
-    /// The machine has joined, so from now on it has more than hints.
-    pub fn note_joined(&mut self) {
-        self.handoff.began_empty = false;
     }
 
     /// Whether there are hints and nothing else.
@@ -103,37 +94,64 @@ impl Keep {
         for rank in Vec::from_iter(self.own_copies.iter().filter(|(_, it)| is_broken(it)).map(|(rank, _)| *rank)) {
             self.reshaped |= self.own_copies.remove(&rank).is_some();
         }
-        let (live, me, ranks) = (&context.members.live, context.me, self.ranks_in_stock(context));
-        let mut peers: BTreeSet<_> = live.range(me..).chain(live).map(|(id, _)| *id).take(NEIGHBOURS).collect();
-        for post in ranks.iter().map(|rank| context.post(*rank)) {
-            peers.extend(post.disks_with_copy(context.members).into_iter().chain(post.host()));
-        }
-        peers.extend(self.own_copies.values().filter_map(|copy| copy.handed_by));
-        // Some of those may have a stale hint.
-        let shares_rank = |stock: &Stock| stock.ranks.iter().any(|rank| ranks.contains(rank));
-        peers.extend(self.handoff.stocks.iter().filter(|(_, stock)| shares_rank(stock)).map(|(id, _)| *id));
-        let ranks = Vec::from_iter(ranks.into_iter().map(|rank| {
-            let estate = self.estates.get(&rank).unwrap_or_else(|| &self.own_copies[&rank].estate);
-            (rank, estate.relied_on.min(estate.settled))
-        }));
-        let room = self.room_for_hints(context, host);
-        for peer in peers.into_iter().filter(|peer| *peer != me) {
-            context.send(peer, JobFrame::Stock { ranks: ranks.clone(), room });
+        self.handoff.stocks.retain(|_, (_, heard_at)| context.now < *heard_at + SILENCE);
+        // Only those that it hears itself, so that word of a dead one dies out.
+        let is_heard = |id| id == context.me || self.handoff.stocks.contains_key(&id);
+        let unjoined =
+            context.unjoined().from(context.me).filter(|it| is_heard(it.id)).take(NEIGHBOURS).cloned().collect();
+        let stock = Stock { ranks: self.ranks_in_stock(context), room: self.room_for_hints(context, host), unjoined };
+        for peer in self.peers(context, &stock) {
+            context.send(peer, JobFrame::Stock(Box::new(stock.clone())));
         }
         true
     }
 
-    /// The ranks of which it has a copy that could be used, or is getting one.
-    fn ranks_in_stock(&self, context: &Context) -> Vec<Rank> {
-        let held = self.estates.keys().filter(|rank| self.has_held_copy(context, **rank));
+    /// Whom a machine tells of its `own` stock.
+    fn peers(&self, context: &Context, own: &Stock) -> BTreeSet<MachineId> {
+        let (members, me) = (context.members, context.me);
+        let ring = |start| members.live.range(start..).chain(&members.live).map(|(id, _)| *id);
+        let mut peers = BTreeSet::from_iter(ring(me).take(NEIGHBOURS));
+        peers.extend(context.unjoined().from(me).map(|spec| spec.id).take(NEIGHBOURS));
+        for post in own.ranks.iter().map(|(rank, ..)| context.post(*rank)) {
+            peers.extend(post.disks_with_copy(members));
+            // Machines that have restarted with the same rank are introduced by the host's successors.
+            peers.extend(post.host().into_iter().flat_map(ring).take(if members.is_live(me) {
+                1
+            } else {
+                INTRODUCERS
+            }));
+        }
+        peers.extend(self.own_copies.values().filter_map(|copy| copy.handed_by));
+        for (id, (stock, _)) in &self.handoff.stocks {
+            // The first may have a stale hint, and the second needs to hear of room.
+            let shares_rank = stock.ranks.iter().any(|theirs| own.ranks.iter().any(|ours| ours.0 == theirs.0));
+            peers.extend((shares_rank || !stock.ranks.is_empty() && !members.is_live(*id)).then_some(*id));
+        }
+        // A member has a link only to those outside that have called it.
+        peers.retain(|it| {
+            *it != me && (!members.is_live(me) || members.is_live(*it) || self.handoff.stocks.contains_key(it))
+        });
+        peers
+    }
+
+    /// The ranks of which it has a copy that could be used, or is getting one, as in a [`Stock`].
+    fn ranks_in_stock(&self, context: &Context) -> Vec<(Rank, Stamp, Stamp)> {
+        let held = self.estates.iter().filter(|(rank, _)| self.has_held_copy(context, **rank));
         let own = self.own_copies.iter().filter(|(rank, it)| it.is_hint || self.has_own_copy(context, **rank));
-        let ranks = held.chain(own.map(|(rank, _)| rank)).copied().filter(|rank| context.job.post(*rank).is_some());
-        ranks.filter(|_| self.can_write()).collect()
+        let all = held.chain(own.map(|(rank, copy)| (rank, &copy.estate)));
+        let all = all.filter(|(rank, _)| context.job.post(**rank).is_some() && self.can_write());
+        // Stamps are the whole job's, and a disk may not have the last word of what was relied on.
+        let heard = self.handoff.stocks.values().flat_map(|(stock, _)| &stock.ranks).map(|it| it.2).max().unwrap_or(0);
+        all.map(|(rank, estate)| (*rank, estate.settled, estate.relied_on.max(heard).min(estate.settled))).collect()
     }
 
     fn has_held_copy(&self, context: &Context, rank: Rank) -> bool {
-        context.job.post(rank).is_some_and(|post| post.can_be_copied_from(context.me, context.members))
-            && context.job.has_saved_checkpoint(&self.claim(rank))
+        let (Some(post), members) = (context.job.post(rank), context.members) else { return false };
+        let is_counted = match context.unjoined().get(context.me).filter(|_| !members.is_live(context.me)) {
+            Some(me) => post.has_copy_on(me.disk, members),
+            None => post.can_be_copied_from(context.me, members),
+        };
+        is_counted && context.job.has_saved_checkpoint(&self.claim(rank))
     }
 
     /// One of the job's machines takes a third machine's copies, as in any repair. A spare or a newcomer has none yet, and
@@ -144,7 +162,11 @@ impl Keep {
         }
         let job = context.job;
         let each = u64::from(job.spec.size).div_ceil(job.roster.len().max(1) as u64);
-        let most = if job.roster.contains(&context.me) { each } else { (COPIES as u64 + 1) * each };
+        let most = if job.roster.contains(&context.me) || !self.estates.is_empty() {
+            each
+        } else {
+            (COPIES as u64 + 1) * each
+        };
         let taken = self.own_copies.values().filter(|copy| copy.is_hint).count() as u64;
         let fit = host.space().free.saturating_sub(RESERVE) / (GENERATIONS * job.image_bytes).max(1);
         most.saturating_sub(taken).min(fit) as u32
@@ -166,23 +188,20 @@ impl Keep {
         journal.covers(manifest.journal).then_some(Hint { rank, checkpoints, journal, settled, relied_on, provenance })
     }
 
-    pub fn handle_stock(&mut self, now: Millis, from: MachineId, ranks: Vec<(Rank, Stamp)>, room: u32) {
+    pub fn handle_stock(&mut self, now: Millis, from: MachineId, stock: Stock) {
         // A hint from an earlier outage would pass for a copy, and take the room of one, though no restore could use it.
-        for (rank, relied_on) in &ranks {
+        for (rank, _, relied_on) in &stock.ranks {
             if self.own_copies.get(rank).is_some_and(|copy| copy.is_hint && copy.estate.settled < *relied_on) {
                 self.reshaped |= self.own_copies.remove(rank).is_some();
             }
         }
-        let ranks = ranks.into_iter().map(|(rank, _)| rank).collect();
-        self.handoff.stocks.retain(|_, stock| now < stock.heard_at + SILENCE);
-        self.handoff.stocks.insert(from, Stock { heard_at: now, ranks, room });
+        self.handoff.stocks.retain(|_, (_, heard_at)| now < *heard_at + SILENCE);
+        self.handoff.stocks.insert(from, (stock, now));
     }
 
     pub fn handle_hint(&mut self, context: &Context, host: &mut dyn JobHost, from: MachineId, hint: Hint) {
         let Hint { rank, checkpoints, journal, settled, relied_on, provenance } = hint;
-        let may_write = context.members.is_live(context.me) || self.handoff.began_empty;
-        if !may_write
-            || Provenance::of(context.job) != Some(provenance)
+        if Provenance::of(context.job) != Some(provenance)
             || context.post(rank).names(context.me)
             || self.holds(rank)
             || self.own_copies.contains_key(&rank)
@@ -191,6 +210,10 @@ impl Keep {
             return;
         }
         mark("a copy is handed off without a majority");
+        if !context.members.is_live(from) {
+            mark("a machine that cannot join hands a copy on");
+        }
+        self.handoff.has_taken_hint = true;
         let estate = Estate { checkpoints, journal, settled, relied_on, ..Estate::default() };
         let parcels = Vec::from_iter(estate.parcels());
         self.own_copies.insert(rank, OwnCopy::hint(estate, from));

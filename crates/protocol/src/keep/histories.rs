@@ -57,6 +57,11 @@ impl Keep {
         self.provenances().all(|provenance| provenance.is_of(job))
     }
 
+    /// Whether all that is here can be read, and is of the history that this machine knows.
+    pub fn is_accounted_for(&self, job: &Job) -> bool {
+        !self.has_lost_records() && self.provenances().chain(self.provenance).all(|it| it.leads_to(job))
+    }
+
     /// Whether there are checkpoints whose records are damaged or unreadable.
     pub fn has_lost_records(&self) -> bool {
         self.provenance.is_none() && self.estates.is_empty() && !self.stored.is_empty()

@@ -311,6 +311,9 @@ impl Machine {
         match packet.frame {
             Frame::Ping { .. } => self.stalls.pinged_by(from),
             Frame::Pong { .. } => self.detector.answered(from),
+            Frame::Job(_, JobFrame::Stock(ref stock)) if self.node.lineage.admits(packet.era, packet.view) => {
+                stock.unjoined.iter().for_each(|spec| self.hear_of(spec.clone(), now))
+            }
             _ => {}
         }
         if self.node.pool.members.has_departed(from) {

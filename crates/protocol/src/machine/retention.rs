@@ -16,7 +16,6 @@ impl Machine {
             if job.is_some_and(|job| job.ending.is_some()) {
                 return true;
             }
-            share.keep.note_joined();
             // Hints are taken by machines that cannot join yet.
             let is_expected = pool.members.has_seen_disk(disk) || share.keep.has_only_hints();
             let job = job.filter(|_| is_expected && !share.keep.has_lost_records());

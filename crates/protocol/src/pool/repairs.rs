@@ -50,6 +50,13 @@ impl Post {
         self.disks_with_copy(members).contains(&machine) && !self.unsound.contains(&machine)
     }
 
+    /// The same of a disk, whether or not its machine is a member.
+    pub(crate) fn has_copy_on(&self, disk: DiskId, members: &Members) -> bool {
+        let has_disk = |machine: MachineId| members.spec(machine).is_some_and(|spec| spec.disk == disk);
+        self.holders.iter().any(|it| self.has_copy(it) && has_disk(it.machine))
+            && !self.unsound.iter().copied().any(has_disk)
+    }
+
     /// Whether `holder` is to copy it from those.
     pub(crate) fn awaits_copy_at(&self, holder: MachineId) -> bool {
         self.runs_nowhere() && self.repairs.contains(&Repair { holder, is_done: false })

@@ -62,7 +62,7 @@ impl Share {
             JobFrame::Replica { rank, epoch, replica } => {
                 self.keep.handle_replica(context, host, (rank, epoch, from), *replica)
             }
-            JobFrame::Stock { ranks, room } => self.keep.handle_stock(context.now, from, ranks, room),
+            JobFrame::Stock(stock) => self.keep.handle_stock(context.now, from, *stock),
             JobFrame::Hint(hint) => self.keep.handle_hint(context, host, from, *hint),
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),
             JobFrame::Answer { number, tally } => self.roll_call.handle_answer(from, number, &tally),

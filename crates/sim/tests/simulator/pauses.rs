@@ -186,3 +186,30 @@ fn a_spare_takes_the_copies_of_three_machines_without_a_majority() {
         victims.fold(scenario, |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)))
     });
 }
+
+/// The oldest machine is destroyed and replaced every 15 s: first the three members, and then the newcomers.
+#[test]
+fn machines_that_cannot_join_hand_copies_to_each_other() {
+    completes(|seed| {
+        let scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 3, 3) };
+        let replace = |scenario: Scenario, at| scenario.with(At(at), Destroy(Any(0))).with(At(at + 3_000), Join);
+        (10_000..100_000).step_by(15_000).fold(scenario.with(At(4_000 + 37 * seed), StoreOutage(110_000)), replace)
+    });
+}
+
+/// The copyset restarts, perhaps with an old disk on the machine that is destroyed last; or the whole pool does.
+#[test]
+fn machines_that_have_restarted_replace_lost_copies_without_a_majority() {
+    let victims = [HostOf(8), HolderOf(8, 0), HolderOf(8, 1)];
+    let restart = |last| {
+        let fates = victims.into_iter().zip([DiskFate::Same, DiskFate::Same, last]);
+        Burst(fates.map(|(it, fate)| Restart(it, fate, 1_000)).collect())
+    };
+    for fault in [restart(DiskFate::Same), restart(DiskFate::Old), PowerCut(1_000)] {
+        completes(|seed| {
+            let scenario = without_majority(seed, 9).with(At(14_000), fault.clone());
+            let victims = victims.into_iter().zip((35_000..).step_by(15_000));
+            victims.fold(scenario, |scenario, (victim, at)| scenario.with(At(at), Destroy(victim)))
+        });
+    }
+}
