@@ -34,6 +34,7 @@ One number covers everything. What has none is format 1.
   when it sees the end. A job with neither an end nor files makes the new era wait for all machines.
 - That two machines with equally long histories convert them alike. Their snapshots are at different entries. The founder
   therefore goes one forgotten entry ahead, and everybody else takes its state whole.
+- That every history has recent entries. `status`, `init` and `rebuild` took a converted one for no pool at all.
 
 The frozen types were held against 57,344 entries and states from 1,500 simulated runs. Each was read exactly to its end.
 

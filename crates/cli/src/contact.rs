@@ -128,7 +128,7 @@ impl Contact {
         let (address, survey) = self.survey_best()?;
         let pool = self.addresses.join(",");
         ensure!(
-            !survey.decrees.is_empty(),
+            survey.lineage.length() > 0,
             "the agent at {address} is in no pool yet; try `holdfast init --pool {pool}`"
         );
         let has_joined = survey.has_joined;
@@ -201,7 +201,7 @@ impl Sight {
         for (address, survey) in seats.survey_all().filter_map(|(address, answer)| Some((address, answer.ok()?))) {
             answered += 1;
             let knows_more = survey.in_touch || survey.lineage.length() > self.pool.view;
-            if knows_more && !survey.decrees.is_empty() && !is_foreign(&self.lineage, &survey) {
+            if knows_more && survey.lineage.length() > 0 && !is_foreign(&self.lineage, &survey) {
                 *self = self.contact.sight(address, survey);
             }
             if self.in_touch {

@@ -54,7 +54,7 @@ pub type Answer = (String, Survey);
 
 /// The first of these agents founds a pool. The error is one that is in a pool already.
 pub fn choose_founder(answers: &[Answer]) -> Result<Option<&Answer>, &Answer> {
-    answers.iter().find(|(_, survey)| !survey.decrees.is_empty()).map_or(Ok(answers.first()), Err)
+    answers.iter().find(|(_, survey)| survey.lineage.length() > 0).map_or(Ok(answers.first()), Err)
 }
 
 /// The one that knows most rebuilds the coordinators. The error is one that is in touch with a majority of them.

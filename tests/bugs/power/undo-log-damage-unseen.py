@@ -17,6 +17,9 @@ def test(lab):
     job, archive = ["-n", "3", lab.compile("scribbler.c"), "120", "ar" if "kept" in sys.argv else "a"], lab.folder / "archive"
     expected, _ = lab.undisturbed(*job)
     lab.start_pool(3, disks=False)
+    if "kept" in sys.argv:
+        # Only a file from before the set is kept, and the set may precede the job's first step.
+        (lab.job / "restart").write_bytes(bytes(100))
     lab.run("--checkpoint-every", "1s", "--archive", archive, *job)
     lab.wait_event("archived")
     pc.time.sleep(1.5)

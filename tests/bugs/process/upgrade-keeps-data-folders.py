@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug S830.
 """Data folders of format 1 become a working pool with the same jobs on record. One with a live job, or in an unknown format,
-is refused by name and left as it is."""
+is refused by name and left as it is. With "rebuild", the operator ends the wait for the other coordinators."""
 import json
 import os
 import struct
@@ -49,6 +49,10 @@ def test(folder):
     wait_for("m0 to say whom it awaits", lambda: "waits for m1, m2" in idle.log("m0"))
     if contents(idle.folder / "m0") != whole:
         return False, "a folder was changed before most coordinators were upgraded"
+    if "is in a pool already" not in idle.ask("init").stderr:
+        return False, "`init` takes a pool that awaits its upgrade for none"
+    if "rebuild" in sys.argv and (rebuilt := idle.ask("rebuild", "--destroyed", "m1,m2")).returncode:
+        return False, f"the pool cannot go on without the others: {rebuilt.stderr}"
     idle.start("m1")
     wait_for("the new era", lambda: "following new coordinators" in idle.log("m1"))
     idle.start("m2")
@@ -63,7 +67,7 @@ def test(folder):
 
 
 # The folders name addresses, which must lead to nobody else's programs.
-if len(sys.argv) == 1:
+if "inside" not in sys.argv:
     as_root = ["--map-root-user"] if os.geteuid() else []
-    os.execvp("unshare", ["unshare", "--net", *as_root, "sh", "-c", 'ip link set lo up && exec "$0" inside', __file__])
+    os.execvp("unshare", ["unshare", "--net", *as_root, "sh", "-c", 'ip link set lo up && exec "$0" "$@" inside', *sys.argv])
 main(test)
