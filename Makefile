@@ -185,6 +185,13 @@ build/deep build/particles build/cartesian build/transposes: build/%: examples/%
 	@mkdir -p build
 	$(MPICC) $(CFLAGS) -o $@ $< -lm
 
+.PHONY: imitation
+imitation: build/imitation/network build/imitation/steal build/imitation/disk.so
+
+build/imitation/%: bench/imitation/$$(basename $$*).c bench/imitation/clock.h | packages
+	@mkdir -p $(@D)
+	$(CC) $(CFLAGS) $(if $(suffix $@),-shared -fPIC) -o $@ $<
+
 # PyPI's own wheel of mpi4py, for the Python example's test; and of rclone, whose S3 server the archive's tests use.
 build/python/ready: Makefile | packages
 	/usr/bin/python3 -m venv --system-site-packages $(@D)

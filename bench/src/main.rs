@@ -4,6 +4,7 @@ mod churn;
 mod crowd;
 mod drain;
 mod goodput;
+mod imitation;
 mod latency;
 mod matrix;
 mod plot;

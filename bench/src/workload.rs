@@ -10,6 +10,8 @@ use holdfast_testbed::pool::{Hardware, Pool, address_of};
 use holdfast_testbed::site::Site;
 use holdfast_testbed::{cores, programs};
 
+use crate::imitation::{DISK_BYTES, Imitation};
+
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
@@ -31,6 +33,8 @@ pub struct Options {
     /// Further options for `holdfast run`, in one argument; a headline figure has none
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     run_options: String,
+    #[command(flatten)]
+    imitation: Imitation,
 }
 
 /// A run without protection or faults.
@@ -69,17 +73,24 @@ pub struct Workload {
 
 /// Founds a pool of machines with cores of their own. The desk gets the cores that are left, or shares the last.
 pub fn pinned_pool(machines: usize, cores_each: usize, slots: usize) -> Result<Pool, String> {
-    let (all, needed) = (cores::available(), machines * cores_each);
+    found(machines, cores_each, slots, None)
+}
+
+fn found(machines: usize, cores_each: usize, slots: usize, imitation: Option<&Imitation>) -> Result<Pool, String> {
+    let sharing = imitation.map_or(1, |it| usize::from(it.machines_a_core));
+    let (all, needed) = (cores::available(), machines.div_ceil(sharing) * cores_each);
     if needed > all.len() {
         return Err(format!("{machines} machines need {needed} cores and there are {}; use fewer", all.len()));
     }
     let hardware = |cores: &[usize]| Hardware {
         cores: cores.to_vec(),
         agent_options: format!("--slots {slots}"),
-        disk_size: None,
+        disk_size: imitation.map(|_| DISK_BYTES * cores_each as u64 / sharing as u64),
     };
-    let founders: Vec<_> = all[..needed].chunks(cores_each).map(hardware).collect();
-    Ok(Pool::found(Site::open(&all[needed.min(all.len() - 1)..]), &founders))
+    let founders: Vec<_> = all[..needed].chunks(cores_each).flat_map(|cores| vec![hardware(cores); sharing]).collect();
+    let mut site = Site::open(&all[needed.min(all.len() - 1)..]);
+    site.agent_wrapper = imitation.map(Imitation::agent_wrapper).unwrap_or_default();
+    Ok(Pool::found(site, &founders[..machines]))
 }
 
 /// A machine with a core for each of `ranks`, and two like it that hold its copies. Short of cores, those two share.
@@ -163,14 +174,16 @@ impl Workload {
         if !options.run_options.is_empty() {
             println!("not the default settings: {}", options.run_options);
         }
+        let imitation = Some(&options.imitation).filter(|it| it.imitate).inspect(|it| println!("{it:?}"));
         Ok(Workload {
-            pool: pinned_pool(machines + spares, cores_each + options.idle_cores, slots)?,
+            pool: found(machines + spares, cores_each + options.idle_cores, slots, imitation)?,
             machines,
             ranks: machines * slots,
             profile: options.profile.clone(),
             solver_options: options.solver_options.clone(),
             run_options: options.run_options.clone(),
-            cores: cores::available()[..machines * cores_each].to_vec(),
+            cores: cores::available()[..machines.div_ceil(options.imitation.machines_a_core.into()) * cores_each]
+                .to_vec(),
         })
     }
 

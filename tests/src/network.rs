@@ -99,8 +99,8 @@ impl Network {
     /// address, so that a restarted machine is found again at once.
     pub(crate) fn add_cable(&self, target: u32, address: Ipv4Addr) -> Port {
         let port = self.ports.fetch_add(1, Ordering::Relaxed);
-        let peer = format!("name eth0 address {} netns {target}", hardware_address(address));
-        script(self.enter(), &format!("ip link add name port{port} up master switch type veth peer {peer}"));
+        let peer = format!("name eth0 mtu 1500 address {} netns {target}", hardware_address(address));
+        script(self.enter(), &format!("ip link add name port{port} mtu 65000 up master switch type veth peer {peer}"));
         Port(port)
     }
 

@@ -144,7 +144,8 @@ impl Pool {
         }
         let log = fs::File::options().append(true).create(true).open(self.site.path(format!("logs/{name}.log")));
         let log = log.expect("the folder is ours");
-        let mut agent = self.site.command(&host, &programs::shipped("holdfast"));
+        let mut agent = self.site.command(&host, "env");
+        agent.args(&self.site.agent_wrapper).arg(programs::shipped("holdfast"));
         agent.args(["agent", "--name", name, "--listen", &format!("{}:{PORT}", address_of(name)), "--join", contacts]);
         agent.arg("--data-dir").arg(disk).args(hardware.agent_options.split_whitespace());
         agent.envs(self.site.agent_environment.iter().cloned());

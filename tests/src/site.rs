@@ -23,6 +23,8 @@ pub struct Site {
     pub desk: Host,
     /// Variables for the agents that start from now on.
     pub agent_environment: Vec<(OsString, OsString)>,
+    /// A command that executes those agents.
+    pub agent_wrapper: Vec<String>,
     /// Variables for the commands that [`Site::holdfast`] starts.
     pub desk_environment: BTreeMap<&'static str, String>,
     pub(crate) network: Arc<Network>,
@@ -47,6 +49,7 @@ impl Site {
         Site {
             desk,
             agent_environment: Vec::new(),
+            agent_wrapper: Vec::new(),
             desk_environment: BTreeMap::new(),
             network,
             folder,
