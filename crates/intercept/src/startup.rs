@@ -43,7 +43,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         when_attached,
         before_snapshot: || {
             files::direct::close();
-            files::children::close_ended();
+            files::children::before_snapshot();
             clocks::before_snapshot();
             crate::supervisor::before_snapshot();
         },

@@ -42,6 +42,7 @@ use inheritance::{Inventory, Setup};
 use monitor::Monitor;
 use starts::{ENDED, KEYS, TRANSCRIPT, announce};
 use transcript::{Observation, Transcript};
+use unwatched::close_ended;
 
 pub(super) use backlog::catch_up;
 pub(crate) use exit::before_exec;
@@ -51,7 +52,7 @@ pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(super) use offers::Offers;
 pub(crate) use refusals::note_result;
-pub(crate) use unwatched::close_ended;
+pub(crate) use unwatched::before_snapshot;
 pub(crate) use writes::offer_writes;
 pub(super) use writes::{Closed, before_call, before_process};
 

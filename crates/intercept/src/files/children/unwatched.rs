@@ -8,6 +8,7 @@ use rustix::process::{Pid, WaitId, WaitIdOptions as Options, waitid};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::decoy::Decoy;
+use super::monitor::Monitor;
 use super::updates::Update;
 use super::{Children, with_children};
 
@@ -60,9 +61,18 @@ fn close_where(is_due: impl Fn(pid_t) -> bool) {
 }
 
 /// Runs before each snapshot, and before each request, so that the rank's next write is not taken for a child's.
-pub(crate) fn close_ended() {
+pub(super) fn close_ended() {
     let look = |pid| waitid(WaitId::Pid(pid), Options::EXITED | Options::NOHANG | Options::NOWAIT);
     close_where(|pid| Pid::from_raw(pid).is_none_or(|pid| look(pid).is_err()));
+}
+
+/// Its output stays with its monitor until the exit, and a restored process would lack what that has yet to gather.
+pub(crate) fn before_snapshot() {
+    close_ended();
+    with_children(|children| {
+        let all = children.all.iter_mut().filter(|_| children.has_handled_ends);
+        Monitor::empty_pipes(all.filter_map(|child| child.monitor.as_mut()));
+    });
 }
 
 /// For the exit.
