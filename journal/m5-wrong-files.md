@@ -61,4 +61,6 @@ use one `/dev/shm`, where today it is right on any pool. Its `shm_open` comes af
 **Attacked** by running gfortran's `unknown`, `new` and `delete` on four ranks without barriers, which found nothing. Ranks that share a name with a 0 on purpose were split silently, which is
 [M47](m47-shared-name-with-a-zero.md). By reading, `MPI_File_open` is safe, since only its first rank creates the file.
 
-**Closed** by [`--tmp`](declared.md). Without it the open cases stop the job. The tests are `tmp-name-not-truncated.py`, `tmp-name-numbered-by-host.py` and `tmp-needs-no-option.py`.
+**Closed** for ranks, commands and scripts by [`--tmp`](declared.md). Without it the open cases stop the job. The tests are `tmp-name-not-truncated.py`, `tmp-name-numbered-by-host.py` and `tmp-needs-no-option.py`.
+
+**Still open for children** (`tmp-name-written-by-children.py`, expected to fail). They write on their machine, where the launcher does not judge them. The agent's supervisor sees those calls, and would have to ask it.

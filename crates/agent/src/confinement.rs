@@ -1,8 +1,7 @@
 //! What a job's code may use on this machine.
 
 use holdfast_sandbox::{
-    Access, Grants, HIDE_LINKS, OwnFolders, Policy, PrivatePaths, Searches, SystemV, TemporaryFolders, Tmp,
-    folder_of_jobs, resolved,
+    Access, Grants, HIDE_LINKS, OwnFolders, Policy, PrivatePaths, Searches, SystemV, Tmp, folder_of_jobs, resolved,
 };
 use std::io;
 use std::path::{Path, PathBuf};
@@ -57,12 +56,12 @@ impl Confinement {
 /// Under `--tmp rank`, what a rank's children have for temporary folders: the rank's own beside the launcher, and elsewhere
 /// new ones in its `private` folder.
 pub(crate) fn own_folders(
-    folders: &TemporaryFolders,
+    program: &holdfast_wire::Program,
     rank: u32,
     private: &Path,
     needed: Vec<PathBuf>,
 ) -> io::Result<OwnFolders> {
-    let mut places = Vec::new();
+    let (folders, mut places) = (&program.temporary, Vec::new());
     for (index, root) in folders.roots().enumerate().filter(|_| folders.declared == Some(Tmp::Rank)) {
         let place = match std::fs::create_dir(folders.of_rank(root, rank)) {
             Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
@@ -74,7 +73,14 @@ pub(crate) fn own_folders(
         places.push((root, place));
     }
     let needed = needed.iter().map(PathBuf::as_path).chain([private]).map(resolved);
-    Ok(OwnFolders { places, lasting: folders.lasting.iter().cloned().chain(needed).collect() })
+    let (_, app) = program.app_of(rank);
+    let named = app.arguments.iter().chain(program.environment.values()).chain(app.variables.values());
+    let on_the_way = named.filter(|_| !places.is_empty()).flat_map(|text| Path::new(text).ancestors());
+    let made = on_the_way
+        .filter(|it| folders.root_of(it).is_some() && it.is_dir() && resolved(it) == *it)
+        .map(Path::to_owned)
+        .collect();
+    Ok(OwnFolders { places, made, lasting: folders.lasting.iter().cloned().chain(needed).collect() })
 }
 
 /// What this agent's user has hidden from jobs as their launcher. A machine that submits a job of its own would leave that out.

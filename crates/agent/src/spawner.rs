@@ -142,15 +142,15 @@ fn check_confinement(installation: &Installation, confinement: &Confinement) -> 
 /// Of the data folder, a rank sees only its private folder and its job's staged files.
 fn sandbox(
     spawn: &Spawn,
+    program: &holdfast_wire::Program,
     installation: &Installation,
     forwarder: &Forwarder,
 ) -> io::Result<(Sandbox, Option<RankSupervisor>)> {
-    let program = &spawn.runnable.program;
     let mut policy = spawn.runnable.confinement.policy(installation, program.all_grants())?;
     policy.allow(&spawn.scratch, Access::Write);
     policy.allow(&spawn.runnable.folder, Access::Read);
     let needed = [installation.parts(), vec![spawn.runnable.folder.clone()]].concat();
-    policy.own_folders = crate::confinement::own_folders(&program.temporary, spawn.rank, &spawn.scratch, needed)?;
+    policy.own_folders = crate::confinement::own_folders(program, spawn.rank, &spawn.scratch, needed)?;
     let (_, app) = program.app_of(spawn.rank);
     let directory = program.directory_of(app);
     let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);
@@ -186,7 +186,7 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32, forwarder: &
     }
     let (stdin, [stdout, stderr]) = (File::open("/dev/null").map_err(failed)?, &spawn.output);
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
-    let (mut sandbox, mut supervisor) = sandbox(&spawn, installation, forwarder).map_err(failed)?;
+    let (mut sandbox, mut supervisor) = sandbox(&spawn, program, installation, forwarder).map_err(failed)?;
     let agent = std::process::id() as i32;
     let maximum = getrlimit(Resource::Stack).maximum;
     let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };

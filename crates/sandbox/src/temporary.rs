@@ -70,6 +70,8 @@ impl TemporaryFolders {
 pub struct OwnFolders {
     /// Each temporary folder, and the folder that takes its place.
     pub places: Vec<(&'static Path, PathBuf)>,
+    /// Subfolders to make there, with all on the way to them.
+    pub made: BTreeSet<PathBuf>,
     /// What stays where it is.
     pub lasting: BTreeSet<PathBuf>,
 }
@@ -84,7 +86,10 @@ struct Bind {
 }
 
 /// The mounts for [`OwnFolders`]. They come after all others and take those along, so they uncover nothing.
-pub(crate) struct Binds(Vec<Bind>);
+pub(crate) struct Binds {
+    binds: Vec<Bind>,
+    made: Vec<CString>,
+}
 
 impl Binds {
     pub fn plan(own: &OwnFolders) -> Binds {
@@ -105,15 +110,15 @@ impl Binds {
                 binds.push(bind(path, path, missing));
             }
         }
-        Binds(binds)
+        Binds { binds, made: own.made.iter().map(|path| text(path)).collect() }
     }
 
     /// Only makes system calls.
     pub fn enter(&mut self) -> Result<()> {
-        for bind in &mut self.0 {
+        for bind in &mut self.binds {
             bind.tree = Some(copy(open_exactly(&bind.from)?, c"", 0)?);
         }
-        for Bind { to, is_folder, missing, tree, .. } in &mut self.0 {
+        for Bind { to, is_folder, missing, tree, .. } in &mut self.binds {
             for path in missing {
                 // If one cannot be made, or is a link, it is not opened.
                 let _ = match *is_folder || path != to {
@@ -125,6 +130,11 @@ impl Binds {
             let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_EMPTY_PATH;
             tree.take().map_or(Ok(()), |tree| move_mount(tree, c"", open_exactly(to)?, c"", flags))?;
         }
+        // None is made through a link that has taken an earlier one's place.
+        let _ = self
+            .made
+            .iter()
+            .try_for_each(|path| rustix::fs::mkdir(path, Mode::RWXU).or_else(|_| open_exactly(path).map(drop)));
         Ok(())
     }
 }

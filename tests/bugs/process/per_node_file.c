@@ -31,6 +31,10 @@ static void add(const char *how, const char *name) {
         CHECK(!setenv("FILE", name, 1) && !system(how + 3));
         return;
     }
+    if (!strcmp(how, "child")) {
+        CHECK(!setenv("FILE", name, 1) && !pclose(popen("printf x >> $FILE", "r")));
+        return;
+    }
     if (!strcmp(how, "linked")) {
         sprintf(text, "link.%d", rank);
         CHECK(!symlink(name, text));

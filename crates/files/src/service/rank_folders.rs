@@ -103,7 +103,7 @@ impl RankFolders<'_> {
         roots.map(|root| self.locate(root, Last::Kept)).for_each(drop);
         words.map(|word| self.locate(word, Last::Followed)).for_each(drop);
         let places = self.folders.roots().map(|root| (root, self.folders.of_rank(root, self.rank))).collect();
-        OwnFolders { places, lasting: self.folders.lasting.clone() }
+        OwnFolders { places, made: Default::default(), lasting: self.folders.lasting.clone() }
     }
 
     /// Where the rank has what it calls `seen`, which has no links.
