@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use holdfast_protocol::Offset;
-use holdfast_protocol::frame::Digest;
 use holdfast_shm::{Arena, BLOCK, Cursor, Extent, Pressure, SEGMENT_BLOCKS, Segment};
 use std::cell::Cell;
 use std::ops::Range;
@@ -28,8 +27,6 @@ pub(crate) struct Log {
     /// What has been read back from the disk, and the serial and the end of the read that is under way.
     loaded: Range<Offset>,
     loading: Option<(u64, Offset)>,
-    /// Of all of it, if it is long and its writer has crashed.
-    pub digests: Vec<Digest>,
 }
 
 impl Log {
@@ -44,7 +41,6 @@ impl Log {
             is_spilling: false,
             loaded: 0..0,
             loading: None,
-            digests: Vec::new(),
         }
     }
 

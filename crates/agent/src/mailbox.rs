@@ -1,7 +1,6 @@
 //! How other threads report to the event loop.
 
 use holdfast_net::{Pulled, RequestId, Synced};
-use holdfast_protocol::frame::Digest;
 use holdfast_protocol::host::TransferError;
 use holdfast_protocol::manifest::Parcel;
 use holdfast_protocol::{Era, JobId, Rank, Stream};
@@ -29,7 +28,6 @@ pub(crate) enum JobNews {
     Dialled(u64, std::net::TcpStream),
     Spilled(u64, io::Result<()>),
     Loaded(u64, Stream),
-    Digested(u64, Vec<(Stream, Vec<Digest>)>),
     /// A transfer has met a block on disk that does not match its checksum.
     Damaged(Parcel),
 }

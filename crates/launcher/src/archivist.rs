@@ -1,5 +1,6 @@
 //! Takes the launcher's checkpoint for each archived set, and keeps the undo log that leads back to it.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::sync::mpsc::{Sender, channel};
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use holdfast_archive::Archive;
 use holdfast_files::{FileService, UndoLog};
 use holdfast_protocol::archive::{Cut, Uploads};
+use holdfast_protocol::checksum::Checksums;
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{Generation, Lane, Launcher, Rank, Stream};
 use holdfast_wire::{ArchiveTerms, Program, decode};
@@ -47,6 +49,7 @@ impl Delay {
 pub(crate) struct Checkpoint {
     pub cut: Cut,
     pub replies: Vec<Stretch>,
+    pub checksums: BTreeMap<Stream, Checksums>,
     pub files: Bytes,
     /// Since the Unix epoch.
     pub time: Duration,
@@ -202,9 +205,16 @@ impl Archivist {
         // That also reaches a file system which `syncfs` does not.
         files.sync().map_err(io::Error::other)?;
         self.begin_log(set, files)?;
+        let checksums = launcher.checksums_up_to(tapes.all_published());
         let time = UNIX_EPOCH.elapsed().unwrap_or_default();
         finished
-            .send(Checkpoint { cut, replies: tapes.logs().collect(), files: files.checkpoint()?.into(), time })
+            .send(Checkpoint {
+                cut,
+                replies: tapes.logs().collect(),
+                checksums,
+                files: files.checkpoint()?.into(),
+                time,
+            })
             .ok();
         Ok(())
     }

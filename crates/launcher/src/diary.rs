@@ -13,7 +13,8 @@ use std::rc::Rc;
 
 use holdfast_files::{Commit, Doubt, FileService, sync_path};
 use holdfast_format::to_stored;
-use holdfast_protocol::{Offset, Rank, Reliance, Stream};
+use holdfast_protocol::checksum::{Checksum, Checksums};
+use holdfast_protocol::{Lane, Launcher, Offset, Rank, Reliance, Stream};
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +37,11 @@ pub(crate) enum Entry {
         served: Vec<(Stream, Offset)>,
         files: bytes::Bytes,
         doubts: Vec<Doubt>,
+        /// Of the requests that have come.
+        checksums: Vec<(Stream, Checksum)>,
     },
-    ReliedOn(Reliance),
+    /// What the output that has come depends on, and its checksums.
+    ReliedOn(Reliance, Vec<(Stream, Checksum)>),
 }
 
 /// Where a diary is, and whether it must outlive this computer.
@@ -117,6 +121,9 @@ pub(crate) struct Diary {
     /// How far each rank's requests are served, as of the last commit.
     served: BTreeMap<Stream, Offset>,
     relied_on: Reliance,
+    /// Where the last checksum on record of each stream lies, and those that are to go with the next commit.
+    summed: BTreeMap<Stream, Offset>,
+    checksums: Vec<(Stream, Checksum)>,
 }
 
 impl Diary {
@@ -125,6 +132,7 @@ impl Diary {
     pub fn open(
         place: DiaryPlace,
         (sound_length, snapshots): (u64, &[bytes::Bytes]),
+        checksums: &BTreeMap<Stream, Checksums>,
         files: &mut FileService,
         tapes: &mut MemoryTapes,
     ) -> io::Result<Diary> {
@@ -151,6 +159,7 @@ impl Diary {
                 served,
                 files: files.clone(),
                 doubts: Vec::new(),
+                checksums: list(checksums),
             })
             .ok();
         }
@@ -160,18 +169,39 @@ impl Diary {
             let mut book = witness.borrow_mut();
             book.flush().and_then(|()| book.append(&Entry::Doubt(doubt)))
         });
-        Ok(Diary { book, rewrite_at: 0, replies: Vec::new(), served, relied_on: Reliance::default() })
+        let summed = tapes.all_published().collect();
+        Ok(Diary {
+            book,
+            summed,
+            checksums: Vec::new(),
+            rewrite_at: 0,
+            replies: Vec::new(),
+            served,
+            relied_on: Reliance::default(),
+        })
     }
 
-    /// Written at once, since the output that depends on it is about to be.
-    pub fn note_relied_on(&mut self, reliance: Reliance) -> Result<(), Uncommitted> {
-        let mut book = self.book.borrow_mut();
-        book.flush()?;
-        if reliance.below > self.relied_on.below {
-            self.relied_on = reliance;
-            book.append(&Entry::ReliedOn(reliance))?;
+    /// Notes what has `arrived`. That is written at once, since the output is about to be, but the checksums of requests
+    /// wait for their commit.
+    pub fn note_arrivals(
+        &mut self,
+        launcher: &Launcher,
+        arrived: impl Iterator<Item = Stream>,
+    ) -> Result<(), Uncommitted> {
+        let (mut book, reliance, mut printed) = (self.book.borrow_mut(), launcher.relied_on(), Vec::new());
+        for stream in arrived.filter(|stream| stream.lane != Lane::Exit) {
+            let summed = self.summed.entry(stream).or_default();
+            let noted = if stream.lane == Lane::Files { &mut self.checksums } else { &mut printed };
+            for checksum in launcher.checksums(stream).map(|all| all.beyond(*summed)).into_iter().flatten() {
+                *summed = checksum.at;
+                noted.push((stream, checksum));
+            }
         }
-        Ok(())
+        if reliance.below > self.relied_on.below || !printed.is_empty() {
+            self.relied_on = reliance;
+            book.append(&Entry::ReliedOn(reliance, printed))?;
+        }
+        Ok(book.flush()?)
     }
 
     pub fn note_reply(&mut self, stretch: Stretch) {
@@ -184,13 +214,15 @@ impl Diary {
         served: &[(Stream, Offset)],
         files: &mut FileService,
         tapes: &mut MemoryTapes,
+        checksums_of: &dyn Fn(Stream) -> Option<Checksums>,
     ) -> Result<(), Uncommitted> {
         let (shared, replies) = (self.book.clone(), std::mem::take(&mut self.replies));
         let mut book = shared.borrow_mut();
         let trimmed = Vec::from_iter(std::mem::take(&mut tapes.trimmed));
         let is_new = |(stream, offset): &(Stream, Offset)| self.served.insert(*stream, *offset) != Some(*offset);
         let served: Vec<_> = served.iter().copied().filter(is_new).collect();
-        if !book.has_doubts && replies.is_empty() && served.is_empty() && trimmed.is_empty() {
+        let is_long = book.size >= self.rewrite_at.max(SLACK);
+        if !book.has_doubts && !is_long && replies.is_empty() && served.is_empty() && trimmed.is_empty() {
             return Ok(book.flush()?);
         }
         if book.syncs {
@@ -199,9 +231,12 @@ impl Diary {
         }
         book.has_doubts = false;
         let Commit { files: changes, doubts } = files.commit(false);
-        book.append(&Entry::Commit { trimmed, replies, served, files: changes.into(), doubts })?;
+        let checksums = std::mem::take(&mut self.checksums);
+        book.append(&Entry::Commit { trimmed, replies, served, files: changes.into(), doubts, checksums })?;
         if book.size >= self.rewrite_at {
-            book.replace(&[self.whole(files, tapes), Entry::ReliedOn(self.relied_on)]).map_err(Uncommitted::failed)?;
+            let all = self.summed.keys().filter_map(|stream| Some((*stream, checksums_of(*stream)?))).collect();
+            let relied_on = Entry::ReliedOn(self.relied_on, list(&all));
+            book.replace(&[self.whole(files, tapes), relied_on]).map_err(Uncommitted::failed)?;
             self.rewrite_at = 2 * book.size + SLACK;
         }
         Ok(())
@@ -215,8 +250,12 @@ impl Diary {
     fn whole(&self, files: &mut FileService, tapes: &MemoryTapes) -> Entry {
         let Commit { files, doubts } = files.commit(true);
         let (replies, served) = (tapes.stretches().collect(), self.served.clone().into_iter().collect());
-        Entry::Commit { trimmed: Vec::new(), replies, served, files: files.into(), doubts }
+        Entry::Commit { trimmed: Vec::new(), replies, served, files: files.into(), doubts, checksums: Vec::new() }
     }
+}
+
+fn list(checksums: &BTreeMap<Stream, Checksums>) -> Vec<(Stream, Checksum)> {
+    checksums.iter().flat_map(|(stream, all)| all.beyond(0).map(|checksum| (*stream, checksum))).collect()
 }
 
 impl Uncommitted {

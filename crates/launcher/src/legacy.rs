@@ -1,10 +1,12 @@
 //! Going on where another launcher stopped, from its diary after an attach, or from its checkpoint after a restart.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
 use holdfast_files::{Doubt, FileService, Policy};
+use holdfast_protocol::checksum::{Checksum, Checksums};
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::pool::JobSpec;
 use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Reliance, Stream};
@@ -43,6 +45,7 @@ pub struct Legacy {
     sound_length: u64,
     is_forced: bool,
     pub(crate) relied_on: Reliance,
+    pub(crate) checksums: BTreeMap<Stream, Checksums>,
 }
 
 impl Legacy {
@@ -54,10 +57,12 @@ impl Legacy {
         while let Some(body) = frames::read(&file, &mut legacy.sound_length).map_err(unreadable)? {
             match holdfast_format::from_stored(&body).map_err(|cause| unreadable(cause.into()))? {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
-                Entry::ReliedOn(reliance) => {
+                Entry::ReliedOn(reliance, checksums) => {
+                    legacy.add_checksums(checksums);
                     legacy.relied_on = std::cmp::max_by_key(legacy.relied_on, reliance, |it| it.below)
                 }
-                Entry::Commit { trimmed, replies, served, files, doubts } => {
+                Entry::Commit { trimmed, replies, served, files, doubts, checksums } => {
+                    legacy.add_checksums(checksums);
                     trimmed.into_iter().for_each(|(stream, before)| legacy.tapes.trim_log(stream, before));
                     replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
                     served.into_iter().for_each(|(stream, offset)| legacy.set_published(stream, offset));
@@ -69,6 +74,10 @@ impl Legacy {
         legacy.tapes.store.forget_unused();
         Doubt::resolve(&mut legacy.doubts, &path.with_file_name(""), force).map_err(TakeoverError::InDoubt)?;
         Ok(legacy)
+    }
+
+    fn add_checksums(&mut self, checksums: Vec<(Stream, Checksum)>) {
+        checksums.into_iter().for_each(|(stream, it)| self.checksums.entry(stream).or_default().replace_from(it));
     }
 
     /// Says how much of a rank's stdout or stderr earlier launchers have published.
@@ -90,7 +99,7 @@ impl Legacy {
     }
 
     pub(crate) fn open_diary(&mut self, place: DiaryPlace, files: &mut FileService) -> io::Result<Diary> {
-        Diary::open(place, (self.sound_length, &self.files), files, &mut self.tapes)
+        Diary::open(place, (self.sound_length, &self.files), &self.checksums, files, &mut self.tapes)
     }
 
     /// Takes back the appends that will be repeated, and opens the job's files again.
@@ -106,9 +115,9 @@ impl Legacy {
 
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
-        let Checkpoint { cut, replies, files, .. } = Checkpoint::read(folder, set)?;
+        let Checkpoint { cut, replies, files, checksums, .. } = Checkpoint::read(folder, set)?;
         // A restart checks the files before it rolls them back.
-        let mut legacy = Legacy { files: vec![files], is_forced: true, ..Legacy::default() };
+        let mut legacy = Legacy { files: vec![files], checksums, is_forced: true, ..Legacy::default() };
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
         let (requests, printed) = cut.received.into_iter().partition(|(stream, _)| stream.lane == Lane::Files);
         legacy.printed = printed;

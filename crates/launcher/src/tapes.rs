@@ -156,6 +156,10 @@ impl Tapes for MemoryTapes {
         self.published(stream)
     }
 
+    fn read_inbox(&mut self, stream: Stream, _: Range<Offset>) -> Bytes {
+        unreachable!("no snapshot is taken of the receiver of {stream:?}");
+    }
+
     fn share(&mut self, stream: Stream) {
         unreachable!("{stream:?} cannot have both ends at the launcher");
     }

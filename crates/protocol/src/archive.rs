@@ -79,9 +79,14 @@ impl Holding {
         journal.covers(manifest.journal).then_some(())?;
         let (outcomes, polled) = (journal.bytes_from(manifest.journal), journal.tip().polled);
         // Epochs, stamps and the journal's offsets all begin again. No parcel of the new job has serial 0.
-        let Manifest { image, exited, sent, received, .. } = manifest;
+        let Manifest { image, exited, sent, received, log_heads, mut checksums, .. } = manifest;
+        checksums.iter_mut().for_each(|(_, checksums)| checksums.forget_source());
         let image = image.map(|_| Parcel { rank, epoch: Epoch(0), serial: 0 });
-        Some(Seed { manifest: Manifest { image, exited, sent, received, ..Manifest::default() }, outcomes, polled })
+        Some(Seed {
+            manifest: Manifest { image, exited, sent, received, log_heads, checksums, ..Manifest::default() },
+            outcomes,
+            polled,
+        })
     }
 }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use crate::checksum::Checksum;
 use crate::event::{Activity, Event, Progress};
 use crate::hearsay::Rumour;
 use crate::host::Checkpoints;
@@ -142,7 +143,14 @@ pub enum JobFrame {
 pub struct Digest {
     pub start: Offset,
     pub length: u32,
-    pub checksum: u32,
+    /// Its [`crc`](crate::checksum::crc).
+    pub checksum: u64,
+}
+
+impl Digest {
+    pub(crate) fn end(&self) -> Offset {
+        self.start + u64::from(self.length)
+    }
 }
 
 /// Consecutive small messages between two ranks of one machine.
@@ -158,16 +166,15 @@ pub struct CachedMessages {
 pub enum StreamFrame {
     /// From the sender: this stream exists.
     Ask,
-    /// From the receiver, once for each pair of epochs. Bytes before `from` are duplicates, and must match `digests`.
+    /// From the receiver, once for each pair of epochs. Bytes before `from` are duplicates, and must match `checksums`.
     /// Those of `cached`, which lie further on, need not be sent.
-    Resume { from: Offset, saved: Offset, credit: Offset, digests: Vec<Digest>, cached: VecDeque<Digest> },
+    Resume { from: Offset, saved: Offset, credit: Offset, checksums: Vec<Checksum>, cached: VecDeque<Digest> },
     /// From the sender: it knows now how far it has to come to catch up.
     Resumed,
-    /// `replayable` is where the sender's saved checkpoint stands; digests before that are of no use.
+    /// `replayable` is where the sender's saved checkpoint stands; checksums before that are of no use.
     Data {
         start: Offset,
         bytes: Bytes,
-        checksum: u32,
         stamp: Stamp,
         /// The bytes depend only on outcomes that are stamped below this.
         depends: Stamp,
@@ -177,6 +184,8 @@ pub enum StreamFrame {
     Credit(Offset),
     /// If this generation is committed, the receiver will never need what comes before `offset`.
     Cover { generation: Generation, offset: Offset },
+    /// From the sender: if this generation is committed, it will never write again what comes before `offset`.
+    Snapshotted { generation: Generation, offset: Offset },
     /// The receiver will never need what comes before this.
     Saved(Offset),
     /// From the sender: its machine waits for a direct connection between the two ranks, for both directions.
@@ -187,7 +196,10 @@ pub enum StreamFrame {
 
 impl StreamFrame {
     pub(crate) fn is_from_sender(&self) -> bool {
-        matches!(self, Self::Ask | Self::Resumed | Self::Data { .. } | Self::Connect(_) | Self::Trimmed)
+        matches!(
+            self,
+            Self::Ask | Self::Resumed | Self::Data { .. } | Self::Snapshotted { .. } | Self::Connect(_) | Self::Trimmed
+        )
     }
 }
 

@@ -70,10 +70,6 @@ pub trait Tapes: Connections {
     fn load_log(&mut self, _stream: Stream, _start: Offset) -> Offset {
         Offset::MAX
     }
-    /// Digests of the whole log of a rank that has crashed, in order, if it is too long for [`Tapes::read_log`].
-    fn take_digests(&mut self, _stream: Stream) -> Vec<Digest> {
-        Vec::new()
-    }
     /// No receiver will need the earlier bytes again.
     fn trim_log(&mut self, stream: Stream, before: Offset);
     /// The writer is gone. If the log is shared, it becomes the receiver's inbox.
@@ -82,6 +78,8 @@ pub trait Tapes: Connections {
     fn open_inbox(&mut self, stream: Stream, at: Offset);
     /// Appends to the inbox, and wakes its reader.
     fn deliver(&mut self, stream: Stream, bytes: &[u8]);
+    /// These bytes have been delivered, and their receiver stands still before them.
+    fn read_inbox(&mut self, stream: Stream, range: Range<Offset>) -> Bytes;
     /// Has the receiver read the sender's log in place of its inbox. The log reaches at least as far.
     fn share(&mut self, stream: Stream);
     /// How far the receiver has read. Asks for [`Report::Consumed`] once it has read `report_after` bytes more.

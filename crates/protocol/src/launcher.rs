@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crate::annals::Annals;
+use crate::checksum::Checksums;
 use crate::context::Context;
 use crate::event::{Event, RankEvent};
 use crate::frame::{JobFrame, Packet};
@@ -50,6 +51,8 @@ pub enum Errand {
 pub struct Launcher {
     node: Node,
     errand: Option<Errand>,
+    /// What earlier launchers have left, until the job is this one's.
+    inherited: BTreeMap<Stream, Checksums>,
     job: Option<JobId>,
     streams: Streams,
     soundings: Soundings,
@@ -96,6 +99,7 @@ impl Launcher {
         Launcher {
             node,
             errand: Some(errand),
+            inherited: BTreeMap::new(),
             job: None,
             streams,
             soundings: Soundings::default(),
@@ -139,6 +143,24 @@ impl Launcher {
     /// What the bytes delivered so far depend on. The driver notes it for the next launcher before it publishes them.
     pub fn relied_on(&self) -> Reliance {
         Reliance { below: self.streams.relied_on, provenance: self.provenance }
+    }
+
+    /// What a replay of the bytes delivered so far must match. The driver notes that too before it publishes them.
+    pub fn checksums(&self, stream: Stream) -> Option<&Checksums> {
+        self.inherited.get(&stream).or_else(|| self.streams.checksums(stream))
+    }
+
+    /// Goes on with an earlier launcher's [`Self::checksums`].
+    pub fn with_checksums(self, inherited: BTreeMap<Stream, Checksums>) -> Launcher {
+        Launcher { inherited, ..self }
+    }
+
+    /// Those that cover what has been `published`, for a later launcher.
+    pub fn checksums_up_to(
+        &self,
+        published: impl IntoIterator<Item = (Stream, Offset)>,
+    ) -> BTreeMap<Stream, Checksums> {
+        published.into_iter().filter_map(|(stream, end)| Some((stream, self.checksums(stream)?.up_to(end)?))).collect()
     }
 
     /// The job that it was to take over, if the output so far comes from another history of it than the pool's. This launcher
@@ -361,6 +383,10 @@ impl Launcher {
         match self.errand.take() {
             Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
             Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {
+                // A replay need not repeat what had come and was never published.
+                let inherited = std::mem::take(&mut self.inherited);
+                let published = |(stream, end): &(Stream, Offset)| Some((*stream, inherited.get(stream)?.up_to(*end)?));
+                self.streams.adopt_checksums(&context, &[], &Vec::from_iter(received.iter().filter_map(published)));
                 self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &sent, &received)
             }
             None => {

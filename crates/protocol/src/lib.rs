@@ -6,6 +6,7 @@
 #![expect(missing_docs, reason = "most fields are named for their types, and only the others have comments")]
 
 pub mod archive;
+pub mod checksum;
 pub mod envelope;
 pub mod event;
 pub mod frame;

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
+use crate::checksum::{Checksum, Checksums};
 use crate::ids::*;
 use crate::journal::Journal;
 
@@ -53,6 +54,10 @@ pub struct Manifest {
     pub sent: Vec<(Stream, Range<Offset>)>,
     /// How far the image has read each stream.
     pub received: Vec<(Stream, Offset)>,
+    /// The checksums at which the stretches of `sent` begin.
+    pub log_heads: Vec<(Stream, Checksum)>,
+    /// Of what the image has read, as far as a sender may write that again.
+    pub checksums: Vec<(Stream, Checksums)>,
     /// Where in the journal a replay begins.
     pub journal: Offset,
 }

@@ -1,5 +1,6 @@
 //! A rank's direct connections. `protocol/src/streams/direct.rs` says why losing any of this costs only time.
 
+use holdfast_protocol::checksum::segment_end;
 use holdfast_protocol::frame::Digest;
 use holdfast_protocol::{Lane, Offset};
 use holdfast_shm::{Arena, Note, Port, SharedConnection, descriptors};
@@ -21,8 +22,6 @@ struct Socket {
     descriptor: OwnedFd,
     sealer: Sealer,
     opener: Opener,
-    /// The start of the last record that the agent was given a digest of.
-    digested: Option<Offset>,
 }
 
 /// The connection to one peer.
@@ -163,7 +162,7 @@ impl Runtime {
         let is_able = features.iter().zip(self.direct.features).all(|(has, needs)| has & needs == needs);
         let socket = take_descriptor().filter(|_| is_able).map(|descriptor| {
             self.direct.features = features;
-            Box::new(Socket { descriptor, sealer: Sealer::new(sealing), opener: Opener::new(opening), digested: None })
+            Box::new(Socket { descriptor, sealer: Sealer::new(sealing), opener: Opener::new(opening) })
         });
         if socket.is_none() {
             shared.close(&self.link.arena);
@@ -247,19 +246,21 @@ impl Runtime {
         let (arena, end) = (&self.link.arena, &mut self.ports.sources.all[source]);
         let Some(connection) = end.connection.map(|index| &mut self.direct.connections[index]) else { return 0 };
         let bytes = connection.bytes_at(end.offset);
-        let count = bytes.len().min(into.len());
+        let count = bytes.len().min(into.len()).min((segment_end(end.offset) - end.offset) as usize);
+        // Before the claim, so that the agent has a digest of all that it finds read when it closes the fence.
+        if count > 0 && self.link.ticket.journal.is_some() {
+            // The agent's crate would remember having found AVX-512, which the rank's next machine may lack.
+            let mut crc = crc64fast::Digest::new();
+            crc.write(&bytes[..count]);
+            let digest = Digest { start: end.offset, length: count as u32, checksum: crc.sum64() };
+            connection.shared.note_digest(arena, &digest);
+        }
         if count == 0 || !connection.shared.claim(arena, end.offset + count as u64) {
             connection.socket.take_if(|_| count > 0);
             return 0;
         }
-        into[..count].copy_from_slice(&bytes[..count]);
+        into[..count].copy_from_slice(&connection.bytes_at(end.offset)[..count]);
         end.offset += count as u64;
-        let socket = connection.socket.as_mut().expect("it had bytes");
-        let (start, record) = socket.opener.record();
-        if socket.digested.replace(start) != Some(start) && self.link.ticket.journal.is_some() {
-            let digest = Digest { start, length: record.len() as u32, checksum: crc32fast::hash(record) };
-            connection.shared.note_digest(arena, &digest);
-        }
         if connection.shared.must_report(arena, end.offset) {
             self.link.note(&Note::Consumed(end.port));
         }

@@ -4,10 +4,6 @@
 //! the copy that it has checked. The only other copy of a damaged one is in its sender's past, so the machine then starts
 //! over, and its ranks replay.
 
-use bytes::Bytes;
-use crc32fast::Hasher;
-use holdfast_protocol::Offset;
-use holdfast_protocol::frame::Digest;
 use rustix::io::Errno;
 use rustix::mm::Advice;
 use std::sync::MutexGuard;
@@ -15,9 +11,6 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::time::Duration;
 
 use crate::arena::{Arena, BLOCK, Copied, FIRST_ON_DISK};
-
-/// A digest ends at each multiple of this.
-const DIGEST: u64 = 1 << 20;
 
 impl Arena {
     /// For the agent, as it writes the blocks of the spill file from `first` on, and when it has.
@@ -73,33 +66,6 @@ impl Arena {
     pub fn forget_damage(&self) {
         self.suspect().store(0, SeqCst);
         self.findings().is_damaged.store(false, SeqCst);
-    }
-
-    /// Digests what [`crate::Cursor::lend`] gave from `start` on. Whole blocks on disk are not read. This takes a while.
-    pub fn digests(&self, mut start: Offset, pieces: &[Bytes]) -> Vec<Digest> {
-        let (mut digests, mut hasher, mut end) = (Vec::new(), Hasher::new(), start);
-        let last = start + pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
-        let mut is_sound = true;
-        for piece in pieces {
-            let (first, rest) = piece.split_at(piece.len().min(BLOCK - end as usize % BLOCK));
-            for bytes in [first].into_iter().chain(rest.chunks(BLOCK)) {
-                match self.place_on_disk(bytes).filter(|_| bytes.len() == BLOCK) {
-                    Some(place) => {
-                        let checksum = self.checksums()[place / BLOCK].load(SeqCst);
-                        hasher.combine(&Hasher::new_with_initial_len(checksum, BLOCK as u64));
-                    }
-                    None if self.is_sound(bytes) => hasher.update(bytes),
-                    None => is_sound = false,
-                }
-                end += bytes.len() as u64;
-                if end.is_multiple_of(DIGEST) || end == last {
-                    let checksum = std::mem::take(&mut hasher).finalize();
-                    digests.extend(is_sound.then_some(Digest { start, length: (end - start) as u32, checksum }));
-                    (start, is_sound) = (end, true);
-                }
-            }
-        }
-        digests
     }
 
     /// Where these bytes of a tape begin in the spill file, unless they are in memory.

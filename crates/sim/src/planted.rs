@@ -101,9 +101,9 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
         (Bug::NoCanvassAnswers, JobFrame::Canvassed { rumours, .. }) => rumours.clear(),
         (
             Bug::NoDuplicateSuppression,
-            JobFrame::Stream { stream, frame: StreamFrame::Resume { from, digests, .. }, .. },
+            JobFrame::Stream { stream, frame: StreamFrame::Resume { from, checksums, .. }, .. },
         ) if stream.to != Rank::LAUNCHER => {
-            *from = digests.drain(..).next().map_or(*from, |first| first.start);
+            *from = checksums.drain(..).next().map_or(*from, |first| first.at);
         }
         _ => {}
     }

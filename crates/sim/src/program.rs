@@ -23,6 +23,9 @@ pub struct Program {
     pub file_runs: bool,
     /// The percentage of its steps after which a rank waits for a checkpoint of itself.
     pub demand_rate: u64,
+    /// The first thing that this rank writes to this lane from this round on differs in each of its processes. It leaves no
+    /// other trace in the rank, so only the check of those very bytes can find that out.
+    pub unrepeatable: Option<(Rank, Lane, u32)>,
     /// Messages go only up the ring, so that ranks drift many rounds apart.
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.
@@ -49,6 +52,8 @@ pub(crate) const EMPTY: u64 = u64::MAX;
 /// What a rank runs on. None means that it must wait.
 pub(crate) trait Runtime {
     fn clock(&mut self) -> u64;
+    /// A value that is not recorded.
+    fn noise(&mut self) -> u64;
     /// The rank of a source that has a message, or [`EMPTY`] if not to `block`. Sources come with how far they are read.
     fn choose(&mut self, sources: &[(Stream, Offset)], block: bool) -> Option<u64>;
     /// Waits for the first source, but may serve another meanwhile. The program cannot tell which.
@@ -148,6 +153,13 @@ impl Toy {
         self.state = mix(self.state, outcome);
     }
 
+    fn noise(&mut self, runtime: &mut impl Runtime, lane: Lane) -> u64 {
+        let is_due = |it: &mut (Rank, Lane, u32)| (it.0, it.1) == (self.rank, lane) && it.2 <= self.round;
+        let noise = self.program.unrepeatable.take_if(is_due).map(|_| runtime.noise());
+        self.outcomes.extend(noise);
+        noise.unwrap_or(0)
+    }
+
     pub fn write(&mut self, runtime: &mut impl Runtime, to: Rank, lane: Lane, bytes: &[u8]) {
         let stream = Stream { from: self.rank, to, lane };
         let traffic = self.sent.entry(stream).or_default();
@@ -209,13 +221,15 @@ impl Toy {
             Stage::Receive(from, head, read) => self.receive(runtime, from, head, read),
             Stage::Print => {
                 if self.dice(3) % 100 < self.program.print_rate {
-                    let line = format!("round {} {:016x}\n", self.round, self.state);
+                    let noise = self.noise(runtime, Lane::Stdout);
+                    let line = format!("round {} {:016x}\n", self.round, self.state ^ noise);
                     self.write(runtime, Rank::LAUNCHER, Lane::Stdout, line.as_bytes());
                 }
                 if self.dice(4) % 100 >= self.program.file_rate {
                     return (Stage::Compute, None);
                 }
-                self.write(runtime, Rank::LAUNCHER, Lane::Files, &self.state.to_le_bytes());
+                let request = self.state ^ self.noise(runtime, Lane::Files);
+                self.write(runtime, Rank::LAUNCHER, Lane::Files, &request.to_le_bytes());
                 (Stage::AwaitFile(Vec::new()), None)
             }
             Stage::AwaitFile(mut reply) => {
@@ -241,10 +255,10 @@ impl Toy {
         mut peers: Vec<Rank>,
         unsent: Option<u64>,
     ) -> (Stage, Option<Yield>) {
-        let to = peers[0];
+        let (to, noise) = (peers[0], unsent.map_or(0, |_| self.noise(runtime, Lane::Data)));
         let traffic = self.sent.entry(Stream { from: self.rank, to, lane: Lane::Data }).or_default();
         if let Some(length) = unsent {
-            let value = mix(self.state, to.0.into());
+            let value = mix(self.state, to.0.into()) ^ noise;
             traffic.digest = mix(mix(traffic.digest, traffic.messages), value);
             let mut payload = vec![0; length as usize];
             payload[..8].copy_from_slice(&value.to_le_bytes());

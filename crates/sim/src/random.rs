@@ -321,6 +321,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         file_rate: pick(rng, &[0, 0, 5]),
         file_runs: false,
         demand_rate: 0,
+        unrepeatable: None,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

@@ -245,6 +245,7 @@ impl Scenario {
             file_rate: 0,
             file_runs: false,
             demand_rate: 0,
+            unrepeatable: None,
             pipeline: false,
             padding: 24,
         };

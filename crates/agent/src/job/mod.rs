@@ -1,7 +1,6 @@
 //! One job on this machine: its shared memory, its processes and its parcels.
 
 mod connections;
-mod crashes;
 mod listening;
 mod process;
 mod processes;
@@ -16,7 +15,7 @@ pub(crate) use storage::{name as parcel_name, parse_parcel};
 
 use holdfast_protocol::host::Report;
 use holdfast_protocol::manifest::Parcel;
-use holdfast_protocol::pool::{Crash, JobSpec, Protect};
+use holdfast_protocol::pool::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Rank, Stream};
 use holdfast_shm::{Arena, BerthId, Cursor, Doorbell, Spinning, Stash, TapeId};
 use holdfast_wire::decode;
@@ -56,8 +55,6 @@ pub(crate) struct Job {
     inboxes: FxHashMap<Stream, Inbox>,
     stash: Stash,
     spilling: Spilling,
-    /// While a thread digests the logs of these ranks, with its serial.
-    unreported_crashes: BTreeMap<Rank, (u64, Crash)>,
     /// Tapes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
     /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
@@ -92,7 +89,6 @@ impl Job {
             inboxes: FxHashMap::default(),
             stash: Stash::default(),
             spilling: Spilling::default(),
-            unreported_crashes: BTreeMap::new(),
             abandoned: HashMap::new(),
             graveyard: Vec::new(),
             vacated: Vec::new(),
@@ -156,7 +152,6 @@ impl Job {
             // The blocks of a parcel that has been withdrawn may have been used again.
             JobNews::Damaged(parcel) if !self.published.contains(&parcel) => {}
             JobNews::Damaged(_) => self.arena.iter().for_each(|arena| arena.report_unsound()),
-            JobNews::Digested(serial, digests) => self.handle_digested(serial, digests),
             JobNews::Dialled(id, socket) => drop(self.hand_over_socket(id, socket)),
             JobNews::Spilled(serial, result) => self.handle_spilled(serial, result),
         }

@@ -209,11 +209,12 @@ impl Job {
                 process.state = State::Crashed;
                 process.own_signal = None;
                 let crash = process.crash(libc::SIGTERM, progress, "its machine's shutdown".into());
-                self.report_crash(rank, crash);
+                self.reports.push_back(Report::Crashed(rank, crash));
             }
             Err(crash) => {
                 process.state = State::Crashed;
-                self.report_crash(rank, Crash { is_from_outside: crash.is_from_outside || is_shutting_down, ..crash });
+                let is_from_outside = crash.is_from_outside || is_shutting_down;
+                self.reports.push_back(Report::Crashed(rank, Crash { is_from_outside, ..crash }));
             }
             Ok(exit) => {
                 process.state = State::Exited(process.tree());
@@ -259,7 +260,6 @@ impl Processes for Job {
 
     fn stop(&mut self, rank: Rank) {
         let Some(process) = self.processes.remove(&rank) else { return };
-        self.unreported_crashes.remove(&rank);
         // A rank that has crashed may have scribbled on its buffer.
         if let Some(image) = process.image.filter(|_| self.rolls_back && !matches!(process.state, State::Crashed)) {
             self.left_images.extend(process.snapshot.0.try_clone().map(|file| (image, file.into())));

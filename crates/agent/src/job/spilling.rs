@@ -205,7 +205,6 @@ impl Job {
                 || self.abandoned.contains_key(&tape);
             let mut loans = lent.iter().filter(|(parcel, _)| parcel.rank == stream.from).flat_map(|(_, loans)| loans);
             has_reader && tape.may_be_reading(arena, range)
-                || self.unreported_crashes.contains_key(&stream.from)
                 || loans.any(|(of, loan)| *of == stream && loan.start < range.end && range.start < loan.end)
         };
         let unused = replaced.extract_if(.., |(stream, tape, extent)| !is_in_use(*stream, *tape, &extent.range));

@@ -1,7 +1,6 @@
 //! Logs and inboxes, as tapes in the job's shared memory.
 
 use bytes::Bytes;
-use holdfast_protocol::frame::Digest;
 use holdfast_protocol::host::Tapes;
 use holdfast_protocol::{Offset, Stream};
 use holdfast_shm::{Arena, Cursor, Mail, Port};
@@ -69,10 +68,6 @@ impl Tapes for Job {
         if start >= self.logs[&stream].disk_end() { Offset::MAX } else { self.load(stream, start) }
     }
 
-    fn take_digests(&mut self, stream: Stream) -> Vec<Digest> {
-        std::mem::take(&mut self.logs.get_mut(&stream).expect("open").digests)
-    }
-
     fn trim_log(&mut self, stream: Stream, before: Offset) {
         let (arena, log) = (made(&self.arena), self.logs.get_mut(&stream).expect("open"));
         let shared = self.inboxes.get(&stream).filter(|inbox| matches!(inbox, Inbox::Shared(_)));
@@ -97,6 +92,15 @@ impl Tapes for Job {
         let Some(Inbox::Own { head, tail }) = self.inboxes.get_mut(&stream) else { panic!("{stream:?} has no inbox") };
         tail.write_over(made(&self.arena), bytes, head, &mut self.stash);
         tail.publish(made(&self.arena));
+    }
+
+    fn read_inbox(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
+        let arena = made(&self.arena);
+        self.inboxes[&stream]
+            .cursor()
+            .at(arena, range.start)
+            .read_to_vec(arena, (range.end - range.start) as usize)
+            .into()
     }
 
     fn share(&mut self, stream: Stream) {

@@ -36,7 +36,7 @@ impl Launcher {
     fn commit(&mut self) -> Option<()> {
         self.commits_left = self.commits_left.checked_sub(1)?;
         let served = take_served(&mut self.files, &self.tapes);
-        self.diary.commit(&served, &mut self.files, &mut self.tapes).ok()
+        self.diary.commit(&served, &mut self.files, &mut self.tapes, &|_| None).ok()
     }
 
     /// Takes what it lacks of the rank's `batches`, each in two parts. None if it is killed.

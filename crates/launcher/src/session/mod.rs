@@ -206,7 +206,7 @@ impl Session {
         let lineage = settings.annals.lineage.clone();
         let lease = || Lease::start(me, settings.addresses, settings.secret, lineage, remote.clone());
         let lease = (!settings.owns_pool).then(lease);
-        let mut launcher = Launcher::new(me, errand, settings.annals, 0);
+        let mut launcher = Launcher::new(me, errand, settings.annals, 0).with_checksums(legacy.checksums);
         if consents {
             launcher.consent_to_go_back();
         }

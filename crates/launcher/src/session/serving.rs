@@ -62,7 +62,7 @@ impl Session {
     /// Also tries again what the diary has had no room for.
     pub(super) fn note_relied_on(&mut self) {
         if let Some(diary) = self.diary.as_mut().filter(|_| self.trouble.is_none()) {
-            let noted = diary.note_relied_on(self.launcher.relied_on());
+            let noted = diary.note_arrivals(&self.launcher, self.tapes.arrivals.iter().map(|(stream, _)| *stream));
             self.follow_diary(noted);
         }
     }
@@ -75,7 +75,8 @@ impl Session {
         self.writing = None;
         let served = take_served(&mut self.files, &self.tapes);
         if let Some(diary) = &mut self.diary {
-            let committed = diary.commit(&served, &mut self.files, &mut self.tapes);
+            let committed =
+                diary.commit(&served, &mut self.files, &mut self.tapes, &|it| self.launcher.checksums(it).cloned());
             self.follow_diary(committed);
         }
         self.newly_published.extend(served);

@@ -73,6 +73,8 @@ impl Share {
             range.start =
                 earlier.and_then(|earlier| earlier.range_of(*stream)).map_or(range.start, |first| first.start);
         }
+        self.streams.adopt_checksums(context, &manifest.log_heads, &manifest.checksums);
+        earlier.inspect(|earlier| self.streams.adopt_checksums(context, &earlier.log_heads, &[]));
         self.streams.open_rank(context, host, rank, &sent, &manifest.received);
         // A migration does not wait for what only its snapshot rests on.
         let has_unstable_tip = post.origin == Origin::Move && journal.outcomes_below() > manifest.relied_on;

@@ -293,7 +293,7 @@ impl Share {
         }
         self.with_tenants(context, host, |tenants, context, around| {
             for (rank, tenant) in tenants.extract_if(.., |rank, tenant| closes(*rank, tenant.epoch, context)) {
-                let replays = tenant.has_crashed();
+                let replays = tenant.has_crashed() || tenant.is_moving();
                 tenant.close(around);
                 around.streams.close_rank(around.host, rank, replays);
                 around.gate.drop_rank(rank);

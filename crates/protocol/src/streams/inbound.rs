@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
 
-use super::replay_check::Digests;
-use super::{End, outlasts_sender};
+use super::{End, is_checked};
+use crate::checksum::{Checksum, Checksums};
 use crate::context::Context;
 use crate::frame::{CachedMessages, Digest, StreamFrame};
 use crate::host::Tapes;
@@ -15,13 +15,6 @@ use crate::marks::mark;
 /// is not flooded, and no unread message makes an image larger.
 pub(super) const WINDOW: u64 = 4 << 20;
 pub(super) const REPORT_EVERY: u64 = WINDOW / 4;
-
-/// The bytes of a [`StreamFrame::Data`].
-pub(super) struct Payload {
-    pub start: Offset,
-    pub bytes: Bytes,
-    pub checksum: u32,
-}
 
 #[derive(Default)]
 pub(super) struct Inbound {
@@ -35,13 +28,19 @@ pub(super) struct Inbound {
     /// Where the inbox ends. The receiver has all before this, and may have read further on its direct connection.
     pub delivered: Offset,
     /// Frames that start beyond `delivered`. The bytes between were sent directly.
-    pub early: BTreeMap<Offset, Payload>,
+    pub early: BTreeMap<Offset, Bytes>,
     /// The last credit that the sender was given.
     credit: Offset,
     pub saved: Offset,
     /// Where the sender's saved checkpoint stands.
     pub replayable: Offset,
-    pub digests: Digests,
+    /// Where its snapshot for a generation stands.
+    pub senders_snapshot: Option<(Generation, Offset)>,
+    pub checksums: Checksums,
+    /// Where the receiver's last snapshot stands.
+    pub at_snapshot: Option<Checksum>,
+    /// Direct reads that have been announced, and may yet be fenced.
+    pub claimed: VecDeque<Digest>,
     /// The receiver reads the sender's log in place.
     pub shared: bool,
     /// From the message cache, in order and all beyond `delivered`.
@@ -54,19 +53,21 @@ impl Inbound {
     }
 
     pub fn resume(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
-        if self.open && !self.resumed && self.end.peer.is_some() {
+        if self.open
+            && !self.resumed
+            && let Some((epoch, _)) = self.end.peer
+        {
             if self.end.is_local(context) {
                 self.cached.clear();
             }
             self.deliver_cached(tapes, stream);
             (self.resumed, self.unconfirmed) = (true, self.delivered > 0 || !self.cached.is_empty());
             self.credit = tapes.consumed(stream, REPORT_EVERY) + WINDOW;
-            let digests = self.digests.0.iter().copied().collect();
             let frame = StreamFrame::Resume {
                 from: self.delivered,
                 saved: self.saved,
                 credit: self.credit,
-                digests,
+                checksums: self.checksums.for_sender(epoch),
                 cached: self.cached_digests(),
             };
             self.end.send_back(context, stream, frame);
@@ -83,46 +84,52 @@ impl Inbound {
     }
 
     /// Delivers what is new in a frame, and what has waited for that. A frame with a gap before it waits.
-    pub fn handle_data(&mut self, context: &Context, tapes: &mut dyn Tapes, stream: Stream, frame: Payload) {
-        if frame.start > self.delivered {
+    pub fn handle_data(
+        &mut self,
+        context: &Context,
+        tapes: &mut dyn Tapes,
+        stream: Stream,
+        start: Offset,
+        bytes: Bytes,
+    ) {
+        if start > self.delivered {
             mark("a frame overtakes bytes that were sent directly");
-            self.early.insert(frame.start, frame);
+            self.early.insert(start, bytes);
             return;
         }
-        let mut next = Some(frame);
-        while let Some(Payload { start, bytes, checksum }) = next {
+        let mut next = Some((start, bytes));
+        while let Some((start, bytes)) = next {
             if let Some(news @ [_, ..]) = bytes.get((self.delivered - start) as usize..) {
                 self.delivered += news.len() as u64;
-                self.keep_digest(context, stream, Digest { start, length: bytes.len() as u32, checksum });
                 tapes.deliver(stream, news);
+                if is_checked(context, stream) {
+                    self.checksums.add_bytes(start, &bytes);
+                }
                 self.deliver_cached(tapes, stream);
             }
             next = self.take_contiguous();
         }
     }
 
-    fn take_contiguous(&mut self) -> Option<Payload> {
-        self.early.first_entry().filter(|first| *first.key() <= self.delivered).map(|first| first.remove())
+    fn take_contiguous(&mut self) -> Option<(Offset, Bytes)> {
+        self.early.first_entry().filter(|first| *first.key() <= self.delivered).map(|first| first.remove_entry())
     }
 
     /// Learns what the receiver has read on its direct connection, and delivers the frames that waited for that.
     pub fn catch_up(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         loop {
             let (read, digests) = tapes.take_read(stream, self.early.keys().next().copied());
-            digests.into_iter().for_each(|digest| self.keep_digest(context, stream, digest));
+            self.claimed.extend(digests);
+            while let Some(digest) = self.claimed.pop_front_if(|digest| digest.end() <= read) {
+                self.checksums.add_digest(digest);
+            }
             if read > self.delivered {
                 self.delivered = read;
                 tapes.open_inbox(stream, read);
                 self.extend_credit(context, tapes, stream, REPORT_EVERY / 2);
             }
-            let Some(frame) = self.take_contiguous() else { return };
-            self.handle_data(context, tapes, stream, frame);
-        }
-    }
-
-    fn keep_digest(&mut self, context: &Context, stream: Stream, digest: Digest) {
-        if outlasts_sender(context, stream) {
-            self.digests.push(digest, self.replayable);
+            let Some((start, bytes)) = self.take_contiguous() else { return };
+            self.handle_data(context, tapes, stream, start, bytes);
         }
     }
 }

@@ -11,6 +11,7 @@ use super::Streams;
 use super::inbound::Inbound;
 use super::outbound::Flow;
 use super::replay_check::not_deterministic;
+use crate::checksum::crc;
 use crate::context::Context;
 use crate::envelope::Envelope;
 use crate::frame::{CachedMessages, Digest};
@@ -30,7 +31,7 @@ impl CachedMessages {
     }
 
     fn digest(&self) -> Digest {
-        Digest { start: self.start, length: self.bytes.len() as u32, checksum: crc32fast::hash(&self.bytes) }
+        Digest { start: self.start, length: self.bytes.len() as u32, checksum: crc(&self.bytes) }
     }
 }
 
@@ -101,7 +102,8 @@ impl Inbound {
                 mark("a replay takes messages from the cache");
                 run.bytes = run.bytes.slice((self.delivered - run.start) as usize..);
                 run.start = self.delivered;
-                self.digests.push(run.digest(), 0);
+                self.checksums.add_bytes(run.start, &run.bytes);
+                self.checksums.forget_source();
                 self.delivered = run.end();
                 tapes.deliver(stream, &run.bytes);
             }
@@ -117,16 +119,14 @@ impl Inbound {
 impl Flow {
     /// How far the receiver may have read.
     pub fn reach(&self) -> Offset {
-        self.cached.back().map_or(self.next, |last| last.start + u64::from(last.length))
+        self.cached.back().map_or(self.next, Digest::end).max(self.check.end())
     }
 
     /// Checks and passes over what the receiver has from the cache, before `end`. Returns how far may be sent next.
     pub fn skip_cached(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<Offset, ReplayFailure> {
-        while let Some(run) =
-            self.cached.pop_front_if(|run| run.start == self.next && run.start + u64::from(run.length) <= end)
-        {
+        while let Some(run) = self.cached.pop_front_if(|run| run.start == self.next && run.end() <= end) {
             self.next += u64::from(run.length);
-            if crc32fast::hash(&tapes.read_log(stream, run.start..self.next)) != run.checksum {
+            if crc(&tapes.read_log(stream, run.start..self.next)) != run.checksum {
                 let problem =
                     format!("what it sent to rank {} from byte {} differs from the original", stream.to, run.start);
                 return Err(not_deterministic(stream.from, &problem));

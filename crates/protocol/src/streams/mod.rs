@@ -4,6 +4,7 @@
 //! its log if it is ahead, or after it has caught up if it is behind. That is all there is to replay and to the
 //! suppression of duplicates.
 
+mod checksums;
 mod direct;
 mod inbound;
 mod message_cache;
@@ -14,6 +15,7 @@ mod trimming;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Range, RangeInclusive};
 
+use crate::checksum::{Checksum, SEGMENT};
 use crate::context::Context;
 use crate::frame::{JobFrame, StreamFrame};
 use crate::host::Tapes;
@@ -21,9 +23,9 @@ use crate::ids::*;
 use crate::marks::mark;
 use crate::pool::{Protect, ReplayFailure};
 use direct::Direct;
-use inbound::{Inbound, Payload, REPORT_EVERY};
+use inbound::{Inbound, REPORT_EVERY};
 use outbound::Outbound;
-use replay_check::{Digests, name_contents, not_deterministic};
+use replay_check::{name_contents, not_deterministic};
 
 /// Which two processes a stream joins at present.
 #[derive(Default)]
@@ -59,13 +61,10 @@ pub(crate) fn is_between_ranks(stream: Stream) -> bool {
     stream.from != Rank::LAUNCHER && stream.to != Rank::LAUNCHER
 }
 
-/// Whether the receiver may see a replay of what it already has, and so keeps checksums.
-fn outlasts_sender(context: &Context, stream: Stream) -> bool {
-    match context.job.spec.protect {
-        Protect::Log => true,
-        Protect::Global => !is_between_ranks(stream),
-        Protect::None => false,
-    }
+/// Whether a replay of the stream is compared with the original. A launcher never replays. What is printed on stderr is often
+/// not meant to repeat, and no result depends on it.
+fn is_checked(context: &Context, stream: Stream) -> bool {
+    context.job.spec.protect != Protect::None && stream.from != Rank::LAUNCHER && stream.lane != Lane::Stderr
 }
 
 fn sent_by(from: Rank) -> RangeInclusive<Stream> {
@@ -83,6 +82,8 @@ pub(crate) struct Streams {
     written: Vec<Stream>,
     /// Logs whose replay check has more to do at once.
     unchecked: BTreeSet<Stream>,
+    /// Ranks that wait for more of the shared logs to be summed.
+    summing: BTreeSet<Rank>,
     /// The latest stamp that this node has heard of.
     pub stamp: Stamp,
     /// What `stamp` was when an outcome last had an effect here: one of its own ranks', or one behind a message.
@@ -103,7 +104,11 @@ pub(crate) struct Streams {
 
 impl Streams {
     fn outbound(&mut self, context: &Context, stream: Stream) -> &mut Outbound {
-        let new = || Outbound { end: End::new(context, stream.from, stream.to), ..Outbound::default() };
+        let new = || Outbound {
+            end: End::new(context, stream.from, stream.to),
+            head: is_checked(context, stream).then(Checksum::default),
+            ..Outbound::default()
+        };
         self.outbound.entry(stream).or_insert_with(new)
     }
 
@@ -151,7 +156,7 @@ impl Streams {
             if let Some(flow) = out.flow.take() {
                 mark("a receiver resumes before its sender is restored");
                 let resumed =
-                    out.resume(context, *stream, flow.next..flow.credit, flow.check.into_digests(), flow.cached);
+                    out.resume(context, *stream, flow.next..flow.credit, flow.check.into_checksums(), flow.cached);
                 self.failure = self.failure.take().or(resumed.err());
             }
             self.wrote(context, *stream);
@@ -166,20 +171,22 @@ impl Streams {
         }
     }
 
-    /// A rank's process here is gone. Local receivers keep what it wrote; if it is to `replay`, they check it.
+    /// A rank's process here is gone. Local receivers keep what it wrote; if it may `replay` that, they check it.
     pub fn close_rank(&mut self, tapes: &mut dyn Tapes, rank: Rank, replay: bool) {
         self.started.remove(&rank);
+        self.stop_summing(rank);
+        if replay {
+            self.sum_logs(tapes, rank, u64::MAX);
+        }
         self.drop_connections(tapes, rank);
         for (stream, inbound) in self.inbound.extract_if(.., |stream, _| stream.to == rank) {
             if inbound.open {
                 tapes.close_inbox(stream);
             }
         }
-        for (stream, out) in self.outbound.extract_if(sent_by(rank), |_, out| out.open) {
+        for (stream, _) in self.outbound.extract_if(sent_by(rank), |_, out| out.open) {
             if let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.shared) {
                 (inbound.shared, inbound.delivered) = (false, tapes.log_end(stream));
-                let from = if replay { out.start.max(out.replayable).max(out.restored_at) } else { inbound.delivered };
-                inbound.digests = Digests::of_log(tapes, stream, from..inbound.delivered);
                 mark("a shared log becomes an inbox");
             }
             tapes.close_log(stream);
@@ -227,6 +234,7 @@ impl Streams {
             if peer != inbound.end.peer {
                 (inbound.end.peer, inbound.resumed) = (peer, false);
                 inbound.early.clear();
+                inbound.claimed.clear();
                 inbound.resume(context, tapes, *stream);
             }
         }
@@ -280,14 +288,18 @@ impl Streams {
                 }
                 inbound.resume(context, tapes, stream);
             }
-            StreamFrame::Data { start, bytes, checksum, stamp, depends, replayable } => {
+            StreamFrame::Data { start, bytes, stamp, depends, replayable } => {
                 self.take_stamps(from, stream, (stamp, depends));
                 self.direct.count_frame(stream.reversed());
                 let is_connected = self.direct.carries(stream.reversed());
                 let inbound = self.inbound(context, stream);
                 assert!(inbound.resumed, "{stream:?} has data at {start} before it has resumed");
                 inbound.replayable = replayable;
-                inbound.handle_data(context, tapes, stream, Payload { start, bytes, checksum });
+                inbound.handle_data(context, tapes, stream, start, bytes);
+                // A direct read may yet be found to have begun a little further back.
+                inbound
+                    .checksums
+                    .forget_before(replayable.min(inbound.delivered).saturating_sub(SEGMENT * u64::from(is_connected)));
                 if is_connected && !inbound.early.is_empty() {
                     inbound.catch_up(context, tapes, stream);
                 }
@@ -295,13 +307,13 @@ impl Streams {
             StreamFrame::Connect(invitation) => {
                 self.handle_connect(context, tapes, (stream.reversed(), from), invitation)
             }
-            StreamFrame::Resume { from, saved, credit, digests, cached } => {
+            StreamFrame::Resume { from, saved, credit, checksums, cached } => {
                 let out = self.outbound(context, stream);
                 out.saved = out.saved.max(saved);
                 if from > 0 || !cached.is_empty() {
                     out.end.send_forward(context, stream, StreamFrame::Resumed);
                 }
-                let resumed = out.resume(context, stream, from..credit, digests, cached);
+                let resumed = out.resume(context, stream, from..credit, checksums, cached);
                 self.failure = self.failure.take().or(resumed.err());
                 self.written.push(stream);
             }
@@ -317,6 +329,9 @@ impl Streams {
             }
             StreamFrame::Cover { generation, offset } => {
                 self.outbound(context, stream).cover = Some((generation, offset))
+            }
+            StreamFrame::Snapshotted { generation, offset } => {
+                self.inbound(context, stream).senders_snapshot = Some((generation, offset))
             }
             StreamFrame::Saved(offset) => {
                 let out = self.outbound(context, stream);
@@ -358,8 +373,7 @@ impl Streams {
                 out.trim(tapes, stream);
             } else if out.end.is_local(context) {
                 out.shared = true;
-                let inbound = self.inbound.get_mut(&stream).expect("it has resumed");
-                (inbound.shared, inbound.digests) = (true, Digests::default());
+                self.inbound.get_mut(&stream).expect("it has resumed").shared = true;
                 tapes.share(stream);
                 self.consumed(context, tapes, stream);
             } else {
@@ -371,14 +385,16 @@ impl Streams {
             }
         }
         // Nothing new leaves a rank, its exit least of all, before what it wrote earlier has been checked.
-        let held = leaving.extract_if(.., |(stream, _)| self.unchecked.range(sent_by(stream.from)).next().is_some());
+        let differs = matches!(self.failure, Some(ReplayFailure::Differs(_)));
+        let held = leaving
+            .extract_if(.., |(stream, _)| differs || self.unchecked.range(sent_by(stream.from)).next().is_some());
         self.written.extend(held.map(|(stream, _)| stream));
         leaving
     }
 
-    /// Whether [`Streams::take_written`] has left work for its next call.
+    /// Whether [`Streams::take_written`] or a rank's checksums have left work for the next turn.
     pub fn is_checking(&self) -> bool {
-        !self.unchecked.is_empty()
+        !self.unchecked.is_empty() || !self.summing.is_empty()
     }
 
     pub fn clear(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream, end: Offset) {

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use super::End;
 use super::inbound::WINDOW;
 use super::replay_check::ReplayCheck;
-use super::{End, outlasts_sender};
+use crate::checksum::Checksum;
 use crate::context::Context;
 use crate::frame::{Digest, StreamFrame};
 use crate::host::Tapes;
@@ -95,6 +96,9 @@ pub(super) struct Outbound {
     /// Whether there is a log. A receiver may ask for a stream that the replay has not come to yet.
     pub open: bool,
     pub start: Offset,
+    /// The checksum there, if the stream is checked; and at the sender's last snapshot, beyond which the log may be trimmed.
+    pub head: Option<Checksum>,
+    pub at_snapshot: Option<Checksum>,
     /// Where the log ended when this process began.
     pub restored_at: Offset,
     /// Where the sender's own saved checkpoint stands.
@@ -119,7 +123,7 @@ impl Outbound {
         context: &mut Context,
         stream: Stream,
         Range { start: from, end: credit }: Range<Offset>,
-        digests: Vec<Digest>,
+        checksums: Vec<Checksum>,
         cached: VecDeque<Digest>,
     ) -> Result<(), ReplayFailure> {
         // The job waits for a launcher that has the right records.
@@ -129,7 +133,7 @@ impl Outbound {
         } else if from < self.start {
             return Err(ReplayFailure::Outdated(vec![stream.to]));
         }
-        let check = ReplayCheck::new(stream, digests, self.restored_at, self.start);
+        let check = ReplayCheck::new(stream, checksums, self.restored_at, self.head);
         let sent_directly = VecDeque::new();
         self.flow =
             Some(Flow { next: from, credit, check, cached, acknowledged: 0, sent_directly, ends_at_ticks: [0; 2] });
@@ -158,8 +162,7 @@ impl Outbound {
             }
             flow.next = end.min(start + FRAME);
             let bytes = tapes.read_log(stream, start..flow.next);
-            let checksum = if outlasts_sender(context, stream) { crc32fast::hash(&bytes) } else { 0 };
-            let frame = StreamFrame::Data { start, bytes, checksum, stamp, depends, replayable: self.replayable };
+            let frame = StreamFrame::Data { start, bytes, stamp, depends, replayable: self.replayable };
             self.end.send_forward(context, stream, frame);
         }
         if !protected {
@@ -169,16 +172,22 @@ impl Outbound {
         Ok(())
     }
 
+    /// The log must be kept from here, to be compared with what the receiver has.
+    pub fn unchecked_from(&self) -> Offset {
+        self.flow.as_ref().map_or(self.start, |flow| {
+            flow.check.needs_from().min(if flow.cached.is_empty() { Offset::MAX } else { flow.next })
+        })
+    }
+
     pub fn trim(&mut self, tapes: &mut dyn Tapes, stream: Stream) {
         if !self.open || self.saved <= self.start {
             return;
         }
-        let checking = self.flow.as_ref().map_or(self.start, |flow| {
-            flow.check.needs_from().min(if flow.cached.is_empty() { Offset::MAX } else { flow.next })
-        });
-        let before = self.saved.min(checking).min(self.pinned.unwrap_or(Offset::MAX)).min(tapes.log_end(stream));
+        let before =
+            self.saved.min(self.unchecked_from()).min(self.pinned.unwrap_or(Offset::MAX)).min(tapes.log_end(stream));
         if before > self.start {
             self.start = before;
+            self.head = self.head.map(|head| head.advanced(tapes, stream, before));
             tapes.trim_log(stream, before);
         }
     }

@@ -1,113 +1,83 @@
 //! Telling whether a replay writes what was first sent.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
+use super::is_between_ranks;
+use crate::checksum::{Checksum, SEGMENT};
 use crate::envelope::Envelope;
-use crate::frame::Digest;
 use crate::host::Tapes;
 use crate::ids::*;
 use crate::pool::ReplayFailure;
 
-/// A receiver keeps at most this many digests of a stream; beyond that, only a sample is checked.
-const MOST_DIGESTS: usize = 1 << 18;
 /// One turn of the event loop checks about this much of a stream. A replay may write faster than it is checked.
 const BYTES_A_TURN: u64 = 8 << 20;
 
-/// A receiver's digests of what its sender might have to write again.
-#[derive(Default)]
-pub(super) struct Digests(pub VecDeque<Digest>);
-
-impl Digests {
-    /// The check needs the starts in order, and those of bytes that were read directly come late.
-    pub fn push(&mut self, digest: Digest, replayable: Offset) {
-        while self.0.front().is_some_and(|oldest| oldest.start < replayable) {
-            self.0.pop_front();
-        }
-        if self.0.len() == MOST_DIGESTS {
-            self.0 = self.0.iter().step_by(2).copied().collect();
-        }
-        let later = self.0.iter().rev().take_while(|other| other.start > digest.start).count();
-        self.0.insert(self.0.len() - later, digest);
-    }
-
-    /// Digests a log that the receiver read in place, now that its writer has crashed.
-    pub fn of_log(tapes: &mut dyn Tapes, stream: Stream, range: Range<Offset>) -> Digests {
-        let mut made = tapes.take_digests(stream);
-        made.retain(|digest| range.contains(&digest.start));
-        let end = made.first().map_or(range.end, |first| first.start);
-        let step = ((end - range.start) / 4096).clamp(Envelope::SIZE as u64, 1 << 20);
-        let digest = |start: Offset| {
-            let bytes = tapes.read_log(stream, start..end.min(start + step));
-            Digest { start, length: bytes.len() as u32, checksum: crc32fast::hash(&bytes) }
-        };
-        Digests((range.start..end).step_by(step as usize).map(digest).chain(made).collect())
-    }
-}
-
-/// A sender's check of its log against the digests that it was given.
+/// A sender's check of its log against its receiver's checksums.
 pub(super) struct ReplayCheck {
-    digests: VecDeque<Digest>,
-    /// Where the message starts that the next digest begins in, or an earlier one.
-    message: Offset,
+    expected: VecDeque<Checksum>,
+    /// The last that has matched, or else the log's first.
+    matched: Checksum,
+    /// Where a message starts, if that is known. It follows `matched`.
+    message: Option<Offset>,
 }
 
 impl ReplayCheck {
-    /// `restored_at` is where the log ended when the rank was restored; what came before is not written again.
-    pub fn new(stream: Stream, digests: Vec<Digest>, restored_at: Offset, log_start: Offset) -> ReplayCheck {
-        // What is printed on stderr is often not meant to repeat, and no result depends on it.
-        let checked = stream.lane != Lane::Stderr && log_start <= restored_at;
-        let digests = digests.into_iter().filter(|digest| checked && digest.start >= restored_at).collect();
-        ReplayCheck { digests, message: restored_at }
+    /// The log begins at `head`, and ended at `restored_at` when the rank's process began.
+    pub fn new(stream: Stream, expected: Vec<Checksum>, restored_at: Offset, head: Option<Checksum>) -> ReplayCheck {
+        let expected = expected.into_iter().filter(|it| head.is_some_and(|head| head.at <= it.at)).collect();
+        let matched = head.unwrap_or_default();
+        let message = (is_between_ranks(stream) && matched.at <= restored_at).then_some(restored_at);
+        ReplayCheck { expected, matched, message }
     }
 
     /// The log must be kept from here for the check's sake.
     pub fn needs_from(&self) -> Offset {
-        if self.is_done() { Offset::MAX } else { self.message }
+        if self.is_done() { Offset::MAX } else { self.matched.at.min(self.message.unwrap_or(Offset::MAX)) }
     }
 
-    pub fn into_digests(self) -> Vec<Digest> {
-        self.digests.into()
+    /// How far the log must grow for the check to end.
+    pub fn end(&self) -> Offset {
+        self.expected.back().map_or(0, |last| last.at)
+    }
+
+    pub fn into_checksums(self) -> Vec<Checksum> {
+        self.expected.into()
     }
 
     pub fn is_done(&self) -> bool {
-        self.digests.is_empty()
+        self.expected.is_empty()
     }
 
     /// Checks on in the log, which now ends at `end`. False if it has left some for later. An error names what differs.
     pub fn advance(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<bool, ReplayFailure> {
         let mut checked = 0;
-        while let Some(&digest) = self.digests.front() {
-            let stretch = digest.start..digest.start + u64::from(digest.length);
-            if stretch.end > end {
-                break;
-            } else if checked >= BYTES_A_TURN {
+        while let Some(&expected) = self.expected.front().filter(|next| next.at <= end) {
+            if checked >= BYTES_A_TURN {
                 return Ok(false);
             }
-            checked += u64::from(digest.length);
-            let first = self.message_at(tapes, stream, stretch.start, end);
-            if crc32fast::hash(&tapes.read_log(stream, stretch.clone())) != digest.checksum {
-                let last = self.message_at(tapes, stream, stretch.end - 1, end);
-                return Err(describe(stream, stretch.start, first, last));
+            let start = self.matched.at.max(expected.at.saturating_sub(SEGMENT));
+            checked += expected.at - start;
+            let first = self.message_at(tapes, stream, start, end);
+            if self.matched.advanced(tapes, stream, expected.at) != expected {
+                let last = self.message_at(tapes, stream, expected.at - 1, end);
+                return Err(describe(stream, start, first, last));
             }
-            self.digests.pop_front();
+            self.matched = expected;
+            self.expected.pop_front();
         }
         Ok(true)
     }
 
     fn message_at(&mut self, tapes: &mut dyn Tapes, stream: Stream, offset: Offset, end: Offset) -> Option<(u64, i32)> {
-        if stream.to == Rank::LAUNCHER || stream.from == Rank::LAUNCHER {
-            self.message = offset;
-            return None;
-        }
-        while self.message + Envelope::SIZE as u64 <= end {
-            let header = tapes.read_log(stream, self.message..self.message + Envelope::SIZE as u64);
+        let message = self.message.as_mut()?;
+        while *message + Envelope::SIZE as u64 <= end {
+            let header = tapes.read_log(stream, *message..*message + Envelope::SIZE as u64);
             let (sequence, envelope) = Envelope::decode(header[..].try_into().expect("read that much"));
-            let next = (self.message + Envelope::SIZE as u64).saturating_add(envelope.length);
+            let next = (*message + Envelope::SIZE as u64).saturating_add(envelope.length);
             if next > offset {
                 return Some((sequence, envelope.tag));
             }
-            self.message = next;
+            *message = next;
         }
         None
     }

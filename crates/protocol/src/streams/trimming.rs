@@ -20,7 +20,7 @@ impl Streams {
         let owed = |&(stream, end): &(Stream, Offset)| {
             let out = self.outbound.get_mut(&stream).expect("a log is reported before a snapshot that has it");
             let covered = out.cover.filter(|(of, _)| Some(*of) == generation).map_or(0, |(_, offset)| offset);
-            let start = out.start.max(out.saved).max(covered).min(end);
+            let start = out.saved.max(covered).min(out.unchecked_from()).max(out.start).min(end);
             out.pinned.get_or_insert(start);
             (stream, start..end)
         };

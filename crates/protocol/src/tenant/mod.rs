@@ -304,7 +304,7 @@ impl Tenant {
     }
 
     /// The rank's outcomes must have been collected.
-    pub fn handle_snapshotted(&mut self, context: &Context, around: &mut Surroundings, snapshot: Snapshot) {
+    pub fn handle_snapshotted(&mut self, context: &mut Context, around: &mut Surroundings, snapshot: Snapshot) {
         if self.journal.record_snapshot(around.streams.stamp, snapshot.polled, around.streams.depends) {
             self.piggyback_from(self.journal.end(), around);
         }
@@ -313,6 +313,7 @@ impl Tenant {
             self.snapshot_after = Some(context.now + REPLAY_RETRY);
             return around.host.carry_on(self.rank);
         }
+        around.streams.note_snapshot(context, around.host, &snapshot);
         around.streams.cache_from(&snapshot.sent);
         let image = snapshot.image_bytes.map(|_| self.next_parcel());
         image.into_iter().for_each(|image| around.host.publish_image(image));
@@ -392,6 +393,8 @@ impl Tenant {
             image: draft.image,
             exited: draft.image.is_none(),
             owed: self.publish_owed(around, &sent),
+            log_heads: around.streams.log_heads(around.host, &sent),
+            checksums: Vec::new(),
             sent,
             received: draft.snapshot.received.clone(),
             journal: draft.snapshot.journal,
@@ -420,7 +423,9 @@ impl Tenant {
 
     pub fn advance(&mut self, context: &mut Context, around: &mut Surroundings) {
         let (rank, epoch) = (self.rank, self.epoch);
+        around.streams.stop_summing(rank);
         match &self.life {
+            Life::Crashed(..) if !around.streams.sum_before_leaving(around.host, rank) => return,
             Life::Crashed(decree, barrier, depends) => {
                 // Nothing is called stable while a replay is unverified. Such a job syncs, so the log is on this disk.
                 let is_stable = context.job.is_unverified() || around.await_stable(context, *depends);

@@ -42,8 +42,12 @@ impl Move {
 }
 
 impl Tenant {
+    pub fn is_moving(&self) -> bool {
+        self.moving.is_some()
+    }
+
     pub(super) fn advance_move(&mut self, context: &mut Context, around: &mut Surroundings) {
-        // The checksums that an unverified replay is compared with would not migrate with their receiver.
+        // Nothing is called stable while a replay is unverified, so the rank would stand still until that is over.
         let must_stay = |moving: &Move| context.job.is_unverified() && !matches!(moving.step, Step::SendingRest(_));
         if self.moving.as_ref().is_some_and(|moving| !context.members.is_live(moving.to) || must_stay(moving)) {
             self.call_off_move(around);
@@ -96,7 +100,8 @@ impl Tenant {
         self.drop_draft(around);
         // Receivers say that they are saved only a moment after the commit.
         let sent = around.streams.pin_owed(&ends, Some(context.job.generation));
-        let log = Manifest { owed: self.publish_owed(around, &sent), sent, ..Manifest::default() };
+        let log_heads = around.streams.log_heads(around.host, &sent);
+        let log = Manifest { log_heads, owed: self.publish_owed(around, &sent), sent, ..Manifest::default() };
         let number = self.next_parcel().serial;
         let base = self.base.image.filter(|_| leaving && around.host.favours_bases());
         let frame = HostFrame::Knock { number, log: Box::new(log.clone()), base };
@@ -107,12 +112,16 @@ impl Tenant {
     fn hand_over(&mut self, context: &mut Context, around: &mut Surroundings) {
         let mut moving = self.moving.take().expect("a move is under way");
         let draft = moving.draft.as_ref().expect("the rank has halted");
+        let checksums = around.streams.checksums_for_snapshot(around.host, self.rank, &draft.snapshot.received, None);
+        let Some(checksums) = checksums.filter(|_| around.streams.sum_before_leaving(around.host, self.rank)) else {
+            return self.moving = Some(moving);
+        };
         let mut sent = around.streams.pin_owed(&draft.snapshot.sent, None);
         for (stream, range) in &mut sent {
             // Pinned all along, so the log goes on from where the first part ended, even if that is no longer owed.
             range.start = moving.manifests[0].range_of(*stream).map_or(range.start, |first| first.end);
         }
-        let manifest = self.manifest(context, around, draft, self.base.id, sent);
+        let manifest = Manifest { checksums, ..self.manifest(context, around, draft, self.base.id, sent) };
         let number = self.next_parcel().serial;
         let (base, journal) = (self.base.clone(), self.journal.clone());
         let handover = Handover { number, manifest: manifest.clone(), base, journal, is_behind: !self.caught_up };

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::event::RankEvent;
 use crate::ids::*;
 use crate::keep::Original;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Snapshot};
 use crate::marks::mark;
 use crate::pool::{COPIES, Holder, Protect};
 
@@ -117,6 +117,7 @@ impl Tenant {
         };
 
         if let Some(order) = order.filter(|_| ordered) {
+            around.streams.announce_sent(context, &draft.snapshot.sent, order.generation);
             around.streams.announce_cover(context, &draft.snapshot.received, order.generation);
             (self.pledge, draft.pledged) = (Some((order.generation, false)), Some(order.generation));
         }
@@ -175,8 +176,12 @@ impl Tenant {
         self.unpack(around);
         let id = CheckpointId(self.base.id.0 + 1);
         let mut draft = self.draft.take().expect("only a draft is packed");
-        let sent = around.streams.pin_owed(&draft.snapshot.sent, generation);
-        draft.packed = Some(Packed { manifest: self.manifest(context, around, &draft, id, sent), generation });
+        let Snapshot { sent, received, .. } = &draft.snapshot;
+        if let Some(checksums) = around.streams.checksums_for_snapshot(around.host, self.rank, received, generation) {
+            let sent = around.streams.pin_owed(sent, generation);
+            let manifest = Manifest { checksums, ..self.manifest(context, around, &draft, id, sent) };
+            draft.packed = Some(Packed { manifest, generation });
+        }
         self.draft = Some(draft);
         self.copies.forget_seals();
     }

@@ -24,7 +24,7 @@ impl Output {
             // Whatever is doubled or lost across a restart then shows as other bytes.
             Sight::Restarted { job, plan, after, returned_to, .. } => {
                 let mut earlier = self.published.remove(&after).unwrap_or_default();
-                if plan.program.clock_rate + plan.program.wildcard_rate == 0 {
+                if plan.program.clock_rate + plan.program.wildcard_rate == 0 && plan.program.unrepeatable.is_none() {
                     check_beginnings(after, plan.program, &earlier)?;
                 }
                 if let Some(lengths) = returned_to {
@@ -86,6 +86,10 @@ struct Plain<'a, 'b> {
 impl Runtime for Plain<'_, '_> {
     fn clock(&mut self) -> u64 {
         self.script.split_off_first().copied().unwrap_or_default()
+    }
+
+    fn noise(&mut self) -> u64 {
+        self.clock()
     }
 
     fn choose(&mut self, _: &[(Stream, Offset)], _: bool) -> Option<u64> {

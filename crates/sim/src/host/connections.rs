@@ -1,5 +1,6 @@
 //! Direct connections, as a rank and its agent keep them. Records on them may be lost, doubled and reordered.
 
+use holdfast_protocol::checksum::{crc, segment_end};
 use holdfast_protocol::frame::{Digest, Invitation};
 use holdfast_protocol::host::{Connections, Report};
 use holdfast_protocol::pool::MachineSpec;
@@ -96,9 +97,11 @@ impl Memory {
         connection.arrived.retain(|start, record| start + record.bytes.len() as u64 > range.start);
         for (&start, record) in connection.arrived.range(..range.end) {
             self.direct.accepted.push((stream, record.epoch));
-            if start >= connection.read {
-                let (length, checksum) = (record.bytes.len() as u32, crc32fast::hash(&record.bytes));
-                connection.digests.push(Digest { start, length, checksum });
+            let (mut at, end) = (start.max(range.start), range.end.min(start + record.bytes.len() as u64));
+            while at < end {
+                let read = &record.bytes[(at - start) as usize..(segment_end(at).min(end) - start) as usize];
+                connection.digests.push(Digest { start: at, length: read.len() as u32, checksum: crc(read) });
+                at += read.len() as u64;
             }
         }
         connection.read = range.end;

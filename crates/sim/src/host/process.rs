@@ -162,6 +162,10 @@ impl Runtime for Live<'_> {
         }
     }
 
+    fn noise(&mut self) -> u64 {
+        self.entropy.u64(..1 << 40)
+    }
+
     fn choose(&mut self, sources: &[(Stream, Offset)], block: bool) -> Option<u64> {
         match self.past(CHOICE) {
             Past::Chose(rank) => return Some(rank),

@@ -162,6 +162,10 @@ impl Tapes for Memory {
         self.delivered.push((stream, bytes.as_ptr()));
     }
 
+    fn read_inbox(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
+        Bytes::copy_from_slice(self.inbox(stream).tape.slice(stream, range))
+    }
+
     fn share(&mut self, stream: Stream) {
         let end = self.log_end(stream);
         let inbox = self.inbox(stream);

@@ -437,6 +437,10 @@ impl Tapes for Wing {
         self.memory.deliver(stream, bytes);
     }
 
+    fn read_inbox(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {
+        self.memory.read_inbox(stream, range)
+    }
+
     fn share(&mut self, stream: Stream) {
         self.memory.share(stream);
     }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_protocol::archive::{Cut, Uploads};
+use holdfast_protocol::checksum::Checksums;
 use holdfast_protocol::pool::{Ending, Job, JobSpec};
 use holdfast_protocol::{Epoch, Errand, Generation, JobId, Lane, Launcher, Millis, Offset, Rank, Reliance, Stream};
 use std::collections::{BTreeMap, BTreeSet};
@@ -46,6 +47,7 @@ pub(super) struct Console {
 pub(super) struct Legacy {
     job: JobId,
     relied_on: Reliance,
+    checksums: BTreeMap<Stream, Checksums>,
     logs: Vec<(Stream, Tape)>,
     published: BTreeMap<Stream, Vec<u8>>,
     /// The job has ended, and is to be restarted from its archive.
@@ -72,7 +74,9 @@ impl Console {
         let mut published = self.published.clone();
         published.retain(|stream, _| stream.lane != Lane::Exit);
         let relied_on = self.launcher.relied_on();
-        Legacy { job, relied_on, logs, published, has_stopped, has_halted: false, go_back: false }
+        let checksums =
+            self.launcher.checksums_up_to(published.iter().map(|(stream, all)| (*stream, all.len() as Offset)));
+        Legacy { job, relied_on, checksums, logs, published, has_stopped, has_halted: false, go_back: false }
     }
 
     /// Begins a set when a generation has been committed.
@@ -122,7 +126,7 @@ impl World<'_> {
             program: Bytes::from(vec![site as u8]),
         };
         let (mut errand, mut job, mut predecessor) = (Errand::Submit(spec.clone()), None, None);
-        let (mut memory, mut published) = (Memory::default(), BTreeMap::new());
+        let (mut memory, mut published, mut checksums) = (Memory::default(), BTreeMap::new(), BTreeMap::new());
         let (go_back, has_halted) = self.legacies.get(&site).map(|it| (it.go_back, it.has_halted)).unwrap_or_default();
         if let Some(legacy) = self.legacies.remove(&site) {
             let (sent, received) = (legacy.sent(), legacy.received());
@@ -135,9 +139,9 @@ impl World<'_> {
                 errand = Errand::Attach { job: legacy.job, sent, received, relied_on: legacy.relied_on };
                 job = Some(legacy.job);
             }
-            published = legacy.published;
+            (published, checksums) = (legacy.published, legacy.checksums);
         }
-        let mut launcher = Launcher::new(id, errand, Default::default(), self.clock(site));
+        let mut launcher = Launcher::new(id, errand, Default::default(), self.clock(site)).with_checksums(checksums);
         if go_back {
             launcher.consent_to_go_back();
         }

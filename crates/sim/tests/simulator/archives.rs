@@ -40,7 +40,8 @@ fn what_was_published_after_the_generation_is_not_published_again() {
 #[test]
 fn ranks_repeat_the_outcomes_that_other_archived_ranks_depend_on() {
     assert_completes(campaign(None, true, false));
-    assert_breaks(campaign(Some(Bug::NoArchivedOutcomes), true, false), Promise::Messages);
+    let failures = campaign(Some(Bug::NoArchivedOutcomes), true, false).failures;
+    assert!(!failures.is_empty() && failures.values().all(|it| it.what.contains("not deterministic")), "{failures:#?}");
 }
 
 #[test]

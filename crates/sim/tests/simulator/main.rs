@@ -20,5 +20,6 @@ mod seats;
 mod seeds;
 mod stalls;
 mod stores;
+mod unrepeatable;
 
 const THREADS: usize = 8;

@@ -1,0 +1,38 @@
+# A replay's checksums go wherever the receiver's state goes (W2)
+
+**How it showed.** A rank sent or printed its cycle counter. Its receiver moved, or the launcher was replaced, and then the sender was lost. The job ended with code 0 and two values.
+
+**Cause.** Each frame's CRC-32 lived only in the memory of the receiving agent or launcher. Reading found more holes:
+
+- A restored receiver had none for what its checkpoint had read, nor had a restart from an archive, nor `--protect global` between ranks.
+- A log that was read in place was summed only if its writer crashed, and not if it moved away.
+- A frame that lay across the sender's snapshot was not checked, nor was anything once the sender's log had been trimmed in mid-replay.
+- Beyond 262,144 frames of a stream, every other was forgotten.
+- A direct read was noted after it was claimed, so the fence could close in between.
+- A rank's other streams, its exit included, went on while the news of a difference was on its way to the cluster log.
+
+**Rule.** A stream has one running CRC-64, which begins afresh every 128 KiB (`protocol/src/checksum.rs`). Whatever keeps a receiver's state has the checksum at the very offset
+that it has read, and at each segment's end back to the sender's checkpoint. That is a manifest, a handover, the launcher's records, and an archived set. A sender's manifest has the checksum at which its log begins.
+
+- The receiving agent sums a frame after it has woken the rank. The sending one sums nothing any more.
+- At a snapshot in the middle of a frame, the CRC is run backwards over the unread bytes.
+- A log that is read in place is summed when a checkpoint is packed, or either end leaves, at 8 MiB a turn. In a generation that is only what lies between the two snapshots.
+- The launcher writes the checksums of stdout before it prints, and those of file requests with their commit.
+
+**Options**, none of which was built:
+
+| | Why not |
+| --- | --- |
+| Carry the frames' checksums as they were | Up to 4 MB for each stream of a manifest, and frames still lie across snapshots |
+| Both ranks sum all that they send and read, in their images | Two more passes over each message inside a machine, on the critical path |
+| One CRC from the stream's start | Every byte of every log must be read before it is trimmed |
+| Keep the checksum at the end of the frame that was partly read | The sender sends nothing until it has matched that, and may need the receiver's answer to get there |
+
+**Cost.** A snapshot, a packing and a trim each read up to 128 KiB of a stream. A manifest grows by about 25 bytes a stream, and one that goes alone by 15 more for each 128 KiB.
+After a crash, logs that were read in place are read back from the disk; the thread that combined their blocks' CRC-32s is gone. A launcher that syncs makes one more synced write for each batch of stdout.
+A restart from an archive now stops a program that does not repeat what lies between the set's checkpoints, where it used to splice two executions.
+
+**Tests.** `tests/bugs/process/replay-differs-unseen.py`, and `crates/sim/tests/simulator/unrepeatable.rs`. There one message, line or request differs in each process and leaves no other trace,
+under the random faults of four kinds of scenario, and the usual checkers judge every job that ends with 0.
+
+**Left.** A file request that a launcher carried out and never committed has no checksum on record. If its rank is lost too, and asks for something else on replay, the first write may stay.
