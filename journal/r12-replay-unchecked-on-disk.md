@@ -48,11 +48,27 @@ and that after an upgrade of one on every machine since the checkpoint, a restor
 **Attacked** by running machines that differ only in a module's time, its bytecode and `/etc/hosts`; none is passed over (`like-machines-passed-over.py`). `restart --any-processor` was run on one kind.
 By reading, the kind is fixed at launch, so a pool whose commonest kind changes later pauses the job only when the last of its own goes. A pool without workers showed [R72](r72-job-without-a-kind.md).
 
+## What a rank first reads elsewhere
+
+**How it showed.** A rank was restored, loaded a library for the first time, and ended with that machine's result and code 0 (`library-first-loaded-elsewhere.py`).
+
+**Rule.** Away from its first machine, a rank's first use of an installed file waits until its agent has compared that with up to three other machines (`agent/src/job/installed.rs`).
+Those that still run ranks which began there are preferred, then any that run ranks, then the holders. If one has another version, or the file is missing only here, the rank records the dispute and kills itself.
+Each new process asks again before it runs, so the machine is passed over like any other, and the job pauses, naming the file, if all are.
+At first, machines that were known to lack what the rank had already read could still dispute its next file, which held it up on the one right machine. They no longer count.
+Files are now summed whole, up to 256 MiB and with 64 bits, and a restore compares all that the rank has opened. Before, 1 MiB of each counted, and 1 GiB in all.
+A kind of processor now includes its model and the sizes of its caches.
+
+**Rejected.** The launcher's copy as the reference: it need not have the pool's software. The first reader's version, kept at the launcher: what Python opens varies, so the question
+cannot go on a stream that replays, and the first reader may be the rank that has moved. A majority: under a rolling upgrade it changes sides while older ranks still run.
+
+**Cost.** A rank that stays where it began asks nothing, but reads each installed file once more. Others wait for one request for each file and machine. A pool of several models runs a job on the commonest only.
+
 ## Still open
 
-A file that a rank first reads after a restore or a move is compared with nothing (`library-first-loaded-elsewhere.sh`, expected to fail). The result is that of a run which began on the new machine, as under MPICH. The first machine's file is lost with it, so to compare that, every job would have to read all that is installed before it starts.
-The launcher's copy is no reference, since the launcher need not have the pool's software.
-A thread that does not use MPI records nothing while another is inside the runtime. A kind is a make and a level, so `cpuid` still tells models and caches apart; keeping to one model would leave little of a spot pool.
+If only lost machines had another version of a file that the rank had not read, nothing shows it. The result is that of a run on the machines that are left.
+A thread that does not use MPI records nothing while another is inside the runtime, and children record nothing. Only opening and loading count, and not `stat` or a listing, so a module that Python does not find is not compared.
+Files over 256 MiB are sampled, since a data set may have terabytes. Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.
 
 **Tried** for `cpuid`: having the kernel trap it (`ARCH_SET_CPUID`), and answering in a handler of `SIGSEGV`. A Python that blocks its signals and then loads OpenSSL died of that, with no fault, and many processors cannot trap it.
 **Measured** for files: only listing what is installed took 4.5 s on one host (134,000 files, 6.8 GB), and machines that differ in any file that the job never reads would all be passed over.

@@ -248,6 +248,10 @@ impl Agent {
             if listens {
                 self.host.jobs.values_mut().for_each(|job| job.listen_to_ranks());
             }
+            self.host
+                .jobs
+                .values_mut()
+                .for_each(|job| job.compare_installed(self.machine.pool(), self.machine.spec().id));
             self.pass_on_reports(now);
             let due = self.started + Duration::from_millis(self.machine.poll(now, &mut self.host));
             self.host.transport.links.tick(instant);
@@ -295,6 +299,9 @@ impl Agent {
             Incoming::Bulk(stream) => self.host.services.depot.serve(stream),
             Incoming::Request(id, Request::Staging(staging)) => self.stockkeeper.answer(id, staging),
             Incoming::Request(id, Request::Check(order)) => archiving::check(id, order, &self.host.services.mailbox),
+            Incoming::Request(id, Request::FileVersion(job, path)) if self.host.jobs.contains_key(&job) => {
+                self.host.jobs[&job].tell_file_version(id, path)
+            }
             Incoming::Request(id, request) => {
                 let response = self.answer(request, now);
                 self.host.transport.links.reply(id, encode(&response));
@@ -314,6 +321,7 @@ impl Agent {
             Request::Upload(order) => {
                 Response::Upload(self.archiving.answer(order, &self.machine, &self.host.services.depot))
             }
+            Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(decree) => {
                 self.machine.propose(decree);

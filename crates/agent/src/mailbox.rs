@@ -28,6 +28,8 @@ pub(crate) enum JobNews {
     Dialled(u64, std::net::TcpStream),
     Spilled(u64, io::Result<()>),
     Loaded(u64, Stream),
+    /// Whether other machines have the same installed file, unless none has answered.
+    Compared(u64, Option<bool>),
     /// A transfer has met a block on disk that does not match its checksum.
     Damaged(Parcel),
 }

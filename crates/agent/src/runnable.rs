@@ -7,9 +7,10 @@ use holdfast_platform::Processor;
 use holdfast_protocol::MachineId;
 use holdfast_sandbox::Access;
 use holdfast_shm::descriptors::STAGED_PATH;
+use holdfast_shm::{FileVersion, file_version};
 use holdfast_wire::Program;
 use std::ffi::OsStr;
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -118,6 +119,14 @@ impl Runnable {
             runnable.verdict.lock().expect("a panic aborts").take();
             runnable.prepare(true).ok();
         });
+    }
+
+    /// The version of a file that the job's ranks would read here. It reads that, so it is not for the event loop.
+    pub fn installed_version(&self, path: &Path) -> Option<FileVersion> {
+        let policy = self.confinement.policy(&self.installation, self.program.all_grants()).ok()?;
+        let path = path.canonicalize().ok().filter(|path| path.is_file() && policy.access(path) != Access::Hidden)?;
+        let file = std::fs::File::open(path).ok()?;
+        file_version(file.metadata().ok()?.len(), |piece, at| file.read_at(piece, at).ok())
     }
 
     fn check_until_fit(&self) {

@@ -14,5 +14,5 @@ mod unfit;
 pub use environment::Environment;
 pub use fingerprint::{Fingerprint, Inspector, hash, libraries};
 pub use needs::Needs;
-pub use processor::{Level, Processor, Vendor};
+pub use processor::{Kind, Level, Model, Processor, Vendor};
 pub use unfit::Unfit;

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Environment, Fingerprint, Inspector, Level, Processor, Unfit, Vendor, environment};
+use crate::{Environment, Fingerprint, Inspector, Kind, Level, Processor, Unfit, environment};
 
 /// What a job asks of a machine. Fixed at launch, for the job's whole life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub struct Needs {
     pub level: Level,
     /// The one kind of processor that will do. Nothing shows whether a program asks `cpuid` itself, or uses instructions
     /// whose last bits differ between makes.
-    pub only: Option<(Vendor, Level)>,
+    pub only: Option<Kind>,
     /// OpenBLAS never starts more threads than it finds cores, and how it divides a sum depends on their number.
     pub blas_threads: u32,
     /// The program and its libraries.
@@ -32,9 +32,9 @@ impl Needs {
         ceiling: Level,
         any_processor: bool,
     ) -> Result<Needs, Unfit> {
-        let kind = |machine: &Processor| (machine.vendor, machine.level);
+        let kind = Processor::kind;
         let threads_wanted = environment::blas_threads_wanted(environment);
-        let common_to = |only: Option<(Vendor, Level)>, fingerprint| {
+        let common_to = |only: Option<Kind>, fingerprint| {
             let machines = pool.iter().filter(|machine| only.is_none_or(|only| kind(machine) == only));
             let level = machines.clone().map(|machine| machine.level).fold(ceiling, Level::min);
             let blas_threads = machines.map(|machine| machine.cores).fold(threads_wanted, u32::min);
@@ -54,7 +54,7 @@ impl Needs {
 
     /// Whether a processor will do.
     pub fn check_processor(&self, processor: Processor) -> Result<(), Unfit> {
-        let has = (processor.vendor, processor.level);
+        let has = processor.kind();
         if let Some(needs) = self.only.filter(|&only| only != has) {
             let unknown = "what its code may make of another; --any-processor vouches that it gives the same bits";
             let cause = self.fingerprint.self_choosing.clone().unwrap_or(unknown.into());

@@ -1,5 +1,6 @@
 //! What a machine's processor can do.
 
+use std::arch::x86_64::{__cpuid, __cpuid_count};
 use std::fmt::{self, Display};
 use std::str::FromStr;
 
@@ -58,6 +59,47 @@ impl Display for Vendor {
     }
 }
 
+/// What else a program can learn from `cpuid`, and pick its code or its block sizes by, as Eigen does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Model {
+    /// The family and the model, without the stepping.
+    pub signature: u32,
+    /// The data caches of the first three levels, in KiB.
+    pub caches: [u32; 3],
+}
+
+impl Model {
+    fn here(vendor: Vendor) -> Model {
+        let mut caches = [0; 3];
+        if vendor == Vendor::Amd {
+            let (first, others) = (__cpuid(0x8000_0005), __cpuid(0x8000_0006));
+            caches = [first.ecx >> 24, others.ecx >> 16, (others.edx >> 18) * 512];
+        } else if __cpuid(0).eax >= 4 {
+            // Odd types hold data, and type 0 ends the list.
+            let listed = (0..16).map(|index| __cpuid_count(4, index)).take_while(|cache| cache.eax & 31 != 0);
+            for cache in listed.filter(|cache| cache.eax & 1 == 1) {
+                let factors = [cache.ebx >> 22, cache.ebx >> 12 & 0x3ff, cache.ebx & 0xfff, cache.ecx];
+                let bytes: u64 = factors.iter().map(|factor| u64::from(*factor) + 1).product();
+                if let Some(size) = caches.get_mut((cache.eax as usize >> 5 & 7).wrapping_sub(1)) {
+                    *size = (bytes >> 10) as u32;
+                }
+            }
+        }
+        Model { signature: __cpuid(1).eax >> 4, caches }
+    }
+}
+
+/// Processors that give a program the same answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Kind(Vendor, Level, Model);
+
+impl Display for Kind {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Kind(vendor, level, Model { signature, caches: [first, second, third] }) = self;
+        write!(out, "{vendor} with {level} (model {signature:x}, caches of {first}, {second} and {third} KiB)")
+    }
+}
+
 /// What a machine tells the pool of itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Processor {
@@ -65,6 +107,8 @@ pub struct Processor {
     pub vendor: Vendor,
     /// The highest level that it has.
     pub level: Level,
+    /// Its model and caches.
+    pub model: Model,
     /// How many cores its ranks may run on.
     pub cores: u32,
 }
@@ -72,13 +116,18 @@ pub struct Processor {
 impl Processor {
     /// This machine's, as this process may use it.
     pub fn here() -> Processor {
-        let vendor = match &std::arch::x86_64::__cpuid(0).ebx.to_le_bytes() {
+        let vendor = match &__cpuid(0).ebx.to_le_bytes() {
             b"Genu" => Vendor::Intel,
             b"Auth" => Vendor::Amd,
             _ => Vendor::Other,
         };
         let cores = rustix::thread::sched_getaffinity(None).map_or(1, |cores| cores.count());
-        Processor { vendor, level: level_here(), cores }
+        Processor { vendor, level: level_here(), model: Model::here(vendor), cores }
+    }
+
+    /// All but its cores.
+    pub fn kind(&self) -> Kind {
+        Kind(self.vendor, self.level, self.model)
     }
 }
 

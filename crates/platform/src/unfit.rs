@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use crate::{Level, Vendor};
+use crate::{Kind, Level};
 
 /// Why a machine is passed over. Each reads on from "machine m7 is passed over: ".
 #[derive(Debug, thiserror::Error)]
@@ -11,8 +11,8 @@ use crate::{Level, Vendor};
 pub enum Unfit {
     #[error("its processor has {has}, and the job was started with {needs}")]
     Features { has: Level, needs: Level },
-    #[error("its processor is {} with {}, and the job keeps to {} with {}, because of {cause}", has.0, has.1, needs.0, needs.1)]
-    OtherProcessor { has: (Vendor, Level), needs: (Vendor, Level), cause: String },
+    #[error("its processor is {has}, and the job keeps to {needs}, because of {cause}")]
+    OtherProcessor { has: Kind, needs: Kind, cause: String },
     #[error("it has {has} cores, and the job's BLAS was started with {needs} threads")]
     Cores { has: u32, needs: u32 },
     #[error("cannot read {}: {cause}", path.display())]

@@ -5,12 +5,13 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, io};
 
-use holdfast_platform::{Environment, Inspector, Level, Needs, Processor, Vendor};
+use holdfast_platform::{Environment, Inspector, Level, Model, Needs, Processor, Vendor};
 use tempfile::TempDir;
 
-const XEON: Processor = Processor { vendor: Vendor::Intel, level: Level::Avx512, cores: 32 };
-const EPYC: Processor = Processor { vendor: Vendor::Amd, level: Level::Avx2, cores: 2 };
-const NEHALEM: Processor = Processor { vendor: Vendor::Intel, level: Level::Sse4, cores: 4 };
+const MODEL: Model = Model { signature: 0x5065, caches: [32, 1024, 32 << 10] };
+const XEON: Processor = Processor { vendor: Vendor::Intel, level: Level::Avx512, model: MODEL, cores: 32 };
+const EPYC: Processor = Processor { vendor: Vendor::Amd, level: Level::Avx2, model: MODEL, cores: 2 };
+const NEHALEM: Processor = Processor { vendor: Vendor::Intel, level: Level::Sse4, model: MODEL, cores: 4 };
 
 struct Unconfined;
 
@@ -95,7 +96,11 @@ fn a_program_that_asks_the_processor_itself_keeps_to_the_commonest_kind() {
     let needs = Needs::choose(&program, &environment, &Unconfined, &pool, Level::Avx512, false).unwrap();
     assert!(needs.check_processor(EPYC).is_ok());
     assert!(
-        needs.check_processor(XEON).unwrap_err().to_string().contains("AMD with avx2, because of gfortran's MATMUL")
+        needs
+            .check_processor(XEON)
+            .unwrap_err()
+            .to_string()
+            .contains("AMD with avx2 (model 5065, caches of 32, 1024 and 32768 KiB), because of gfortran's MATMUL")
     );
     assert!(
         Needs::choose(&program, &environment, &Unconfined, &pool, Level::Avx512, true)
@@ -118,6 +123,9 @@ fn a_program_that_no_variable_holds_to_a_level_gets_one_kind_of_processor_unaske
     assert!(needs.check_processor(EPYC).is_ok());
     assert!(needs.check_processor(haswell).is_err_and(|unfit| unfit.to_string().contains("--any-processor")));
     assert!(needs.check_processor(Processor { level: Level::Avx512, ..EPYC }).is_err());
+    for model in [Model { signature: 0x606a, ..MODEL }, Model { caches: [48, 1024, 32 << 10], ..MODEL }] {
+        assert!(needs.check_processor(Processor { model, ..EPYC }).is_err());
+    }
 }
 
 #[test]

@@ -7,32 +7,32 @@
 //! The rank also remembers all files that it has ever opened, and is restored on no machine that has another version of one.
 //! Otherwise what it reads later could come from a second installation. The version that its machine had at the snapshot
 //! will do too, since the rank would have gone on with that.
+//!
+//! A file that a rank first uses away from its first machine is compared with other machines' by its agent. If they differ, the
+//! rank records that the file is disputed, and dies. It is then restored only on a machine for which the dispute is over.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
-use holdfast_shm::{Arena, OutcomeHeader, Ticket};
+use holdfast_shm::{FileVersion, Note, OutcomeHeader, file_version};
 use rustix::fs::{FileType, Mode, OFlags};
 
+use crate::link::Link;
 use crate::runtime::{Entered, recording, visit, visit_if_free};
 
 /// The kind of such a record. It takes no index.
 pub(crate) const INSTALLED: u8 = 251;
-/// Of a longer file so many pieces count, evenly spread from its start, where a library has its build id, to its end.
-const PIECES: u64 = 16;
-const PIECE: u64 = 64 << 10;
-
-/// A file's size and checksum.
-type Identity = [u8; 12];
-
-/// A restore reads no more than this to compare the files that its rank has opened. Each counts as a piece at least.
-const COMPARED_MAX: u64 = 1 << 30;
+/// In such a record, in place of a version. No file is so long.
+const DISPUTED: FileVersion = [u8::MAX; _];
+const LOOK_EVERY: Duration = Duration::from_micros(200);
 
 struct Versions {
-    first: Identity,
-    latest: Identity,
+    first: FileVersion,
+    latest: FileVersion,
     /// When the latest was read.
     stamp: Option<Stamp>,
 }
@@ -48,7 +48,8 @@ fn stamp(path: &[u8]) -> Option<Stamp> {
 #[derive(Default)]
 pub(crate) struct Opened {
     files: BTreeMap<Vec<u8>, Versions>,
-    compared: u64,
+    /// All that it has used, loaded or sought in vain, as they last were.
+    used: BTreeMap<Vec<u8>, (Option<Stamp>, Option<FileVersion>)>,
 }
 
 impl Opened {
@@ -74,17 +75,24 @@ impl Opened {
 }
 
 /// None unless it is a regular file that can be read.
-fn identify(path: &Path) -> Option<Identity> {
+fn identify(path: &Path) -> Option<FileVersion> {
     let status = crate::marked::stat(path).ok().filter(|status| FileType::from_raw_mode(status.st_mode).is_file())?;
     let file = crate::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let size = status.st_size as u64;
-    let (mut hasher, mut piece) = (crc32fast::Hasher::new(), vec![0; size.min(PIECE) as usize]);
-    let (count, last) = (size.div_ceil(PIECE).min(PIECES), size.saturating_sub(PIECE));
-    for index in 0..count {
-        let length = crate::marked::pread(&file, &mut piece[..], last * index / (count - 1).max(1)).ok()?;
-        hasher.update(&piece[..length]);
+    file_version(status.st_size as u64, |piece, at| crate::marked::pread(&file, piece, at).ok())
+}
+
+/// Whether the rank has come from elsewhere, and the job's other machines have another version of this file.
+fn is_disputed(link: &mut Link, path: &Path) -> bool {
+    if !link.berth().comparison.is_needed.load(SeqCst) {
+        return false;
     }
-    [&size.to_le_bytes()[..], &hasher.finalize().to_le_bytes()].concat().try_into().ok()
+    link.note(&Note::Compare(path.into()));
+    loop {
+        match link.berth().comparison.take() {
+            Some(agrees) => return !agrees,
+            None => std::thread::sleep(LOOK_EVERY),
+        }
+    }
 }
 
 /// None for a rank that cannot be restored. A thread that does not use MPI waits for no other.
@@ -96,12 +104,8 @@ fn enter() -> Option<Entered> {
 pub fn note_opened(path: &[u8]) {
     note_installed(path);
     let Some(mut runtime) = enter() else { return };
-    let Opened { files, compared } = &mut runtime.opened;
-    if *compared < COMPARED_MAX
-        && !files.contains_key(path)
-        && let (stamp, Some(first)) = (stamp(path), identify(Path::new(OsStr::from_bytes(path))))
-    {
-        *compared += u64::from_le_bytes(*first.first_chunk().expect("its size")).clamp(PIECE, PIECES * PIECE);
+    let Opened { files, used } = &mut runtime.opened;
+    if let Some(&(stamp, Some(first))) = used.get(path).filter(|_| !files.contains_key(path)) {
         files.insert(path.into(), Versions { first, latest: first, stamp });
     }
 }
@@ -109,17 +113,28 @@ pub fn note_opened(path: &[u8]) {
 /// The program uses the installed file at this absolute path.
 pub fn note_installed(path: &[u8]) {
     let Some(mut runtime) = enter() else { return };
-    if runtime.installed.contains(path) || runtime.has_more_to_replay() {
+    if runtime.installed.contains(path) {
         return;
     }
-    if let Some(identity) = identify(Path::new(OsStr::from_bytes(path))) {
+    let (name, stamp, last) = (Path::new(OsStr::from_bytes(path)), stamp(path), runtime.opened.used.get(path).copied());
+    let version = last.filter(|(then, _)| *then == stamp).map_or_else(|| identify(name), |(_, version)| version);
+    runtime.opened.used.insert(path.into(), (stamp, version));
+    if runtime.has_more_to_replay() {
+        return;
+    }
+    if last.is_none() && !runtime.link.matched_files.contains(path) && is_disputed(&mut runtime.link, name) {
+        runtime.append(INSTALLED, &[&DISPUTED[..], path].concat());
+        rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL).expect("it is its own");
+    }
+    if let Some(version) = version {
         runtime.installed.insert(path.into());
-        runtime.append(INSTALLED, &[&identity[..], path].concat());
+        runtime.append(INSTALLED, &[&version[..], path].concat());
     }
 }
 
-/// Why this machine cannot replay the journal of `ticket`, if it has another file than the rank has used.
-pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket, opened: &Opened) -> Option<String> {
+/// Why this machine cannot replay the journal of a new process, if it has another file than the rank has used.
+pub(crate) fn find_difference(link: &mut Link, opened: &Opened) -> Option<String> {
+    let (Link { arena, ticket, .. }, mut disputed) = (&*link, Vec::new());
     let reason = |path: &Path| format!("its {} is not the one that rank {} has read", path.display(), ticket.rank);
     let (mut replay, mut read_again) = (ticket.replay, BTreeSet::new());
     while replay.available(arena) > 0 {
@@ -133,9 +148,16 @@ pub(crate) fn find_difference(arena: &Arena, ticket: &Ticket, opened: &Opened) -
         read_again.insert(path.to_vec());
         let path = Path::new(OsStr::from_bytes(path));
         let copy = ticket.staged.join(path.file_name().unwrap_or_default());
-        if ![path, &copy].into_iter().any(|path| identify(path) == Some(*identity)) {
+        if *identity == DISPUTED {
+            disputed.push(path.to_owned());
+        } else if ![path, &copy].into_iter().any(|path| identify(path) == Some(*identity)) {
             return Some(reason(path));
         }
     }
-    opened.find_difference(&read_again).map(reason)
+    let difference = opened.find_difference(&read_again).map(reason);
+    link.matched_files = read_again;
+    difference.or_else(|| {
+        let (path, rank) = (disputed.iter().find(|path| is_disputed(link, path))?.display(), link.ticket.rank);
+        Some(format!("its {path}, which rank {rank} needs, differs from that of the job's other machines"))
+    })
 }

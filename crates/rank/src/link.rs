@@ -2,6 +2,7 @@
 
 use holdfast_shm::{Arena, Attention, Bequest, Berth, Cursor, Note, Spinning, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
+use std::collections::BTreeSet;
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering::*};
 
@@ -17,6 +18,8 @@ pub(crate) struct Link {
     pub arena: Arena,
     /// Its cursors move on as mail is read and notes are written.
     pub ticket: Ticket,
+    /// The installed files that this process has found to be as its determinants say.
+    pub matched_files: BTreeSet<Vec<u8>>,
     /// Where the records to replay begin.
     pub replay_start: Cursor,
 }
@@ -48,7 +51,7 @@ impl Link {
         // SAFETY: the agent set these up for the arena, and an earlier link is forgotten rather than dropped.
         let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| unsafe { OwnedFd::from_raw_fd(raw) });
         let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
-        let mut link = Link { arena, replay_start: ticket.replay, ticket };
+        let mut link = Link { arena, replay_start: ticket.replay, matched_files: BTreeSet::new(), ticket };
         let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
         let last = link.berth().pid.swap(pid, SeqCst);
         if is_new && last != 0 {
@@ -58,7 +61,7 @@ impl Link {
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
         BERTH.store(std::ptr::from_ref(link.berth()).cast_mut(), Relaxed);
-        if is_new && let Some(reason) = find_difference(&link.arena, &link.ticket, opened) {
+        if is_new && let Some(reason) = find_difference(&mut link, opened) {
             link.note(&Note::CannotRun(reason));
             crate::runtime::exit(holdfast_image::RESTORE_FAILED);
         }

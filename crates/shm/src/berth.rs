@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crate::arena::{Arena, Line};
 use crate::demands::Demands;
+use crate::installed::Comparison;
 use crate::outcomes::ChoiceCount;
 use crate::tape::{Cursor, TapeId};
 
@@ -47,6 +48,8 @@ pub struct Berth {
     own_niceness: AtomicI32,
     /// For a checkpoint of it.
     pub demands: Demands,
+    /// Of an installed file that it is about to read.
+    pub comparison: Comparison,
 }
 
 impl Berth {

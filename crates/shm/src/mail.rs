@@ -151,6 +151,8 @@ pub enum Note {
     Vacated,
     /// It exits instead, since this machine is unfit for it. The text says why.
     CannotRun(String),
+    /// The rank waits to hear whether the job's other machines have the same installed file at this path.
+    Compare(std::ffi::OsString),
     /// The head of the log for a port that had none.
     Opened(Port, Cursor),
     /// A log that the agent watches has grown.

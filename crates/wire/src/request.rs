@@ -1,9 +1,9 @@
 //! Questions to whichever agent is at an address.
 
 use holdfast_net::{AskError, ask};
-use holdfast_protocol::View;
 use holdfast_protocol::pool::Decree;
 use holdfast_protocol::survey::Survey;
+use holdfast_protocol::{JobId, View};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub enum Request {
     Upload(UploadOrder),
     /// Check part of an archive, before a restart.
     Check(CheckOrder),
+    /// Which version of an installed file this job's ranks would read here.
+    FileVersion(JobId, std::ffi::OsString),
 }
 
 /// One machine's figures, and the pool's as it knows them.
@@ -91,6 +93,8 @@ pub enum Response {
     Piece(bytes::Bytes),
     /// To [`Request::Upload`].
     Upload(UploadReport),
+    /// To [`Request::FileVersion`]: its size and checksum, if they can read it.
+    FileVersion(Option<[u8; 16]>),
 }
 
 /// Why a request had no useful answer.

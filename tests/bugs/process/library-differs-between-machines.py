@@ -17,7 +17,7 @@ def test(folder):
     setup = lambda index: f"mkdir {folder}/m{index} && {install(index)} && mount --bind {folder}/m{index} {INSTALLED}"
     pool = Pool(folder, machines=4, slots=1, setup=setup)
     (hold := fresh(folder, "run") / "hold").touch()
-    job = Job(hold.parent, "-n", 1, "--checkpoint-every", "600s", program, *sys.argv[1:], pool=pool, env={"LD_LIBRARY_PATH": INSTALLED})
+    job = Job(hold.parent, "-n", 1, "--checkpoint-every", "600s", program, pool=pool, env={"LD_LIBRARY_PATH": INSTALLED})
     job.until("it holds", lambda: "holding" in job.stdout)
     first = job.where(0)["machine"]
     pool.crash(first)

@@ -111,6 +111,7 @@ impl Job {
                     self.reports.push_back(Report::CannotSnapshot(rank, reason));
                 }
                 Note::Vacated => process.pid = None,
+                Note::Compare(path) => self.installed.handle_question(rank, path),
                 Note::CannotRun(reason) => process.unfit = Some(reason),
                 Note::Signals(signal) => process.own_signal = Some(signal),
                 Note::Finalized => process.finalized = true,

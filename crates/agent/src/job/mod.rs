@@ -1,6 +1,7 @@
 //! One job on this machine: its shared memory, its processes and its parcels.
 
 mod connections;
+mod installed;
 mod listening;
 mod process;
 mod processes;
@@ -55,6 +56,7 @@ pub(crate) struct Job {
     inboxes: FxHashMap<Stream, Inbox>,
     stash: Stash,
     spilling: Spilling,
+    installed: installed::Installed,
     /// Tapes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
     /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
@@ -89,6 +91,7 @@ impl Job {
             inboxes: FxHashMap::default(),
             stash: Stash::default(),
             spilling: Spilling::default(),
+            installed: Default::default(),
             abandoned: HashMap::new(),
             graveyard: Vec::new(),
             vacated: Vec::new(),
@@ -148,6 +151,7 @@ impl Job {
             JobNews::Supervised(rank, serial, news) => self.handle_supervisor(rank, serial, news),
             JobNews::Unarchived(serial, result) => self.handle_unarchived(serial, result),
             JobNews::Unpacked(serial, logs, result) => self.handle_unpacked(serial, logs, result),
+            JobNews::Compared(serial, agrees) => self.handle_compared(serial, agrees),
             JobNews::Loaded(serial, stream) => self.handle_loaded(serial, stream),
             // The blocks of a parcel that has been withdrawn may have been used again.
             JobNews::Damaged(parcel) if !self.published.contains(&parcel) => {}

@@ -51,13 +51,14 @@ impl Job {
         self.services.registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)
     }
 
-    fn take_berth(&mut self, arena: &Arena, replays: bool) -> io::Result<BerthId> {
+    fn take_berth(&mut self, arena: &Arena, start: &Start) -> io::Result<BerthId> {
         if self.free_berths.is_empty() && self.berths < Arena::BERTHS {
             self.berths += 1;
             self.free_berths.push(BerthId(self.berths));
         }
         let berth = self.free_berths.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
-        arena.berth(berth).reset(replays);
+        arena.berth(berth).reset(start.replays);
+        self.prepare_comparisons(start.rank, berth, start.replays);
         Ok(berth)
     }
 
@@ -87,7 +88,7 @@ impl Job {
         let mut process = Process {
             state: if start.manifest.exited { State::Exited(None) } else { State::Spawning(serial) },
             serial,
-            berth: self.take_berth(&arena, start.replays)?,
+            berth: self.take_berth(&arena, start)?,
             mail: Channel::new(&arena),
             notes: Channel::new(&arena),
             journal: Cursor::new_tape(&arena, 0),

@@ -63,7 +63,7 @@ impl Findings {
 impl Doctor {
     pub fn run(self) -> Result<ExitCode> {
         let mut findings = Findings::default();
-        let Processor { vendor, level, cores } = Processor::here();
+        let Processor { vendor, level, cores, .. } = Processor::here();
         findings.require("processor", Ok(format!("{vendor} with {level}, {}", count(cores as usize, "core"))));
         findings.require("kernel", kernel());
         findings.require("installation", installation());
@@ -250,8 +250,8 @@ fn zones(machines: &[&Member]) -> Result<String> {
 
 fn processors(machines: &[&Member]) -> Result<String> {
     let decoded = machines.iter().filter_map(|member| holdfast_wire::decode::<Processor>(&member.spec.processor));
-    let kinds: BTreeSet<_> = decoded.map(|Processor { vendor, level, .. }| format!("{vendor} with {level}")).collect();
+    let kinds: BTreeSet<_> = decoded.map(|processor| processor.kind().to_string()).collect();
     let text = kinds.iter().cloned().collect::<Vec<_>>().join(", ");
-    ensure!(kinds.len() == 1, "{text}; a program with MKL, FFTW or the like will keep to the commonest kind");
+    ensure!(kinds.len() == 1, "{text}; a job will keep to the commonest kind, unless it has --any-processor");
     Ok(text)
 }
