@@ -23,6 +23,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Which etcd is shipped, and how entries are numbered](etcd-version.md)
 - [A replay's checksums go wherever the receiver's state goes](replay-checksums.md)
 - [The archive](archive.md)
+- [A failed replay is late, not lost](auto-restart.md)
 - [Format numbers, and upgrades](formats.md)
 - [What cannot be shown to be current is refreshed or refused](current-or-refused.md)
 

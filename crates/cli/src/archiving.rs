@@ -30,14 +30,20 @@ pub struct ArchiveOptions {
     #[arg(long, value_name = "N", default_value_t = 2, requires = "archive")]
     #[arg(value_parser = clap::value_parser!(u32).range(1..))]
     archive_keep: u32,
+    /// If a replay differs or is refused, take the job and its files back to the last archived set, and go on
+    // That lets a program finish which is seldom unrepeatable. It is off because it takes back published files, and may run
+    // commands again. Turn it on for unattended jobs whose output nobody uses before the end (journal/auto-restart.md).
+    #[arg(long, requires = "archive", conflicts_with = "detach")]
+    auto_restart: bool,
 }
 
 impl ArchiveOptions {
     /// Gives the job its archive, if it is to have one.
     pub fn apply(&self, program: &mut Program, confinement: &Confinement) -> Result<()> {
         let (id, every, keep) = (random_id(), self.archive_every, self.archive_keep);
+        let auto_restart = self.auto_restart;
         let place = self.archive.as_ref().map(|place| settled(place, confinement)).transpose()?;
-        program.archive = place.map(|place| ArchiveTerms { id, place, every, keep, seed: None });
+        program.archive = place.map(|place| ArchiveTerms { id, place, every, keep, auto_restart, seed: None });
         program.grants.0.extend(UndoFolder::of(program).map(|folder| (folder.0, Access::Hidden)));
         if let Some(Place::Folder(folder)) = &self.archive {
             // What leads to a rule cannot be replaced, so the job cannot put a link in the archive's place.

@@ -13,14 +13,15 @@ use anyhow::{Context, Result, bail, ensure};
 use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task, UndoFolder};
-use holdfast_protocol::pool::{Ending, Pool, Protect};
-use holdfast_protocol::{Annals, Lane, MachineId, Offset, Rank, Stream};
+use holdfast_protocol::pool::{Ending, JobSpec, Pool, Protect};
+use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
-use holdfast_wire::Program;
+use holdfast_wire::{Place, Program};
 use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGUSR2};
 use signal_hook::iterator::Signals;
 
 use crate::archiving;
+use crate::auto_restart::is_failed_replay;
 use crate::confinement::Confinement;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
@@ -126,9 +127,20 @@ pub struct Launch {
 }
 
 impl Launch {
-    /// Returns the job's code.
-    pub fn run(self) -> Result<i32> {
-        self.run_with(channel(), true)
+    /// Returns the job's code, and its archive if it is now to be restarted from there.
+    pub fn run(self) -> Result<(i32, Option<Place>)> {
+        let program =
+            spec(&self.task, &self.annals.pool).and_then(|spec| holdfast_wire::decode::<Program>(&spec.program));
+        let terms = program.and_then(|program| program.archive).filter(|terms| terms.auto_restart);
+        // The pool's word may be forged.
+        let terms = terms.filter(|terms| match &self.task {
+            Task::Attach { legacy, .. } => {
+                legacy.named_archives.as_ref().is_none_or(|named| named.contains(&terms.place))
+            }
+            _ => true,
+        });
+        let (code, replay_failed) = self.run_with(channel(), true)?;
+        Ok((code, terms.filter(|_| replay_failed).map(|terms| terms.place)))
     }
 
     /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some. A halt ends such a trial.
@@ -138,13 +150,18 @@ impl Launch {
         let additions = records.clone();
         let job = std::thread::spawn(move || self.run_with((records, to_tell), false));
         companion(heard, additions)?;
-        job.join().expect("a panic aborts")
+        job.join().expect("a panic aborts").map(|(code, _)| code)
     }
 
-    fn run_with(self, (records, heard): (Sender<Record>, Receiver<Record>), outlasts_halts: bool) -> Result<i32> {
+    /// Returns the code, and whether a failed replay has ended the job.
+    fn run_with(
+        self,
+        (records, heard): (Sender<Record>, Receiver<Record>),
+        outlasts_halts: bool,
+    ) -> Result<(i32, bool)> {
         let Launch { contact, annals, mut task, policy, output, mut progress } = self;
         let rank_command = stage_task(&mut task, &policy, &annals.pool, contact.clone())?;
-        let keeper = submitter(&task, &annals.pool).map(|submitter| keeper::terms(&contact, submitter));
+        let keeper = spec(&task, &annals.pool).map(|spec| keeper::terms(&contact, spec.submitter));
         let Contact { addresses, secret } = contact;
         let Output { mut stdout, stderr, folder, incomplete, .. } = output;
         if let Some(spool) = folder.is_none().then(|| spool_for_restart(&task)).flatten() {
@@ -190,20 +207,21 @@ impl Launch {
             _ => {}
         }
         match parting {
-            Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok(1),
+            Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok((1, false)),
+            Parting::Ended(ending) => Ok((ending.code, is_failed_replay(&ending))),
             Parting::Left(job) if stopped_by.is_some_and(|signal| cancelling.contains(&signal)) => {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
-            parting => Ok(tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw()))),
+            parting => Ok((tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw())), false)),
         }
     }
 }
 
-fn submitter(task: &Task, pool: &Pool) -> Option<MachineId> {
+fn spec<'a>(task: &'a Task, pool: &'a Pool) -> Option<&'a JobSpec> {
     match task {
-        Task::Submit(spec) | Task::Restart(spec, _) => Some(spec.submitter),
-        Task::Attach { job, .. } => Some(pool.jobs.get(job)?.spec.submitter),
+        Task::Submit(spec) | Task::Restart(spec, _) => Some(spec),
+        Task::Attach { job, .. } => Some(&pool.jobs.get(job)?.spec),
     }
 }
 

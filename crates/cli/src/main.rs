@@ -2,6 +2,7 @@
 
 mod archived_jobs;
 mod archiving;
+mod auto_restart;
 mod commands;
 mod confinement;
 mod console;

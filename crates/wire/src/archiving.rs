@@ -22,6 +22,8 @@ pub struct ArchiveTerms {
     pub every: Duration,
     /// How many sets are kept.
     pub keep: u32,
+    /// Whether a failed replay restarts the job.
+    pub auto_restart: bool,
     /// The set that the job was restarted from.
     pub seed: Option<u64>,
 }

@@ -7,6 +7,7 @@ use holdfast_protocol::pool::{JobSpec, LauncherState, Pool, Protect};
 use holdfast_sandbox::{Access, Grants, Policy};
 use holdfast_wire::{Place, Program};
 
+use crate::auto_restart::AutoRestart;
 use crate::confinement::{self, Confinement};
 use crate::console::say;
 use crate::contact::{PoolOptions, Sight};
@@ -71,6 +72,7 @@ impl Attach {
         }
         folder.take_over(self.force || self.standby).with_context(cannot)?;
         let (diary, is_recorded) = (folder.diary(), folder.grants().is_some());
+        let (addresses, sync_files) = (contact.addresses.clone(), folder.syncing());
         let output = Output::spooled(folder, true)?;
         sight.refresh()?;
         if let Some(ending) = &sight.job(Some(&id.to_string()))?.1.ending {
@@ -84,7 +86,17 @@ impl Attach {
         legacy.named_archives = (!is_recorded).then(|| Vec::from_iter(self.archive));
         let task = Task::Attach { job: id, legacy, go_back: self.go_back };
         let policy = policy.context("the pool has gone back on the job's end; try again")?;
-        Launch { contact, annals: sight.annals(), task, policy, output, progress }.run()
+        let ended = Launch { contact, annals: sight.annals(), task, policy, output, progress }.run()?;
+        AutoRestart {
+            pool: &addresses,
+            machines: None,
+            token: &self.pool.token,
+            sync_files,
+            events: self.telling.events.as_deref(),
+            quiet: self.telling.quiet,
+            earlier: &[],
+        }
+        .follow(ended)
     }
 
     /// Without this user's own record of the launch, the job gets its directory, in which its records have been found.

@@ -51,7 +51,8 @@ impl Use {
 /// The variables that stand for the remembered pool, for a verb that takes a pool and has these options.
 pub fn variables((verb, options): (&str, &ArgMatches)) -> Vec<(&'static str, PathBuf)> {
     let is_given = |option| options.try_contains_id(option).ok();
-    let is_wanted = is_given("pool") == Some(false) && !(verb == "run" && is_given("machines") == Some(true));
+    let is_wanted =
+        is_given("pool") == Some(false) && !(matches!(verb, "run" | "restart") && is_given("machines") == Some(true));
     let Some(Remembered { pool, token_file }) = remembered::read().filter(|_| is_wanted) else { return Vec::new() };
     let token = token_file.filter(|_| is_given("token_file") != Some(true)).map(|path| ("HOLDFAST_TOKEN_FILE", path));
     [("HOLDFAST_POOL", pool.into())].into_iter().chain(token).collect()

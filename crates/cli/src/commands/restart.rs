@@ -13,6 +13,7 @@ use holdfast_protocol::{Lane, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::{CheckOrder, Object, Place, Program, Request, request};
 
+use crate::auto_restart::{self, AutoRestart};
 use crate::confinement::{self, Confinement};
 use crate::console::{Outlet, say};
 use crate::contact::{Contact, Sight, TIMEOUT, Token};
@@ -59,6 +60,9 @@ pub struct Restart {
     release: Option<PathBuf>,
     #[command(flatten)]
     confinement: Confinement,
+    /// The sets that earlier automatic restarts have gone back to
+    #[arg(long, hide = true)]
+    failed_from: Vec<u64>,
     /// What --archive named
     #[arg(value_name = "PLACE")]
     archive: Place,
@@ -74,10 +78,20 @@ impl Restart {
         );
         self.archive = place;
         let (pool, launch) = self.prepare().with_context(|| format!("cannot restart from {}", self.archive))?;
-        launch.run().inspect(|code| pool.into_iter().for_each(|pool| pool.finish(*code)))
+        let ended = launch.run().inspect(|(code, _)| pool.into_iter().for_each(|pool| pool.finish(*code)))?;
+        AutoRestart {
+            pool: &self.pool,
+            machines: self.machines,
+            token: &self.token,
+            sync_files: self.sync_files,
+            events: self.telling.events.as_deref(),
+            quiet: self.telling.quiet,
+            earlier: &self.failed_from,
+        }
+        .follow(ended)
     }
 
-    fn prepare(&self) -> Result<(Option<LocalPool>, Launch)> {
+    fn prepare(&mut self) -> Result<(Option<LocalPool>, Launch)> {
         let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
         let (format, folder) = find_undo_folder(&archive)?;
         let recorded = self.recorded_grants(&folder)?;
@@ -103,6 +117,7 @@ impl Restart {
         let policy = confinement::policy(&grants, self.token.token_file.clone())?;
         let (set, mut legacy) =
             newest_sound_set(&archive, &folder, |set, index| self.check(&archive, set, index, &sight, &contact))?;
+        auto_restart::count(&mut self.failed_from, set)?;
         self.check_rollback(&folder, set, &legacy, &policy)?;
         archiving::read_files(&program, spec.submitter)?;
         legacy.lock = lock;

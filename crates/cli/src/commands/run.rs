@@ -9,6 +9,7 @@ use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::Pool;
 
 use crate::archiving::ArchiveOptions;
+use crate::auto_restart::AutoRestart;
 use crate::confinement;
 use crate::console::Outlet;
 use crate::contact::{Contact, Sight, Token};
@@ -87,10 +88,19 @@ impl Run {
         self.archive.apply(&mut program, &self.job.confinement)?;
         self.token.token_file.iter().for_each(|file| program.grants.hide(file));
         program.name = self.name.clone().unwrap_or(program.name);
+        let auto_restart = AutoRestart {
+            pool: &self.pool,
+            machines: self.job.machines,
+            token: &self.token,
+            sync_files: self.sync_files,
+            events: self.telling.events.as_deref(),
+            quiet: self.telling.quiet,
+            earlier: &[],
+        };
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
             let (pool, launch) = self.job.launch_locally(program, output, progress)?;
-            return launch.run().inspect(|code| pool.finish(*code)).map(exit_code);
+            return auto_restart.follow(launch.run().inspect(|(code, _)| pool.finish(*code))?).map(exit_code);
         }
         if self.detach {
             match detach::split()? {
@@ -114,9 +124,8 @@ impl Run {
         let folder = JobFolder::create(&spec, &grants, self.sync_files)?;
         let policy = folder.policy(&grants, &self.token)?;
         let output = Output::spooled(folder, !self.detach)?;
-        Launch { contact, annals: sight.annals(), task: Task::Submit(spec), policy, output, progress }
-            .run()
-            .map(exit_code)
+        let launch = Launch { contact, annals: sight.annals(), task: Task::Submit(spec), policy, output, progress };
+        auto_restart.follow(launch.run()?).map(exit_code)
     }
 
     /// A job that starts while the pool is still coming together would be crowded, and then have to move.

@@ -1,0 +1,68 @@
+//! `--auto-restart`: after a replay has failed, the launcher becomes a `holdfast restart` (journal/auto-restart.md).
+//!
+//! It is executed afresh, so that no thread, lock or open file of the old job's session is left.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use holdfast_protocol::pool::Ending;
+use holdfast_wire::Place;
+
+use crate::console::say;
+use crate::contact::Token;
+use crate::job_folder::Syncing;
+
+/// A job that has failed so often after restarts from one set, without archiving another, is given up.
+const MOST_FROM_ONE_SET: usize = 3;
+
+/// Whether Holdfast has stopped the job because a replay differed, or could not be let go on.
+pub fn is_failed_replay(ending: &Ending) -> bool {
+    let says_so = |reason: &String| {
+        ["is not deterministic", "a replay", "on replay", "its replay"].iter().any(|it| reason.contains(it))
+    };
+    ending.code == 1 && ending.reason.as_ref().is_some_and(says_so)
+}
+
+/// Adds `set` to the `earlier` restarts that have led to no newer one. Fails if those are too many.
+pub fn count(earlier: &mut Vec<u64>, set: u64) -> Result<()> {
+    earlier.retain(|other| *other >= set);
+    ensure!(
+        earlier.len() < MOST_FROM_ONE_SET,
+        "giving up, since a replay has failed after each of {MOST_FROM_ONE_SET} restarts from generation {set}. Make the \
+         program deterministic, or use a pool with fewer losses; `holdfast restart` tries again"
+    );
+    earlier.push(set);
+    Ok(())
+}
+
+/// The options of this launcher that the next one is to have too.
+pub struct AutoRestart<'a> {
+    pub pool: &'a [String],
+    pub machines: Option<u32>,
+    pub token: &'a Token,
+    pub sync_files: Syncing,
+    pub events: Option<&'a std::path::Path>,
+    pub quiet: bool,
+    /// As [`count`] has left them.
+    pub earlier: &'a [u64],
+}
+
+impl AutoRestart<'_> {
+    /// Returns the job's `code`, unless there is an `archive` to go on from.
+    pub fn follow(&self, (code, archive): (i32, Option<Place>)) -> Result<i32> {
+        let Some(archive) = archive else { return Ok(code) };
+        say(format!("a replay has failed, so the job goes back to its archive {archive}, as --auto-restart allows"));
+        let mut command = Command::new(std::env::current_exe()?);
+        let syncing = self.sync_files.to_possible_value().expect("none is skipped");
+        command.args(["restart", "--sync-files", syncing.get_name()]).args(self.quiet.then_some("--quiet"));
+        command.args(self.pool.iter().map(|address| format!("--pool={address}")));
+        command.args(self.machines.map(|count| format!("--machines={count}")));
+        command.args(self.earlier.iter().map(|set| format!("--failed-from={set}")));
+        for (option, path) in [("--token-file", self.token.token_file.as_deref()), ("--events", self.events)] {
+            command.args(path.into_iter().flat_map(|path| [option.as_ref(), path.as_os_str()]));
+        }
+        Err(command.arg(archive.to_string()).exec()).context("cannot run `holdfast restart`; run it yourself")
+    }
+}
