@@ -24,7 +24,7 @@ To let sets wait for children: the launcher does not hear of their ends, and ran
 The file's first change after the set was a new hard link (`restart-amid-child-after-link.py`, expected to fail). A restart is interrupted before its note. The note is hidden from the ranks,
 as in a job that is launched in the home folder itself.
 
-**Tests.** `restart-amid-reading-child.py` and `restart-amid-child-puts-back.py` in `tests/bugs/process`. The second holds the set until the child has read, changes the file in seven ways, and has the case that must stop.
+**Tests.** `restart-amid-reading-child.py` and `restart-amid-child-goes-on.py` in `tests/bugs/process`. The second holds the set until the child has read, changes the file in seven ways, and has the case that must stop.
 Each case counts only if the restart was from that set. The second fix has `restart-amid-updating-child.py` and `a_file_that_is_cut_back_is_whole_unless_a_child_has_written_to_the_rest`.
 
 **Attacked** by reading for wrong answers and for abuse of the note. It has inode numbers and times but no names, is put in place by a rename, and misleads only jobs that could be given false files anyway.
@@ -34,3 +34,5 @@ A change of mode, and an update of a file that had been rewritten, still stopped
 
 **Attacked** after the second fix, by reading: a child's write before the checksum moves the `ctime` beyond the child's start, and one after it changes the checksum.
 A Python job whose children open its growing log for update had the right files after five power cuts and restarts, in each of three runs.
+
+**Later** the [seccomp filter](seccomp-filter.md) came to report what was unseen here.

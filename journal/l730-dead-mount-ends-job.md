@@ -15,3 +15,5 @@ And a disk that hung held up every launch without a word, even of a job without 
 
 **Not chosen.** Asking only at a job's first launch, which leaves the other two. A time limit, since a process cannot end while one of its threads waits for a disk.
 Passing over every mount that the job is not known to have written, since a disk that fails while the job runs may have lost a command's writes.
+
+**Later** the [seccomp filter](seccomp-filter.md) came to report what was unseen here.

@@ -43,3 +43,5 @@ Timeouts, `poll`, `asyncio`, threads, pools without files, imports that start ch
 The naming of lost files was tried with listings, logs, HDF5 and temporary files from before joining, on machines without the job's directory. Only a file that was truly lost was named.
 Children that outlive their rank were compared with MPICH in 18 programs, and `restart` was tried after a harmless child. That found [M330](m330-own-log-stops-restart.md), [M331](m331-child-outlives-cancelled-job.md)
 and [M332](m332-left-childs-output-is-lost.md). See also [M333](m333-exec-loses-childs-output.md) and [M335](m335-failed-rank-cuts-child-off.md).
+
+**Later** the [seccomp filter](seccomp-filter.md) came to report what was unseen here.

@@ -24,3 +24,5 @@ Giving up the transcript for every signal that is handled or blocked would do so
 **Attacked** with two ranks that block `SIGUSR1` and each start 50 children that print to their logs. After four kills the logs were those of MPICH. Such a rank's children now run again even if they send no signal, so one that renames a file stops a replay.
 After a kill, children that had used `timeout` or `kill -0`, or had signalled their own shell or session, were still skipped, also under a wrapper that sends signals.
 One whose own child still has its stdout as it is collected, as may be just after a `timeout`, runs again ([M12](m12-children.md)).
+
+**Later** the [seccomp filter](seccomp-filter.md) came to report what was unseen here.

@@ -51,3 +51,5 @@ and at a file that a slower rank has replaced. Those jobs were right before, sin
 
 **The fourth fix was attacked** with 17 wrappers and 10 habits of Python, killed once and twice, before and after a checkpoint, against the build before it. That found [M500](m500-own-early-file-stops-replay.md),
 and more of M346. A Python that is saved as it joins gave the same bytes throughout.
+
+**Later** the [seccomp filter](seccomp-filter.md) came to report what was unseen here.

@@ -31,6 +31,22 @@ Microseconds a call, in trials outside the product, on a loaded virtual machine:
 A machine without a listener, as before Linux 5.9 or under another supervisor, refuses ranks. With `--allow-unsupervised` it runs them, no child gets a transcript, and one that must run again stops the job.
 A static child's failed seek, and the rank's own calls without libc, then go unseen as before.
 
+## Children's changes
+
+`restart` left them, and guessed from files' times whether there were any ([M12](m12-children.md)). Now, in a job with an archive, the machine tells the launcher of each before it goes on, by a request that is in no stream
+(`protocol/src/child_requests.rs`). The undo log takes a rank's children for one command. The simulator checks that each request is heard once by a launcher, from the current process alone, and before its child goes on.
+
+**Syncing** is the machine's, since the pages are in its cache. It syncs just the changed names when the rank has no child left, before a transcript or snapshot can cover them.
+
+**Sets.** A set amid a child was often useless ([L400](l400-set-amid-reading-child.md)). The first design had the launcher wait until all children had ended. That fails: the set must also have their transcripts,
+and its cut does not advance while ranks stand still. But a rank has no child at its snapshot, so it is enough to hold back the starts between that and the set (`launcher/src/child_starts.rs`).
+The wait is limited, since another rank's child may be waiting for the one that is held; that generation is then not archived. The notes of files that a restart had put back are gone, with their checksums.
+
+**Dead mounts** ([L730](l730-dead-mount-ends-job.md)). A file system that is mounted below a writable folder is synced only if a command has named a file in it, or an archived job has opened one. Unlike the earlier
+attempt this never asks a disk whether it works, and passes over no error. Where changes were not seen, as before an `attach`, all are synced as before.
+
+**Cost.** A plain solver causes no notification. With an archive, a child's open for writing took 8 ms on a host with several times more work than cores; it was not measured on a quiet one.
+
 ## Wrong guesses
 
 - *The loader makes none of these calls.* It reads libc's program headers by `pread`, in every process. The filter lets that one offset pass from the loader's addresses, which are not random in a rank.

@@ -16,6 +16,8 @@ use crate::log::Log;
 pub(crate) enum FromSupervisor {
     /// End the job, for this reason.
     Stop(String, Sender<()>),
+    /// Pass this on to the launcher. The answer is false if the process has been replaced.
+    Tell(Vec<u8>, Sender<bool>),
 }
 
 /// What other threads have done for a job. Each carries the serial that it was asked with.

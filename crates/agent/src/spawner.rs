@@ -47,6 +47,8 @@ pub(crate) struct Spawn {
     pub replays: bool,
     /// Whether the snapshot buffer holds an image to go on from.
     pub restored: bool,
+    /// Whether its checkpoints are of use after a power cut.
+    pub is_durable: bool,
     pub replay: Replay,
 }
 
@@ -72,6 +74,8 @@ pub(crate) struct Spawner {
     installation: Arc<Installation>,
     stock: Arc<Stock>,
     confinement: Confinement,
+    /// The pool ends with its launcher.
+    pub is_local: bool,
 }
 
 impl Spawner {
@@ -94,6 +98,7 @@ impl Spawner {
             installation: Arc::new(installation.clone()),
             stock,
             confinement: confinement.clone(),
+            is_local: matches!(config.store, crate::Store::Embedded(_)),
         };
         std::thread::spawn(move || {
             if let Err(error) = check_confinement(&installation, &confinement) {
@@ -164,6 +169,8 @@ fn sandbox(
         directory: holdfast_sandbox::resolved(&program.directory),
         scratch: holdfast_sandbox::resolved(&spawn.scratch),
         repeats_since: spawn.replays.then(|| Duration::try_from_secs_f64(program.launched).unwrap_or_default()),
+        has_archive: program.archive.is_some(),
+        outlives_power_cuts: program.archive.is_some() || spawn.is_durable,
         forwarder: forwarder.clone(),
     };
     Ok((sandbox, RankSupervisor::start(&policy, rank)?))

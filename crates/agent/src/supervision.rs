@@ -41,6 +41,8 @@ pub(crate) struct Supervised {
     pub directory: PathBuf,
     pub scratch: PathBuf,
     pub repeats_since: Option<Duration>,
+    pub has_archive: bool,
+    pub outlives_power_cuts: bool,
     pub forwarder: Forwarder,
 }
 
@@ -76,6 +78,24 @@ impl SupervisedRank for Supervised {
 
     fn scratch(&self) -> &Path {
         &self.scratch
+    }
+
+    fn has_archive(&self) -> bool {
+        self.has_archive
+    }
+
+    fn outlives_power_cuts(&self) -> bool {
+        self.outlives_power_cuts
+    }
+
+    fn tell_launcher(&self, news: Vec<u8>) -> bool {
+        let ask = || {
+            let (asker, answer) = channel();
+            self.send(FromSupervisor::Tell(news.clone(), asker));
+            answer.recv()
+        };
+        // No answer comes if the process is ended meanwhile. If none comes then either, the job is over.
+        ask().or_else(|_| ask()).unwrap_or(true)
     }
 
     fn demand_checkpoint(&self) {

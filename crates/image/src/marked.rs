@@ -83,3 +83,24 @@ pub fn pwrite(file: impl AsFd, bytes: &[u8], offset: u64) -> Result<usize> {
     unsafe { call!(libc::SYS_pwrite64, file.as_fd().as_raw_fd(), bytes.as_ptr(), bytes.len(), offset) }
         .map(|it| it as usize)
 }
+
+/// Makes a folder.
+pub fn mkdir(path: impl Arg, mode: Mode) -> Result<()> {
+    // SAFETY: the kernel only reads the path.
+    path.into_with_c_str(|path| unsafe { call!(libc::SYS_mkdir, path.as_ptr(), mode.bits()) }.map(drop))
+}
+
+/// Removes a name.
+pub fn unlink(path: impl Arg) -> Result<()> {
+    // SAFETY: the kernel only reads the path.
+    path.into_with_c_str(|path| unsafe { call!(libc::SYS_unlink, path.as_ptr()) }.map(drop))
+}
+
+/// A link's text.
+pub fn readlink(path: impl Arg) -> Result<std::ffi::CString> {
+    let mut text = vec![0u8; libc::PATH_MAX as usize];
+    // SAFETY: the kernel writes only to that slice.
+    let length = path
+        .into_with_c_str(|path| unsafe { call!(libc::SYS_readlink, path.as_ptr(), text.as_mut_ptr(), text.len()) })?;
+    std::ffi::CString::new(&text[..length as usize]).or(Err(Errno::INVAL))
+}

@@ -104,7 +104,8 @@ unsafe fn binding(address: *const libc::sockaddr, length: libc::socklen_t, real:
     let was_bound = holdfast_rank::outcome(Kind::Bound as u8, || [result.is_ok().into()]) == [1];
     let is_socket =
         || holdfast_rank::marked::lstat(path).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_socket());
-    let is_freed = was_bound && result == Err(Errno::ADDRINUSE) && is_socket() && rustix::fs::unlink(path).is_ok();
+    let is_freed =
+        was_bound && result == Err(Errno::ADDRINUSE) && is_socket() && holdfast_rank::marked::unlink(path).is_ok();
     returned(if is_freed { attempt() } else { result }) as c_int
 }
 

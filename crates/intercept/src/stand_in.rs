@@ -124,7 +124,7 @@ fn examine(number: i32) -> Option<Inherited> {
     let origin = match FileType::from_raw_mode(status.st_mode) {
         FileType::CharacterDevice if status.st_rdev == rustix::fs::makedev(1, 3) => Origin::Null,
         FileType::RegularFile | FileType::Directory if status.st_nlink > 0 => {
-            let path = rustix::fs::readlink(format!("/proc/self/fd/{number}"), []).ok()?.into_bytes().into();
+            let path = holdfast_rank::marked::readlink(format!("/proc/self/fd/{number}")).ok()?.into_bytes().into();
             Origin::File { path, flags, position: holdfast_rank::marked::tell(file).ok()? }
         }
         _ => Origin::Pipe { flags },

@@ -1,11 +1,11 @@
 //! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
 
-use holdfast_files::wire::supervisor::{RESTORED, START};
+use holdfast_files::wire::supervisor::{END, EXIT, RESTORED, START};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
 use rustix::io::Result;
 use rustix::time::{ClockId, clock_gettime};
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::kernel;
@@ -16,6 +16,8 @@ static RANK: AtomicI32 = AtomicI32::new(0);
 static CAPTURED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 /// The count of demands for a checkpoint when the rank last had no child.
 static DEMANDS: AtomicU32 = AtomicU32::new(0);
+/// A child has run since the supervisor last heard that there is none.
+static IS_AMID_CHILDREN: AtomicBool = AtomicBool::new(false);
 
 fn this_process() -> c_int {
     rustix::process::getpid().as_raw_pid()
@@ -45,6 +47,7 @@ pub(crate) fn after_attach() {
 }
 
 pub(crate) fn before_snapshot() {
+    after_children();
     for (time, clock) in CAPTURED.iter().zip([ClockId::RealtimeCoarse, ClockId::Realtime]) {
         time.store(Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64, Relaxed);
     }
@@ -67,8 +70,23 @@ pub(crate) fn before_child(is_only_one: bool) {
     if is_only_one {
         DEMANDS.store(holdfast_rank::checkpoint_demands(), Relaxed);
     }
+    IS_AMID_CHILDREN.store(true, Relaxed);
     // Without a supervisor nobody would hear of its signals.
     if request(START, 0).is_err() {
         holdfast_rank::demand_checkpoint();
     }
+}
+
+/// If none is left, has their changes synced and their end logged. That must come before any record or snapshot that covers them.
+pub(crate) fn after_children() {
+    let is_alone = || !holdfast_rank::has_children() && holdfast_rank::tree::Tree::own_orphan().is_none();
+    if IS_AMID_CHILDREN.load(Relaxed) && is_alone() {
+        IS_AMID_CHILDREN.store(false, Relaxed);
+        request(END, 0).ok();
+    }
+}
+
+pub(crate) fn before_exit() {
+    after_children();
+    request(EXIT, 0).ok();
 }

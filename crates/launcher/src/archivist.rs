@@ -12,10 +12,11 @@ use holdfast_files::{FileService, UndoLog};
 use holdfast_protocol::archive::{Cut, Uploads};
 use holdfast_protocol::checksum::Checksums;
 use holdfast_protocol::pool::JobSpec;
-use holdfast_protocol::{Generation, Lane, Launcher, Rank, Stream};
+use holdfast_protocol::{Generation, Lane, Launcher, Millis, Rank, Stream};
 use holdfast_wire::{ArchiveTerms, Program, decode};
 use serde::{Deserialize, Serialize};
 
+use crate::child_starts::ChildStarts;
 use crate::echoes::Echoes;
 use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
@@ -76,6 +77,7 @@ pub(crate) struct Archivist {
     /// A set is due, and the store answers.
     pub is_due: bool,
     delay: Option<Delay>,
+    starts: ChildStarts,
     pub warnings: Vec<String>,
     drafts: Sender<Draft>,
 }
@@ -105,8 +107,6 @@ impl Archivist {
         if owner != spec.submitter {
             return Err(io::Error::other("the job has been restarted from its archive since; cancel this one"));
         }
-        // Without the note a restart only needs `--force`.
-        folder.note_outputs().ok();
         let (skipped, notes_end) = folder.skipped().map_err(unreadable)?;
         skipped.into_iter().for_each(|(stream, length)| _ = tapes.publish(stream, length));
         let logs = folder.numbers().into_iter().map(|number| folder.log(number));
@@ -133,6 +133,7 @@ impl Archivist {
             seen: None,
             is_due: false,
             delay: None,
+            starts: ChildStarts::default(),
             warnings: Vec::new(),
             drafts,
         };
@@ -183,11 +184,34 @@ impl Archivist {
         waits
     }
 
-    /// Begins a set if one is due and a generation has just been committed, or as soon after as commands allow. All of the service's replies must be in `tapes`.
-    pub fn follow(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
+    /// Logs what ranks' children change, and begins a set when it is time. All of the service's replies must be in `tapes`.
+    pub fn follow(
+        &mut self,
+        launcher: &mut Launcher,
+        files: &mut FileService,
+        tapes: &MemoryTapes,
+        now: Millis,
+    ) -> io::Result<()> {
+        while let Some(request) = launcher.next_child_request() {
+            match files.follow_children(request.rank.0, &request.bytes) {
+                true => self.starts.hold(request),
+                false => launcher.answer_child(&request, now),
+            }
+        }
+        // An earlier launcher may have let one start.
+        self.starts.follows_next |= self.seen.is_none() && files.has_had_children();
+        let begun = self.begin_set(launcher, files, tapes);
+        let released = self.starts.release(self.seen.unwrap_or(0), self.is_due, self.delay.is_some(), Instant::now());
+        released.iter().for_each(|start| launcher.answer_child(start, now));
+        begun
+    }
+
+    /// If one is due and a generation has just been committed, or as soon after as commands allow.
+    fn begin_set(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
         let Some((id, job)) = launcher.job() else { return Ok(()) };
         let is_new = self.seen.replace(job.generation).is_some_and(|seen| seen != job.generation);
-        if !self.is_due || !is_new && self.delay.is_none() || self.must_wait(files) {
+        is_new.then(|| self.starts.handle_commit());
+        if !self.is_due || !is_new && self.delay.is_none() || !self.starts.allow_set() || self.must_wait(files) {
             return Ok(());
         }
         self.delay = None;

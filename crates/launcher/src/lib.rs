@@ -6,6 +6,7 @@
 
 mod accounting;
 mod archivist;
+mod child_starts;
 mod chronicle;
 mod diary;
 mod echoes;

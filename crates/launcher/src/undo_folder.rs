@@ -6,8 +6,6 @@
 //! lock             held by that job's launcher
 //! last             the highest N, so that a lost log is missed
 //! *.copy           a second copy of `job`, `staged` and `last`, since every set needs those
-//! outputs          the files in the job's directory to which its launchers have printed
-//! times            the files that restarts have put back; ranks read a copy beside this folder
 //! unseen           the commands that have changed files while they had no launcher
 //! N/checkpoint     the launcher's own part of set N
 //! N/log, ...       undoes the changes to files from then until the next N
@@ -23,20 +21,16 @@
 //! The job cannot reach this folder, as it can the archive. Its commands can make up another, though, so what the job may
 //! use is never taken from here.
 
-use std::collections::BTreeSet;
-use std::ffi::OsString;
 use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::wire::{frame, put_back};
-use holdfast_files::{DryRun, FileService, OldFiles, Policy, UNDO_PREFIX, UndoLog};
+use holdfast_files::{DryRun, FileService, Policy, UNDO_PREFIX, UndoLog};
 use holdfast_format::{from_stored, to_stored};
 use holdfast_protocol::{MachineId, Offset, Stream};
 use holdfast_wire::{ArchiveTerms, Program};
 
-use crate::archivist::Checkpoint;
 use crate::legacy::Legacy;
 use crate::lines::Chunk;
 use crate::{echoes, frames};
@@ -45,8 +39,6 @@ pub(crate) const CHECKPOINT: &str = "checkpoint";
 const COPY: &str = "copy";
 const OWNER: &str = "owner";
 const LAST: &str = "last";
-const OUTPUTS: &str = "outputs";
-const TIMES: &str = "times";
 
 /// The path of one.
 #[derive(Clone)]
@@ -151,25 +143,6 @@ impl UndoFolder {
         last.map_or(Ok(()), |last| self.write(self.log(last).join(echoes::SPOOLED), &to_stored(&passages)))
     }
 
-    /// Notes the files that the launcher has open before it serves the job, so that a restart takes none for a child's work.
-    pub(crate) fn note_outputs(&self) -> io::Result<()> {
-        let (earlier, own) = (self.earlier_outputs(), self.own_outputs());
-        if own.is_subset(&earlier) { Ok(()) } else { self.write(OUTPUTS, &to_stored(&(&earlier | &own))) }
-    }
-
-    fn earlier_outputs(&self) -> BTreeSet<OsString> {
-        self.read(OUTPUTS).ok().and_then(|bytes| from_stored(&bytes).ok()).unwrap_or_default()
-    }
-
-    /// Such as this process's stdout, stderr and events, by their paths from the job's directory.
-    fn own_outputs(&self) -> BTreeSet<OsString> {
-        let open = fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-        // A link has the mode with which its file was opened.
-        let written = open.filter(|link| link.metadata().is_ok_and(|it| !it.permissions().readonly()));
-        let paths = written.filter_map(|link| fs::read_link(link.path()).ok()).filter(|it| !it.starts_with(&self.0));
-        paths.filter_map(|path| Some(path.strip_prefix(self.0.parent()?).ok()?.into())).collect()
-    }
-
     /// The numbers of its logs, in order. None is ever used twice, so a set is never taken for another's.
     pub(crate) fn numbers(&self) -> Vec<u64> {
         let names = fs::read_dir(&self.0).into_iter().flatten().flatten();
@@ -208,12 +181,8 @@ impl UndoFolder {
     /// Names a command or child whose changes would stay, if there is any.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
         let check = || {
-            let mut dry_run = self.dry_run(set, policy)?;
-            let outputs = &self.earlier_outputs() | &self.own_outputs();
-            outputs.iter().for_each(|name| dry_run.children.ignore(self.0.with_file_name(name)));
-            let changed = || dry_run.children.find_change(self.0.parent()?, policy);
-            let child = || changed().map(|path| format!("a child process, which may have changed {},", path.display()));
-            let unseen = dry_run.unseen.last().map(|command| format!("`{command}`")).or_else(child);
+            let dry_run = self.dry_run(set, policy)?;
+            let unseen = dry_run.unseen.last().map(|command| format!("`{command}`"));
             FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
         };
         let repaired = || self.back_to(set).filter(|number| UndoLog::repair(&self.log(*number))).count();
@@ -249,9 +218,8 @@ impl UndoFolder {
 
     /// Returns the files to the moment of a set. Returns the commands that have run since.
     pub fn roll_back(&self, set: u64, policy: &Policy) -> io::Result<Vec<String>> {
-        let (mut commands, mut old) = (Vec::new(), OldFiles::default());
+        let mut commands = Vec::new();
         for number in self.back_to(set) {
-            old.add(&self.log(number));
             holdfast_files::roll_back(&self.log(number), policy, |command| commands.insert(0, command))?;
             // Before the next log takes the files beyond its moment.
             if number > set {
@@ -262,28 +230,7 @@ impl UndoFolder {
             }
         }
         UndoLog::forget_unseen(&self.log(set));
-        // Without the note a child that must read such a file again only stops the job.
-        self.note_put_back(set, old).ok();
         Ok(commands)
-    }
-
-    fn note_put_back(&self, set: u64, old: OldFiles) -> io::Result<()> {
-        let time = Checkpoint::read(self, set)?.time;
-        let earlier = self.read(TIMES).ok().and_then(|bytes| from_stored(&bytes).ok()).unwrap_or_default();
-        let all = old.put_back((time.as_secs() as i64, time.subsec_nanos().into()), earlier);
-        if all.is_empty() {
-            return Ok(());
-        }
-        self.write(TIMES, &to_stored(&all))?;
-        // The job may have put a link under the copy's name, which a rename does not follow.
-        let part = self.0.join(TIMES).with_added_extension("part");
-        fs::write(&part, frame(&all))?;
-        fs::rename(part, self.times_for_ranks())
-    }
-
-    fn times_for_ranks(&self) -> PathBuf {
-        let name = self.0.file_name().unwrap_or_default().to_string_lossy();
-        self.0.with_file_name(format!("{}{}", put_back::PREFIX, name.trim_start_matches(UNDO_PREFIX)))
     }
 
     /// No restart will use this set. Its log stays, since it is on the way to earlier ones.
@@ -300,7 +247,6 @@ impl UndoFolder {
 
     /// For when no restart is wanted or possible.
     pub fn remove(&self) {
-        fs::remove_file(self.times_for_ranks()).ok();
         // A set's checkpoint may be written meanwhile: its folder, a draft, and then the file.
         (0..4).find(|_| fs::remove_dir_all(&self.0).is_ok());
         self.0.parent().inspect(|directory| _ = holdfast_files::sync_path(directory));
@@ -309,7 +255,7 @@ impl UndoFolder {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use crate::archivist::Checkpoint;
 
     #[test]
     fn golden_encodings_hold() {

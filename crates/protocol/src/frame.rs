@@ -130,12 +130,38 @@ pub enum JobFrame {
     Sound { rank: Rank, epoch: Epoch, serial: u64 },
     /// The answer.
     Sounded { rank: Rank, epoch: Epoch, serial: u64, end: Offset },
+    /// To the launcher, until it is answered.
+    ChildRequest(Box<ChildRequest>),
+    /// The child may go on.
+    ChildAnswer { rank: Rank, epoch: Epoch, serial: u64 },
     /// Up the tree: somebody waits for roll calls.
     Hurry(Urgency),
     /// To the launcher.
     Event(Event),
     /// To the launcher, again and again: this process has crashed for the last time, so fetch what ranks have written, and end the job.
     Failing { rank: Rank, epoch: Epoch, ending: Ending },
+}
+
+/// What a rank's children are about to do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChildRequest {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    pub serial: u64,
+    /// The last that was committed when it was made.
+    pub generation: Generation,
+    pub unsaved: Unsaved,
+    /// For the file service.
+    pub bytes: Bytes,
+}
+
+/// Whether a rank has a snapshot that the next generation may have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Unsaved {
+    Nothing,
+    /// It joins a generation only if one is ordered before it is saved.
+    Alone,
+    InGeneration,
 }
 
 /// The checksum of a stretch of a stream, as it was first sent.

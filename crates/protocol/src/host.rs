@@ -141,6 +141,8 @@ pub trait Processes {
     fn awaits_checkpoint(&self, rank: Rank) -> bool;
     /// Lets it go on without.
     fn end_wait_for_checkpoint(&mut self, rank: Rank);
+    /// Answers [`Report::ChildAsks`].
+    fn answer_child(&mut self, _rank: Rank) {}
     /// Stops or lets run all processes, present and future.
     fn freeze(&mut self, frozen: bool);
     /// Lets a rank run as far as the snapshot that it has been asked for, even while the others are frozen.
@@ -343,6 +345,8 @@ pub enum Report {
     /// The rank waits for the file service to reply. The range is the last of its requests that followed the ones before
     /// them with no outcome or message in between; it may be empty.
     AwaitsReply(Rank, std::ops::Range<Offset>),
+    /// The rank's children wait until the launcher has heard this, and [`Processes::answer_child`] is called.
+    ChildAsks(Rank, Bytes),
     /// The process runs, for the first time or restored.
     Running { rank: Rank, pid: u32 },
     /// The rank stands still until [`Processes::carry_on`].

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use crate::annals::Annals;
 use crate::checksum::Checksums;
+use crate::child_requests::Answering;
 use crate::context::Context;
 use crate::event::{Event, RankEvent};
-use crate::frame::{JobFrame, Packet};
+use crate::frame::{ChildRequest, JobFrame, Packet};
 use crate::host::{Network, Tapes};
 use crate::ids::*;
 use crate::lineage::{Kinship, Lineage};
@@ -56,6 +57,7 @@ pub struct Launcher {
     job: Option<JobId>,
     streams: Streams,
     soundings: Soundings,
+    children: Answering,
     news: News,
     ending: Option<Ending>,
     failing: Option<Ending>,
@@ -103,6 +105,7 @@ impl Launcher {
             job: None,
             streams,
             soundings: Soundings::default(),
+            children: Answering::default(),
             news: News::default(),
             ending: None,
             failing: None,
@@ -290,6 +293,18 @@ impl Launcher {
         self.soundings.next_complete(&self.streams)
     }
 
+    /// What a rank's children wait with, until [`Launcher::answer_child`].
+    pub fn next_child_request(&mut self) -> Option<ChildRequest> {
+        self.children.next(self.node.pool.jobs.get(&self.job?)?)
+    }
+
+    /// Lets them go on.
+    pub fn answer_child(&mut self, request: &ChildRequest, now: Millis) {
+        if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
+            self.children.answer(&mut context, request);
+        }
+    }
+
     /// Does all that can be done now. Returns when to call again at the latest.
     pub fn poll(&mut self, now: Millis, network: &mut dyn Network, tapes: &mut dyn Tapes) -> Millis {
         // The pool forgets a job some time after its end.
@@ -322,6 +337,9 @@ impl Launcher {
                 (JobFrame::Event(event @ Event::Progress(_)), Some(_)) => self.news.ready.push_back(event),
                 (JobFrame::Failing { rank, epoch, ending }, Some(context)) if context.is_current(rank, epoch, from) => {
                     self.failing = Some(ending);
+                }
+                (JobFrame::ChildRequest(request), Some(mut context)) => {
+                    self.children.handle_request(&mut context, *request)
                 }
                 (JobFrame::Sounded { rank, epoch, serial, end }, _) => {
                     self.soundings.handle_end(rank, epoch, serial, end)

@@ -24,6 +24,7 @@ pub mod survey;
 
 mod annals;
 mod canvass;
+mod child_requests;
 mod context;
 mod cost;
 mod detector;

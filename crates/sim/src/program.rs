@@ -26,6 +26,8 @@ pub struct Program {
     /// The first thing that this rank writes to this lane from this round on differs in each of its processes. It leaves no
     /// other trace in the rank, so only the check of those very bytes can find that out.
     pub unrepeatable: Option<(Rank, Lane, u32)>,
+    /// Now and then a rank waits for a child that must ask the launcher.
+    pub has_children: bool,
     /// Messages go only up the ring, so that ranks drift many rounds apart.
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.

@@ -322,6 +322,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         file_runs: false,
         demand_rate: 0,
         unrepeatable: None,
+        has_children: false,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

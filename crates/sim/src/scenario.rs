@@ -246,6 +246,7 @@ impl Scenario {
             file_runs: false,
             demand_rate: 0,
             unrepeatable: None,
+            has_children: false,
             pipeline: false,
             padding: 24,
         };

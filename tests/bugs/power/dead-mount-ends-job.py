@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L730. Expected to fail.
+# Bug L730.
 """A disk that is mounted below a writable folder has failed before the job began. The job must not notice.
 If it fails after a command has written to it, the job must not end with 0."""
 import powercut as pc

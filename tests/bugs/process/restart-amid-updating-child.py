@@ -5,4 +5,4 @@ import sys
 sys.dont_write_bytecode = True
 from amid_child import *
 
-main(lambda folder: check(folder, [(way, UPDATES, "") for way in ("append", "command", "move")]))
+main(lambda folder: check(folder, [(way, UPDATES) for way in ("append", "command", "move")]))

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug M12. Expected to fail.
+# Bug M12.
 exec "$(dirname "$0")/restart-repeats-child.py" ../ran

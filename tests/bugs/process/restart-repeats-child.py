@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug M12.
-"""`restart` must not let a child append a second time with code 0, and a child that has changed nothing must not stop it."""
+"""`restart` must take back what a child has changed, with or without the library, and a child that has changed nothing must not stop it."""
 import sys
 sys.dont_write_bytecode = True
 from harness import *
@@ -28,6 +28,8 @@ int main(int argc, char **argv) {
 def restarted(folder, program, name, command):
     cwd, archive = fresh(folder, name), folder / f"{name}-archive"
     (cwd / "before").touch(), (cwd / "after").touch()
+    for old in ("removed", "moved", "count"):
+        (cwd / old).write_text("1")
     options = "--checkpoint-every", "300ms", "--archive", archive, "--archive-every", "600s"
     job = Job(cwd, "-n", 2, "--machines", 3, *options, program, command)
     job.until_event("archived")
@@ -43,9 +45,10 @@ def test(folder):
     (source := folder / "child.c").write_text(SOURCE)
     program = build(folder, source)
     name = sys.argv[1] if sys.argv[1:] else "ran"
-    again, cwd = restarted(folder, program, "appends", f"echo line >> {name}")
-    ran = (cwd / name).read_text()
-    if ran != "line\n" or again.returncode != 0 and f"may have changed {(cwd / name).resolve()}" not in again.stderr:
+    others = "rm removed && env -i mkdir made && env -i mv moved made && echo $(($(cat count) + 1)) > new && cat new > count"
+    again, cwd = restarted(folder, program, "appends", f"echo line >> {name} && {others}")
+    ran = [(cwd / it).read_text() for it in (name, "made/moved", "count")]
+    if ran != ["line\n", "1", "2\n"] or again.returncode != 0:
         return False, f"`restart` exited with {again.returncode}, and the file has {ran!r}: {again.stderr[-300:]}"
     again, _ = restarted(folder, program, "harmless", "true")
     return again.returncode == 0, f"after a harmless child `restart` exited with {again.returncode}: {again.stderr[-300:]}"

@@ -80,6 +80,8 @@ impl Channel {
 
 pub(super) struct Process {
     pub state: State,
+    /// Its supervisor waits for the launcher's answer.
+    pub asker: Option<std::sync::mpsc::Sender<bool>>,
     /// That of its start.
     pub serial: u64,
     pub berth: BerthId,

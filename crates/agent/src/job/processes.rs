@@ -87,6 +87,7 @@ impl Job {
         let (sockets_channel, sockets) = std::os::unix::net::UnixDatagram::pair()?;
         let mut process = Process {
             state: if start.manifest.exited { State::Exited(None) } else { State::Spawning(serial) },
+            asker: None,
             serial,
             berth: self.take_berth(&arena, start)?,
             mail: Channel::new(&arena),
@@ -134,6 +135,7 @@ impl Job {
                 output: [stdout?, stderr?],
                 replays: start.replays,
                 restored: start.manifest.image.is_some(),
+                is_durable: self.protected && !self.services.spawner.is_local,
                 replay: Replay { arena, tape: process.replay, journal: start.replay.clone() },
             });
             self.spawning += 1;
@@ -251,6 +253,10 @@ impl Processes for Job {
         self.try_start(&start).map_err(|error| format!("it cannot start a rank: {error}"))
     }
 
+    fn answer_child(&mut self, rank: Rank) {
+        self.processes.get_mut(&rank).and_then(|process| process.asker.take()).inspect(|it| _ = it.send(true));
+    }
+
     fn is_unfit(&self) -> bool {
         self.runnable.as_ref().is_none_or(|runnable| runnable.is_unfit.load(SeqCst))
     }
@@ -270,7 +276,7 @@ impl Processes for Job {
         self.graveyard.extend(process.kill(&self.services));
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
         self.reports
-            .retain(|report| !matches!(report, Report::Snapshotted(of, _) | Report::AwaitsReply(of, _) if *of == rank));
+            .retain(|report| !matches!(report, Report::Snapshotted(of, _) | Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) if *of == rank));
     }
 
     fn snapshot(&mut self, rank: Rank) {

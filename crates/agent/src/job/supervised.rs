@@ -1,6 +1,7 @@
 //! Carries out what the supervisors of ranks' processes ask for.
 
 use holdfast_protocol::Rank;
+use holdfast_protocol::host::Report;
 use rustix::process::Signal;
 
 use super::Job;
@@ -10,8 +11,17 @@ use crate::mailbox::FromSupervisor;
 
 impl Job {
     pub(super) fn handle_supervisor(&mut self, rank: Rank, serial: u64, news: FromSupervisor) {
-        let Some(process) = self.processes.get_mut(&rank).filter(|it| it.serial == serial) else { return };
+        let Some(process) = self.processes.get_mut(&rank).filter(|it| it.serial == serial) else {
+            if let FromSupervisor::Tell(_, asker) = news {
+                asker.send(false).ok();
+            }
+            return;
+        };
         match news {
+            FromSupervisor::Tell(bytes, asker) => {
+                process.asker = Some(asker);
+                self.reports.push_back(Report::ChildAsks(rank, bytes.into()));
+            }
             FromSupervisor::Stop(reason, killed) => {
                 if let State::Alive { child, .. } = &process.state {
                     process.abort.get_or_insert((1, reason));

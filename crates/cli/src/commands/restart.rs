@@ -100,6 +100,11 @@ impl Restart {
             earlier_release::restart(self.release.as_deref(), &self.archive, &folder)?;
         }
         let (spec, mut program) = archiving::read_job(&folder)?;
+        ensure!(
+            self.force || !program.allows_unsupervised,
+            "the job has run with --allow-unsupervised, so what its children have done to files may stay, and be done again; \
+             if that does no harm, pass --force"
+        );
         let mut grants = self.grants(&folder, &program, recorded)?;
         let (local, contact) = self.pool(spec.size)?;
         // Whoever held it before has submitted its job by now, or never will.

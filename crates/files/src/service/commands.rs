@@ -22,6 +22,7 @@ use super::disk;
 use super::rank_folders::RankFolders;
 use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
+use super::used_mounts::UsedMounts;
 use super::waiter::{Orders, Record, Waiter};
 use crate::wire::{Answer, Variables};
 
@@ -32,6 +33,7 @@ type Filter = (Running, Option<Record>);
 
 pub(super) struct Commands {
     pub policy: Policy,
+    used_mounts: UsedMounts,
     pub groups: Groups,
     pub watch: OnceLock<Watch>,
     filters: Mutex<HashMap<FilterKey, Filter>>,
@@ -64,9 +66,9 @@ pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Com
 }
 
 impl Commands {
-    pub fn new(policy: Policy) -> Commands {
+    pub fn new(policy: Policy, used_mounts: UsedMounts) -> Commands {
         let (groups, watch, filters, background) = Default::default();
-        Commands { policy, groups, watch, filters, waited: Mutex::new(Some(HashSet::new())), background }
+        Commands { policy, used_mounts, groups, watch, filters, waited: Mutex::new(Some(HashSet::new())), background }
     }
 
     fn rank_folders(&self, rank: u32) -> Option<RankFolders<'_>> {
@@ -184,11 +186,16 @@ impl Commands {
         };
         let mut terms = terms.map(|it| Terms { record: record(), ..it });
         let is_only_watched = terms.is_none();
+        // Without a record its calls do not wait for the next launcher.
+        terms = terms.or_else(|| {
+            self.watch
+                .get()
+                .filter(|watch| watch.is_needed() || self.policy.system_v.is_some())
+                .and_then(|_| unlogged())
+        });
+        terms = terms.map(|it| Terms { report: self.used_mounts.before(it.report), ..it });
         if let Some(watch) = self.watch.get() {
-            // Without a record its calls do not wait for the next launcher.
-            let watched =
-                terms.or_else(|| (watch.is_needed() || self.policy.system_v.is_some()).then(unlogged).flatten());
-            terms = watched.map(|it| Terms { report: watch.before(rank, it.report), ..it });
+            terms = terms.map(|it| Terms { report: watch.before(rank, it.report), ..it });
         }
         if self.rank_folders(rank).is_some() {
             // Its directory may exist only in the sandbox, which enters it.
@@ -197,6 +204,7 @@ impl Commands {
         let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
         let child = spawn(&mut command);
         drop(command);
+        supervisor.is_none().then(|| self.used_mounts.add_all());
         if is_only_watched {
             if let Some(supervisor) = supervisor {
                 supervisor.follow_apart(making);

@@ -144,7 +144,6 @@ pub(super) fn list(folder: &File) -> Result<Answer> {
         }
         entries.push(Entry::from(entry));
     }
-    entries.retain(|entry| !entry.name.starts_with(crate::wire::put_back::PREFIX.as_bytes()));
     entries.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(Answer::Entries(entries))
 }

@@ -17,6 +17,7 @@ use super::open_files::OpenFiles;
 use super::script::Script;
 use super::second_writers::Watch;
 use super::supervisor::{self, Event, Report, Terms};
+use super::used_mounts::UsedMounts;
 use super::waiter::{Orders, Record};
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply, Request};
@@ -85,9 +86,9 @@ impl Drop for Errands {
 }
 
 impl Errands {
-    pub fn new(policy: Policy, wake: impl Fn() + Send + Sync + 'static) -> Self {
+    pub fn new(policy: Policy, used_mounts: UsedMounts, wake: impl Fn() + Send + Sync + 'static) -> Self {
         let ((sender, finished), (reporter, events)) = (channel(), channel());
-        let commands = Arc::new(Commands::new(policy));
+        let commands = Arc::new(Commands::new(policy, used_mounts));
         Self {
             wake: Arc::new(wake),
             sender,

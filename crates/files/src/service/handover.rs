@@ -222,13 +222,7 @@ impl FileService {
     /// Logs what commands are about to change, and lets them go on.
     pub(super) fn follow_commands(&mut self) {
         while let Some((id, event)) = self.errands.poll_event() {
-            if let Some(mut log) = self.files.undo_log.take() {
-                let logged = log.follow_command(id, &event, &self.files.paths, |id| self.files.has_writer(id));
-                self.files.undo_log = Some(log);
-                self.abandon_log_unless(logged);
-            } else {
-                self.files.unlogged.follow_command(id, &event);
-            }
+            self.follow_event(id, &event);
             if let Event::Changes(_, logged) = event {
                 logged.send(()).ok();
             }
@@ -278,7 +272,7 @@ impl FileService {
         self.files.undo_log.iter_mut().for_each(UndoLog::note_change);
     }
 
-    fn abandon_log_unless(&mut self, logged: io::Result<()>) {
+    pub(super) fn abandon_log_unless(&mut self, logged: io::Result<()>) {
         let Err(error) = logged else { return };
         let loss = "the job cannot be restarted from its archive until the next set";
         let text = format!("cannot log what a command changes ({error})");
@@ -318,6 +312,7 @@ impl FileService {
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
         let Snapshot { mut files, unanswered, input, mapped, broken_lock, background } = Snapshot::sum(snapshots)?;
         self.files.locking.broken = broken_lock;
+        (!snapshots.is_empty()).then(|| self.files.used_mounts.add_all());
         self.files.background().zip(background).inspect(|(all, kept)| all.retain(kept));
         self.actions.extend(self.flaw().map(Action::Notice));
         self.input.restore(input, &mut self.files.paths);

@@ -4,10 +4,12 @@ mod aliases;
 mod background;
 mod bpf;
 mod capture;
+mod children;
 mod claims;
 mod commands;
 mod disk;
 mod disk_errors;
+mod episode;
 mod errands;
 mod grants;
 mod guards;
@@ -33,11 +35,13 @@ mod relay;
 mod reopening;
 mod script;
 mod second_writers;
+mod supervised_rank;
 mod supervisor;
 mod system_calls;
 mod undo;
 mod unfollowed;
 mod unsynced;
+mod used_mounts;
 mod waiter;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
@@ -55,9 +59,10 @@ use input::Input;
 pub use keeper::{KEEPER_ARGUMENT, keep_locks};
 pub use locking::release_kept_locks;
 use open_files::OpenFiles;
-pub use rank_supervisor::{RankSupervisor, SupervisedRank};
+pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
-pub use undo::{DryRun, OldFiles, UNDO_PREFIX, UndoLog, roll_back};
+pub use supervised_rank::SupervisedRank;
+pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};
 
@@ -146,10 +151,11 @@ impl FileService {
         limit.current = limit.maximum;
         setrlimit(Resource::Nofile, limit).ok();
         let actions = policy.guarded_home().map(Action::Notice).into_iter().collect();
+        let files = OpenFiles::new(policy.clone());
         Self {
             streams: HashMap::new(),
-            files: OpenFiles::new(policy.clone()),
-            errands: Errands::new(policy, wake),
+            errands: Errands::new(policy, files.used_mounts.clone(), wake),
+            files,
             input: Input::new(),
             actions,
             notices: HashSet::new(),

@@ -48,6 +48,7 @@ pub(super) struct OpenFiles {
     /// The user takes the job over with its files as they are.
     pub is_forced: bool,
     pub unrecorded: Unrecorded,
+    pub used_mounts: super::used_mounts::UsedMounts,
     pub unsynced: Unsynced,
     /// The handles whose first append since the last commit has been announced. That doubt covers the later ones.
     pub appended: HashSet<Key>,
@@ -128,6 +129,7 @@ impl OpenFiles {
             syncs: false,
             is_forced: false,
             unrecorded: Unrecorded::default(),
+            used_mounts: Default::default(),
             unsynced: Unsynced::default(),
             appended: HashSet::new(),
             kept: HashSet::new(),

@@ -21,32 +21,19 @@ use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvFlags, SendFlags};
 
 use super::bpf::Steps;
+use super::episode::Episode;
 use super::guards::Guards;
 use super::making::Maker;
 use super::raw_calls::{self, RawCalls};
+use super::supervised_rank::SupervisedRank;
 use super::supervisor::{NOTIFICATION, check, close_range, install, receive, send, socket_pair};
 use super::system_calls::{Change, name_read_by};
+use super::unsynced::FileSystems;
 use super::{rank_filter, relay};
 use crate::wire::supervisor::*;
 
 /// As `statfs` names the file system of pipes without a name.
 const PIPES: fs::FsWord = 0x5049_5045;
-
-/// What a supervisor needs of its agent. It calls these on a thread that has none of the agent's descriptors.
-pub trait SupervisedRank: Send + 'static {
-    /// The id of the process that has joined the job, if that lives, and whether it replays.
-    fn process(&self) -> Option<(u32, bool)>;
-    /// When the job was launched, since the Unix epoch, if an earlier process may have done what this one will.
-    fn repeats_since(&self) -> Option<Duration>;
-    /// The job's.
-    fn directory(&self) -> &Path;
-    /// The rank's private folder, which has no files of the job.
-    fn scratch(&self) -> &Path;
-    /// Something has happened that no replay could repeat.
-    fn demand_checkpoint(&self);
-    /// Ends the job. The `reason` goes on from "rank 3 ".
-    fn stop_job(&self, reason: String);
-}
 
 /// The way to a thread that serves one rank's processes, until the last of them has ended.
 pub struct RankSupervisor {
@@ -74,8 +61,15 @@ impl RankSupervisor {
             };
             report.send(outcome).ok();
             if let Some((Ok(listener), relay)) = other.map(|it| (receive(it.as_fd(), RecvFlags::empty()), it)) {
-                Server { maker: Maker::new(policy, listener), relay, guards: Guards::default(), raw_calls, rank }
-                    .serve();
+                Server {
+                    maker: Maker::new(policy, listener),
+                    relay,
+                    guards: Guards::default(),
+                    episode: Episode::default(),
+                    raw_calls,
+                    rank,
+                }
+                .serve();
             }
         })?;
         result.recv().map_err(io::Error::other)?.map(|()| Some(supervisor))
@@ -135,6 +129,7 @@ struct Server<Rank> {
     maker: Maker,
     relay: OwnedFd,
     guards: Guards,
+    episode: Episode,
     /// None in the rank's first process.
     raw_calls: Option<RawCalls>,
     rank: Rank,
@@ -193,7 +188,12 @@ impl<Rank: SupervisedRank> Server<Rank> {
         match request {
             JOIN => return self.guards.add(call, &self.maker),
             RESTORED => self.raw_calls.iter_mut().for_each(|it| it.checkpoint = Duration::from_nanos(value)),
-            START => {}
+            START => Episode::before_start(&self.rank)?,
+            END => {
+                self.rank.outlives_power_cuts().then(|| self.sync());
+                self.episode.end(&self.rank)?;
+            }
+            EXIT => self.sync(),
             _ => return Err(Errno::INVAL),
         }
         Ok(0)
@@ -201,9 +201,11 @@ impl<Rank: SupervisedRank> Server<Rank> {
 
     fn serve_file_call(&mut self, call: &seccomp_notif) {
         let judged = match Change::of(call) {
-            Ok(Some(change)) => self.before_change(call, &change),
+            Ok(Some(change)) => self.before_change(call, change),
             Ok(None) => self.before_read(call),
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => self.before_unknown_change(),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
+                self.episode.before_unknown_change(&self.rank)
+            }
             // The call will fail, or its process is gone.
             Err(_) => Ok(()),
         };
@@ -211,6 +213,14 @@ impl<Rank: SupervisedRank> Server<Rank> {
             Ok(()) if self.maker.paths.policy.writable_homes().next().is_some() => self.maker.answer_or_leave(call),
             judged => self.maker.respond(call, judged.err().map(Err)),
         }
+    }
+
+    /// The sandbox may have folders of the rank's own in place of the temporary ones.
+    fn agents_name(&self, name: &[u8]) -> Vec<u8> {
+        let (path, own) = (Path::new(std::ffi::OsStr::from_bytes(name)), &self.maker.paths.policy.own_folders);
+        let moved = own.places.iter().find_map(|(root, place)| Some(place.join(path.strip_prefix(root).ok()?)));
+        let moved = moved.filter(|_| !own.lasting.iter().any(|it| path.starts_with(it)));
+        moved.as_deref().unwrap_or(path).as_os_str().as_bytes().into()
     }
 
     /// Where the name leads, if that is a file of the job.
@@ -229,13 +239,14 @@ impl<Rank: SupervisedRank> Server<Rank> {
         let stale = || {
             let (raw_calls, is_replaying) = self.raw_calls.as_ref().zip(self.as_raw(call))?;
             let (name, opens) = name_read_by(call)?;
-            self.jobs_path((&name, true))
+            self.jobs_path((&self.agents_name(&name), true))
                 .filter(|path| (opens || !path.is_dir()) && !raw_calls.may_read(path, is_replaying))
         };
         stale().map_or(Ok(()), |path| self.refuse_raw(call, "reads", &path))
     }
 
-    fn before_change(&mut self, call: &seccomp_notif, change: &Change) -> Result<()> {
+    fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<()> {
+        change.names_mut().into_iter().for_each(|name| *name = self.agents_name(name));
         let mut paths = Vec::from_iter(change.names().into_iter().filter_map(|name| self.jobs_path(name)));
         // Tracers keep such a log on their machine. A replay that reads it without libc is still stopped.
         let is_machines_log = |path: &Path, flags: &OFlags| {
@@ -253,13 +264,15 @@ impl<Rank: SupervisedRank> Server<Rank> {
         {
             self.refuse_raw(call, "changes", path)?;
         }
-        Ok(())
+        if paths.is_empty() { Ok(()) } else { self.episode.before_change(&self.rank, change, &paths) }
     }
 
-    /// For a 32-bit program, or one whose memory the agent may not read.
-    fn before_unknown_change(&mut self) -> Result<()> {
-        self.rank.demand_checkpoint();
-        Ok(())
+    fn sync(&mut self) {
+        if let Err(problem) = self.episode.sync(|| FileSystems::all(self.maker.paths.policy.clone()).sync()) {
+            self.rank.stop_job(format!(
+                "has had a child whose writes may be lost: {problem}; put that right and run the job again"
+            ));
+        }
     }
 
     fn refuse_raw(&self, call: &seccomp_notif, verb: &str, path: &Path) -> Result<()> {

@@ -103,6 +103,7 @@ impl Supervisor {
     pub fn follow(self, making: Option<Policy>) -> Option<Supervised> {
         let (listener, report) = (receive(self.socket.as_fd(), RecvFlags::DONTWAIT).ok(), self.report.clone());
         let has_filter = listener.is_some();
+        (!has_filter).then(|| report(Event::Unseen));
         let maker = making.and_then(|policy| Some(Maker::new(policy, listener.as_ref()?.try_clone().ok()?)));
         let follow = move || {
             if has_filter {

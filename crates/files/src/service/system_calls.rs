@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use holdfast_image_format::supervision::LOOKS;
 use libc::{BPF_JSET, c_long, seccomp_notif};
 use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
 
 use super::bpf::{ALLOW, ARCHITECTURE, NO_SUCH_CALL, NOTIFY, NUMBER, Steps, case, load, only_if};
 
@@ -21,14 +22,25 @@ const I386_CHANGES: [u32; 21] =
     [8, 9, 10, 15, 38, 39, 40, 83, 92, 93, 193, 194, 296, 297, 301, 302, 303, 304, 306, 353, 437];
 
 /// Paths are absolute.
+#[derive(Serialize, Deserialize)]
 pub(super) enum Change {
-    Open(Vec<u8>, OFlags),
+    Open(Vec<u8>, #[serde(with = "Flags")] OFlags),
     /// Of a folder, a link or a pipe.
     Make(Vec<u8>),
     Remove(Vec<u8>),
     Rename(Vec<u8>, Vec<u8>, u32),
     Truncate(Vec<u8>, u64),
     SetMode(Vec<u8>),
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "OFlags")]
+struct Flags(#[serde(getter = "OFlags::bits")] u32);
+
+impl From<Flags> for OFlags {
+    fn from(Flags(bits): Flags) -> OFlags {
+        OFlags::from_bits_retain(bits)
+    }
 }
 
 /// What a call would put under a name, with the mode or the flags that it has for that.
@@ -210,6 +222,14 @@ pub(super) fn name_read_by(notification: &seccomp_notif) -> Option<(Vec<u8>, boo
 }
 
 impl Change {
+    pub fn names_mut(&mut self) -> Vec<&mut Vec<u8>> {
+        use Change::*;
+        match self {
+            Open(name, _) | Truncate(name, _) | SetMode(name) | Make(name) | Remove(name) => vec![name],
+            Rename(from, to, _) => vec![from, to],
+        }
+    }
+
     /// Its one or two names, each with whether a link there is followed.
     pub fn names(&self) -> Vec<(&[u8], bool)> {
         match self {

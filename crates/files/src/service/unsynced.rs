@@ -19,12 +19,16 @@ use rustix::io::Errno;
 
 use super::open_files::{Key, OpenFiles, Opened};
 use super::paths::is_the_launchers;
+use super::system_calls::Change;
+use super::used_mounts::UsedMounts;
 use crate::wire::{Request, Target};
 
 /// Syncs that are under way together share the file system's commits.
 const AT_ONCE: usize = 32;
 /// No more names than this are remembered.
 const PATHS_MAX: usize = 4096;
+/// Likewise of a rank's children, whose files may still be open and so cannot be synced early.
+const CHILDRENS_PATHS_MAX: usize = 1 << 16;
 /// As `statfs` names it.
 const FUSE: fs::FsWord = 0x65735546;
 /// By so many seconds a file server's clock may be behind.
@@ -66,12 +70,43 @@ impl Unsynced {
         }
     }
 
+    /// What a child is about to change. `paths` are where its names lead.
+    pub fn add_change(&mut self, change: &Change, paths: &[PathBuf]) {
+        self.is_anywhere |= self.paths.len() >= CHILDRENS_PATHS_MAX;
+        if let [from, to] = paths {
+            self.rename(from, to);
+            self.rename(to, from);
+        }
+        for path in paths.iter().take(if self.is_anywhere { 0 } else { 2 }) {
+            if !matches!(change, Change::Open(..) | Change::Truncate(..)) || !path.exists() {
+                self.add_name(path);
+            }
+            self.paths.insert(path.clone());
+        }
+    }
+
+    pub fn sync_paths(&self) -> Result<(), String> {
+        sync_together(&Vec::from_iter(self.paths.iter().map(|path| (path.as_path(), None))))
+    }
+
     /// The old names stay, since the renaming may fail or be an exchange.
     fn rename(&mut self, from: &Path, to: &Path) {
         let within = self.paths.range(from.to_owned()..).map_while(|path| path.strip_prefix(from).ok());
         let moved: Vec<PathBuf> = within.map(|rest| to.iter().chain(rest).collect()).collect();
         self.paths.extend(moved);
     }
+}
+
+fn sync_together(all: &[(&Path, Option<&File>)]) -> Result<(), String> {
+    let sync_some = |some: &[(&Path, Option<&File>)]| {
+        some.iter().try_for_each(|&(path, file)| named(path, file.map_or_else(|| sync_path(path), sync_file)))
+    };
+    std::thread::scope(|scope| {
+        let mut shares = all.chunks(all.len().div_ceil(AT_ONCE).max(1));
+        let own = shares.next().unwrap_or_default();
+        let others: Vec<_> = shares.map(|share| scope.spawn(move || sync_some(share))).collect();
+        others.into_iter().fold(sync_some(own), |synced, other| synced.and(other.join().expect("a panic aborts")))
+    })
 }
 
 impl OpenFiles {
@@ -106,8 +141,13 @@ impl OpenFiles {
                     unsynced.add_name(from);
                 }
             }
+            // An archived set stands on the job's inputs too.
+            Request::Open { path, .. } if self.unlogged.folder.is_some() => self.used_mounts.add(path),
             // It vouches for what children, and programs before the job, have written too.
-            Request::Sync => unsynced.is_anywhere = true,
+            Request::Sync => {
+                self.used_mounts.add_all();
+                unsynced.is_anywhere = true;
+            }
             _ => {}
         }
     }
@@ -121,15 +161,7 @@ impl OpenFiles {
         // A descriptor that was opened late does not hear of an earlier error, so each that has written is asked.
         let open: Vec<_> = open.map(|opened| (Path::new(&opened.name), Some(&opened.file))).collect();
         let all: Vec<_> = open.into_iter().chain(paths.iter().map(|path| (path.as_path(), None))).collect();
-        let sync_some = |some: &[(&Path, Option<&File>)]| {
-            some.iter().try_for_each(|&(path, file)| named(path, file.map_or_else(|| sync_path(path), sync_file)))
-        };
-        let synced = std::thread::scope(|scope| {
-            let mut shares = all.chunks(all.len().div_ceil(AT_ONCE).max(1));
-            let own = shares.next().unwrap_or_default();
-            let others: Vec<_> = shares.map(|share| scope.spawn(move || sync_some(share))).collect();
-            others.into_iter().fold(sync_some(own), |synced, other| synced.and(other.join().expect("a panic aborts")))
-        });
+        let synced = sync_together(&all);
         let synced =
             synced.and_then(|()| if is_anywhere { self.file_systems().sync_since(searched_at) } else { Ok(()) });
         self.unsynced.searched_at = if is_anywhere { now } else { searched_at };
@@ -154,18 +186,25 @@ impl OpenFiles {
 
     /// All that the job may write to.
     pub fn file_systems(&self) -> FileSystems {
-        FileSystems(self.paths.policy.clone(), self.unsynced.seen_elsewhere.clone())
+        FileSystems(self.paths.policy.clone(), self.unsynced.seen_elsewhere.clone(), self.used_mounts.clone())
     }
 }
 
 /// Those that a job with this policy may write to.
-pub struct FileSystems(Policy, SeenElsewhere);
+pub struct FileSystems(Policy, SeenElsewhere, UsedMounts);
 
 /// The failure of a sync on another thread, which the kernel will not report again.
 type SeenElsewhere = Arc<OnceLock<String>>;
 
 impl FileSystems {
-    /// Makes durable whatever anybody has written to them. That may take long. The error is for the user.
+    pub(super) fn all(policy: Policy) -> FileSystems {
+        let used = UsedMounts::default();
+        used.add_all();
+        FileSystems(policy, SeenElsewhere::default(), used)
+    }
+
+    /// Makes durable whatever anybody has written to those of its folders, and to any other that it has used.
+    /// That may take long. The error is for the user.
     pub fn sync(&self) -> Result<(), String> {
         self.sync_since(0).inspect_err(|failure| _ = self.1.set(failure.clone()))
     }
@@ -178,7 +217,8 @@ impl FileSystems {
 
     fn sync_since(&self, since: i64) -> Result<(), String> {
         let mut devices = HashSet::new();
-        for (file, path) in self.places().filter_map(|path| Some((open(&path).ok()??, path))) {
+        let is_used = |place: &PathBuf| self.0.writable().any(|it| it == place) || self.2.has(place);
+        for (file, path) in self.places().filter(is_used).filter_map(|path| Some((open(&path).ok()??, path))) {
             let Ok(device) = file.metadata().map(|it| it.dev()) else { continue };
             if fs::fstatfs(&file).is_ok_and(|it| it.f_type == FUSE) {
                 self.sync_tree(&path, device, since)?;

@@ -1,6 +1,5 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
-pub mod put_back;
 pub mod script;
 pub mod supervisor;
 

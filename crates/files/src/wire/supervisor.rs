@@ -11,6 +11,10 @@ pub const JOIN: u32 = u32::from_be_bytes(*b"join");
 pub const RESTORED: u32 = JOIN + 1;
 /// From a rank that is about to start a child.
 pub const START: u32 = JOIN + 2;
+/// From a rank that has no descendant left, before anything records that.
+pub const END: u32 = JOIN + 3;
+/// From a rank that has had children, and is about to exit.
+pub const EXIT: u32 = JOIN + 4;
 
 /// A limit that the kernel ignores, and that all of a child's descendants inherit. Its hard value names their guard.
 pub const GUARD_MARK: libc::__rlimit_resource_t = libc::RLIMIT_LOCKS;

@@ -259,7 +259,9 @@ impl Files {
             libc::AT_FDCWD if self.is_folder_removed => return Ok(self.above_removed_folder(name.text)),
             libc::AT_FDCWD => self.folder.clone(),
             folder if is_ours(folder) => self.path_of(folder).ok_or(Errno::NOTDIR)?,
-            folder => rustix::fs::readlink(format!("/proc/self/fd/{folder}"), []).or(Err(Errno::BADF))?.into_bytes(),
+            folder => {
+                holdfast_rank::marked::readlink(format!("/proc/self/fd/{folder}")).or(Err(Errno::BADF))?.into_bytes()
+            }
         };
         Ok([&base, &b"/"[..], name.text].concat())
     }
@@ -354,7 +356,7 @@ pub(super) fn put_link(text: &[u8], into: &mut [u8]) -> usize {
 
 /// The path of the program, as the kernel has it. After a restore that is the restorer's.
 pub(super) fn own_program() -> Vec<u8> {
-    rustix::fs::readlink(c"/proc/self/exe", []).unwrap_or_default().into_bytes()
+    holdfast_rank::marked::readlink(c"/proc/self/exe").unwrap_or_default().into_bytes()
 }
 
 pub(super) fn shown(path: &[u8]) -> std::borrow::Cow<'_, str> {

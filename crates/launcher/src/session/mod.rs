@@ -441,11 +441,11 @@ impl Session {
     }
 
     fn follow_archive(&mut self) {
-        let Some(archivist) = &mut self.archivist else { return };
+        let (now, Some(archivist)) = (self.millis(), &mut self.archivist) else { return };
         let warnings = archivist.echoes.warnings.drain(..).chain(archivist.warnings.drain(..));
         warnings.for_each(|text| self.chronicle.warn(text));
         if self.ending.is_none()
-            && let Err(error) = archivist.follow(&self.launcher, &mut self.files, &self.tapes)
+            && let Err(error) = archivist.follow(&mut self.launcher, &mut self.files, &self.tapes, now)
         {
             self.chronicle.warn(format!("a generation was not archived: {error}"));
         }

@@ -74,7 +74,10 @@ impl Share {
                     context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
                 }
             }
-            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } => {}
+            JobFrame::ChildAnswer { rank, epoch, serial } => {
+                _ = self.children.handle_answer(rank, epoch, serial).then(|| host.answer_child(rank))
+            }
+            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::ChildRequest(_) => {}
             JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } => {}
         }
     }

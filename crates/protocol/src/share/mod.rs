@@ -13,6 +13,7 @@ mod unattended;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::canvass::Canvass;
+use crate::child_requests::Asking;
 use crate::context::Context;
 use crate::cost::{CostMeter, Reading};
 use crate::door::Door;
@@ -49,6 +50,7 @@ pub(crate) struct Share {
     tenants: BTreeMap<Rank, Tenant>,
     restores: BTreeMap<Rank, Restore>,
     door: Door,
+    children: Asking,
     streams: Streams,
     gate: Gate,
     group_commit: GroupCommit,
@@ -354,6 +356,11 @@ impl Share {
                     self.urge_files(host, rank);
                 }
             }
+            Report::ChildAsks(rank, bytes) => {
+                if let Some(tenant) = self.tenants.get(&rank) {
+                    self.children.begin(context, (rank, tenant.epoch), tenant.unsaved(context), bytes);
+                }
+            }
             Report::Running { rank, pid } => {
                 self.with_tenant(context, host, rank, |tenant, context, _| tenant.handle_running(context, pid))
             }
@@ -387,6 +394,7 @@ impl Share {
         self.streams.failure.iter().filter_map(|it| context.job.report(it)).for_each(|it| context.propose(it));
         self.report_need_of_launcher(context, host);
         self.fitness.advance(context, host);
+        self.children.advance(context);
         let protected = context.job.spec.protect != Protect::None;
         if protected {
             self.roll_call.advance(context);

@@ -51,6 +51,7 @@ impl Share {
         self.awaited_replies.retain(|rank, _| self.tenants.contains_key(rank));
         self.tenants.keys().copied().find(|&rank| {
             self.awaited_replies.get(&rank) == Some(&self.replies_delivered(rank))
+                || self.children.is_waiting(rank)
                 || self.streams.written(host, Stream::to_launcher(rank, Lane::Exit)) > 0
         })
     }

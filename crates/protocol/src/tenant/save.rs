@@ -9,6 +9,7 @@ use super::copies::Target;
 use super::{Draft, Life, Surroundings, Tenant};
 use crate::context::Context;
 use crate::event::RankEvent;
+use crate::frame::Unsaved;
 use crate::ids::*;
 use crate::keep::Original;
 use crate::manifest::{Manifest, Snapshot};
@@ -30,6 +31,14 @@ pub(super) struct Packed {
 }
 
 impl Tenant {
+    pub fn unsaved(&self, context: &Context) -> Unsaved {
+        match self.pledge {
+            Some((generation, _)) if generation > context.job.generation => Unsaved::InGeneration,
+            _ if self.draft.is_some() => Unsaved::Alone,
+            _ => Unsaved::Nothing,
+        }
+    }
+
     /// Whether new holders can be given the checkpoint that the old ones have.
     fn can_repair(&self, context: &Context, around: &Surroundings) -> bool {
         let post = context.post(self.rank);

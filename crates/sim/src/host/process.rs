@@ -74,6 +74,8 @@ pub(crate) struct Process {
     pub image: Image,
     pub recorder: Recorder,
     pub demands: Demands,
+    /// What its child waits with, and whether a launcher has heard that.
+    pub child: Option<(bytes::Bytes, bool)>,
     /// It has yet to be told that no rank replays.
     pub replays: bool,
     pub snapshot_wanted: bool,

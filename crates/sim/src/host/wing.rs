@@ -145,6 +145,18 @@ impl Wing {
         self.published.keys().any(|parcel| parcel.rank == rank)
     }
 
+    /// Has a rank that has just run wait for a child now and then.
+    pub fn ask_for_child(&mut self, rank: Rank) {
+        self.tokens += u64::from(self.program.has_children);
+        let (token, has_children, process) = (self.tokens, self.program.has_children, self.process(rank));
+        let (toy, is_computing) = (&process.image.toy, process.state == State::Computing);
+        if has_children && is_computing && toy.is_at_safe_point() && toy.progress.is_multiple_of(7) {
+            let bytes = Bytes::from(token.to_string());
+            process.child = Some((bytes.clone(), false));
+            self.memory.reports.push(Report::ChildAsks(rank, bytes));
+        }
+    }
+
     /// What is left of a rank that had exited.
     fn remains(&self, rank: Rank, manifest: &Manifest) -> Image {
         let mut toy = Toy::new(self.program, rank);
@@ -194,6 +206,7 @@ impl Processes for Wing {
             image,
             recorder: Recorder::new(replay, polled, self.protected),
             demands: Demands::default(),
+            child: None,
             replays,
             snapshot_wanted: false,
             runs_to_snapshot: false,
@@ -201,6 +214,11 @@ impl Processes for Wing {
         };
         assert!(self.processes.insert(rank, process).is_none(), "rank {rank} runs here already");
         Ok(())
+    }
+
+    fn answer_child(&mut self, rank: Rank) {
+        assert!(matches!(self.process(rank).child.take(), Some((_, true))), "a child of rank {rank} goes on unheard");
+        self.memory.woken.push(rank);
     }
 
     fn is_unfit(&self) -> bool {
@@ -216,7 +234,7 @@ impl Processes for Wing {
             Report::Wrote(Stream { from: of, .. }) | Report::Consumed(Stream { to: of, .. }) => of == rank,
             Report::Running { rank: of, .. } | Report::Exited { rank: of, .. } => of == rank,
             Report::Snapshotted(of, _) | Report::CannotSnapshot(of, _) | Report::Crashed(of, _) => of == rank,
-            Report::AwaitsReply(of, _) | Report::CannotRun(of, _) => of == rank,
+            Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) | Report::CannotRun(of, _) => of == rank,
             Report::LogsGrew | Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
         });
     }

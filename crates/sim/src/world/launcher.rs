@@ -29,6 +29,8 @@ pub(super) struct Console {
     /// For each rank that is being flushed: whose request waits for that, and what it had written by then.
     flushing: BTreeMap<Rank, (Rank, Option<(Epoch, Offset)>)>,
     flushed: Vec<Rank>,
+    /// What it has heard from children.
+    pub children: BTreeSet<(Rank, Epoch, Bytes)>,
     attached: bool,
     unpublished: BTreeSet<Stream>,
     /// The set that is being archived, and the last generation that this launcher has seen.
@@ -156,6 +158,7 @@ impl World<'_> {
             complete: 0,
             flushing: BTreeMap::new(),
             flushed: Vec::new(),
+            children: BTreeSet::new(),
             attached: false,
             unpublished: BTreeSet::new(),
             draft: None,
@@ -273,6 +276,7 @@ impl World<'_> {
             self.schedule_at(site, delay, Local::Publish);
         }
         delivered.into_iter().for_each(|(_, bytes)| self.see(Sight::Delivered { site, view, bytes }));
+        self.serve_children(site, job);
         while let Some(event) = self.console(site).launcher.next_event() {
             self.trace(site, || format!("TELLS {event:?}"));
             self.see(Sight::Told { job, event: &event });

@@ -2,6 +2,7 @@
 
 mod agent;
 mod archive;
+mod children;
 mod cold_start;
 mod copies;
 mod direct;

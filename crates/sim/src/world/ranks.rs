@@ -93,7 +93,7 @@ impl World<'_> {
         }
         // A rank waits for room only between two messages, where it can be captured.
         let (snapshot_wanted, can_stop) = (process.snapshot_wanted, process.image.toy.is_at_safe_point());
-        let is_waiting = process.demands.is_awaited;
+        let is_waiting = process.demands.is_awaited || process.child.is_some();
         let rests = can_stop && wing.logs_are_full();
         wing.has_rested |= rests;
         if snapshot_wanted && can_stop && (rests || is_waiting || wing.frozen || entropy.bool()) {
@@ -105,6 +105,7 @@ impl World<'_> {
             if self.wing(site, job).expect("it runs").demand_by_chance(rank, &mut entropy) {
                 self.mark(site, "a rank demands a checkpoint while an earlier one is being saved");
             }
+            self.wing(site, job).expect("it runs").ask_for_child(rank);
             self.tend_connections(site, job);
         }
         let view = self.node(site).role.view();

@@ -159,6 +159,17 @@ fn every_promise_holds_when_ranks_go_from_file_to_file() {
 }
 
 #[test]
+fn a_launcher_hears_each_change_of_a_child_once_and_before_it_is_made() {
+    let campaign = run_seeds(0..500, THREADS, |seed| {
+        let mut scenario = Scenario::random(seed);
+        scenario.jobs.iter_mut().for_each(|job| job.program.has_children = true);
+        scenario
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks.contains_key("a child's change is logged"));
+}
+
+#[test]
 fn a_rank_that_demands_a_checkpoint_goes_on_with_a_later_one() {
     let campaign = run_seeds(0..500, THREADS, |seed| {
         let mut scenario = Scenario::random(seed);

@@ -22,7 +22,11 @@ use crate::wire::{FileId, Status};
 /// Beside the logs: the commands that have changed a file while they had no launcher, each with a zero byte after it.
 const UNSEEN: &str = "unseen";
 
+/// The children of rank 0 count as the command of this number, and those of the others follow.
+pub(in crate::service) const FIRST_OF_CHILDREN: u64 = 1 << 62;
+
 /// A command that still has processes.
+#[derive(Default)]
 pub(super) struct Supervised {
     text: String,
     /// A restart from a set that began now would run it again.
@@ -123,6 +127,11 @@ impl UndoLog {
         fs::remove_file(folder.with_file_name(UNSEEN)).ok();
     }
 
+    /// Follows a rank's children under this `id`, if it does not yet.
+    pub(in crate::service) fn expect_children(&mut self, id: u64, text: String) {
+        self.commands.entry(id).or_insert(Supervised { text, ..Supervised::default() });
+    }
+
     /// Fails if the log lacks a change, and does not say so.
     pub(in crate::service) fn follow_command(
         &mut self,
@@ -149,7 +158,7 @@ impl UndoLog {
 
     /// Whether a command that it follows has processes left, other than `these`.
     pub(in crate::service) fn has_commands_but(&self, these: &[u64]) -> bool {
-        self.commands.keys().any(|id| !these.contains(id))
+        self.commands.keys().any(|id| !these.contains(id) && *id < FIRST_OF_CHILDREN)
     }
 
     /// Takes over the commands that go on from the `last` log. Fails like [`Self::follow_command`].
@@ -159,8 +168,6 @@ impl UndoLog {
         unlogged: &mut Unlogged,
     ) -> io::Result<()> {
         unlogged.folder = self.folder.parent().map(Path::to_owned);
-        self.has_children |= unlogged.has_children;
-        unlogged.has_children = self.has_children;
         for (id, mut command) in last.into_iter().flat_map(|last| last.commands).chain(unlogged.commands.drain()) {
             // What it has left running would not run again, so its work must stay.
             if !command.is_awaited {

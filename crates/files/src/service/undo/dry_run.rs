@@ -58,8 +58,6 @@ pub struct DryRun {
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
-    /// What tells whether children have.
-    pub children: super::children::Children,
 }
 
 /// Takes out `top` and all below it, with their paths from there on.
@@ -80,7 +78,6 @@ impl DryRun {
         self.last_change = self.last_change.max(later::LastChange::of(folder));
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
-        records.iter().rev().for_each(|(_, record, _)| self.children.note(record));
         // A time alone is put back only where the file is still as the job left it.
         for (_, record, note) in records.iter().rev().filter(|it| !matches!(it.2, Some(Note::Touched { .. }))) {
             self.has_commands |= matches!(record, Record::Command(_));

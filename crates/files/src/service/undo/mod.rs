@@ -7,7 +7,6 @@
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
 mod appended;
-mod children;
 mod commands;
 mod doubled;
 mod dry_run;
@@ -16,7 +15,6 @@ mod later;
 mod made;
 mod notes;
 mod parity;
-mod put_back;
 mod record;
 mod removal;
 mod rollback;
@@ -36,11 +34,10 @@ use super::paths::{Paths, Place};
 use super::unsynced::sync_path;
 use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Status, Target};
-pub(super) use commands::Unlogged;
+pub(super) use commands::{FIRST_OF_CHILDREN, Unlogged};
 pub(super) use doubled::doubled_appends;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
-pub use put_back::OldFiles;
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
 pub use rollback::roll_back;
 
@@ -65,8 +62,6 @@ pub struct UndoLog {
     last_change: File,
     /// A rank's request that changes something is under way.
     is_changing: bool,
-    /// Some rank has started a child, which may still run.
-    has_children: bool,
     changed: HashMap<FileId, Changed>,
     /// Those with a record of their mode alone.
     modes: HashSet<FileId>,
@@ -167,7 +162,6 @@ impl UndoLog {
             length,
             last_change,
             is_changing: false,
-            has_children: records.iter().any(|(_, record)| matches!(record, Record::Child(_))),
             changed,
             modes: HashSet::new(),
             creating: Vec::new(),
@@ -278,7 +272,6 @@ impl UndoLog {
             (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
                 self.before_command(String::from_utf8_lossy(command).into())
             }
-            (Request::BeforeChild, _) => self.append(Record::Child(children::now())),
             (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
             _ => Ok(()),
         }
@@ -438,8 +431,6 @@ impl UndoLog {
         }
         let offset = self.log.1;
         self.write(&record)?;
-        self.has_children |= matches!(record, Record::Child(_));
-        self.note_digest(&record);
         // An old file may be about to get such a name.
         self.creating.retain(|path| !record.paths().iter().any(|named| path.starts_with(named)));
         self.made.add(offset, &record);

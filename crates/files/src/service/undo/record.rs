@@ -50,15 +50,13 @@ pub(super) enum Record {
     Unseen(String),
     /// A kind and mode. A change to that alone says nothing of the contents, which others may change.
     Mode(OsString, Status),
-    /// A rank was about to start a child.
-    Child(crate::wire::Timestamp),
 }
 
 impl Record {
     /// The names that it is about.
     pub fn paths(&self) -> Vec<&Path> {
         match self {
-            Record::Command(_) | Record::Unseen(_) | Record::Child(_) => Vec::new(),
+            Record::Command(_) | Record::Unseen(_) => Vec::new(),
             Record::Moved { from, to, .. } => vec![from.as_ref(), to.as_ref()],
             Record::Absent(path)
             | Record::Attributes(path, _)

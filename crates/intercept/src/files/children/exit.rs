@@ -101,6 +101,7 @@ fn leave(end: End) -> bool {
     if !(ends_well && is_whole) {
         starts::kill_left_running(&ids);
     }
+    crate::supervisor::before_exit();
     is_whole
 }
 

@@ -3,20 +3,17 @@
 //! The rank's supervisor holds each of its calls that opens or changes a name until the monitor has judged it.
 //! Nothing here may call libc.
 
-use holdfast_files::wire::put_back::PutBack;
 use holdfast_files::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK, JOIN};
 use libc::{c_int, c_long, pid_t};
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, SendAncillaryBuffer, SendAncillaryMessage};
-use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::io::{IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{IntoRawFd, OwnedFd, RawFd};
 
 use super::monitor::{close, exclusively, pause};
-use super::put_back;
 use crate::files::descriptors::on_placeholder;
 use crate::files::names::shown;
 use crate::files::places::{Place, Places, is_bytecode, tidy};
@@ -46,7 +43,6 @@ pub(super) struct Guard {
     is_done: bool,
     made: BTreeSet<Vec<u8>>,
     read: BTreeSet<Vec<u8>>,
-    put_back: OnceCell<Vec<PutBack>>,
 }
 
 /// What is known of the time since the child's first run.
@@ -158,30 +154,20 @@ fn path_of(process: u32, folder: c_int, address: u64) -> Option<Vec<u8>> {
         libc::AT_FDCWD => format!("/proc/{process}/cwd"),
         _ => format!("/proc/{process}/fd/{folder}"),
     };
-    Some(tidy(&[rustix::fs::readlink(base, []).ok()?.as_bytes(), b"/", name].concat()))
+    Some(tidy(&[holdfast_rank::marked::readlink(base).ok()?.as_bytes(), b"/", name].concat()))
 }
 
 impl Guard {
     pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
-        let (made, read, put_back) = Default::default();
-        Guard { rank: files.rank, process, places, first_start, standing, is_done, made, read, put_back }
+        let (made, read) = Default::default();
+        Guard { rank: files.rank, process, places, first_start, standing, is_done, made, read }
     }
 
     /// Whether this file has changed since the child was first started.
-    fn finds_changed(&self, status: &Stat) -> bool {
+    pub fn finds_changed(&self, status: &Stat) -> bool {
         let changed = (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec);
         FileType::from_raw_mode(status.st_mode).is_file() && changed > self.first_start
-    }
-
-    /// Likewise, unless a restart has undone all those changes. That is enough only for reading: the child's own are not undone.
-    pub fn finds_other_contents(&self, status: &Stat) -> bool {
-        self.finds_changed(status) && self.finds_put_back(status).is_none()
-    }
-
-    fn finds_put_back(&self, status: &Stat) -> Option<PutBack> {
-        let all = self.put_back.get_or_init(|| put_back::read(&self.places.launched_in));
-        put_back::find(all, status, self.first_start)
     }
 
     /// The socket that the child sends, or -1 if there is no child.
@@ -287,11 +273,10 @@ impl Guard {
         let is_alone = self.standing == Standing::Alone && self.is_in_group(process);
         let is_last_act = self.standing >= Standing::LastAct;
         let is_untouched = status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) && !is_changed;
-        let may_update = || !is_changed || status.and_then(|it| self.finds_put_back(&it)).is_some_and(|it| it.is_whole);
         let makes = match how {
             Use::Read => {
                 self.read.extend(exists.then(|| path.to_vec()));
-                return !status.is_some_and(|status| self.finds_other_contents(&status));
+                return !is_changed;
             }
             _ if is_refused(if exists { path } else { parent }) => return true,
             Use::MakeFolder if exists => return true,
@@ -302,8 +287,8 @@ impl Guard {
             Use::Change => false,
             _ if !exists => is_last_act || self.places.is_temporary(path),
             // Fortran opens its inputs so. If the first run has left the file alone, so does this one.
-            Use::Update if !is_last_act => return may_update(),
-            Use::Update => may_update(),
+            Use::Update if !is_last_act => return !is_changed,
+            Use::Update => !is_changed,
             _ => is_last_act && !self.read.contains(path),
         };
         self.made.extend(makes.then(|| path.to_vec()));

@@ -216,11 +216,7 @@ fn open_input(input: &Input, guard: Option<&Guard>) -> Result<OwnedFd> {
         Input::Named(path, _) => holdfast_rank::open(&path[..], OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty())
             .and_then(|file| {
                 let status = rustix::fs::fstat(&file)?;
-                if guard.is_some_and(|guard| guard.finds_other_contents(&status)) {
-                    Err(Errno::STALE)
-                } else {
-                    Ok(file)
-                }
+                if guard.is_some_and(|guard| guard.finds_changed(&status)) { Err(Errno::STALE) } else { Ok(file) }
             }),
         Input::Copied(contents) => sealed_copy(contents),
         Input::TooLarge(..) => Err(Errno::FBIG),

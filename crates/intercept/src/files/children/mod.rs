@@ -14,7 +14,6 @@ pub(super) mod handover;
 mod inheritance;
 mod monitor;
 mod offers;
-mod put_back;
 mod refusals;
 mod starts;
 mod transcript;
@@ -194,7 +193,6 @@ pub(crate) fn start(
         children.starts += 1;
         children.starts * KEYS
     });
-    crate::supervisor::before_child(!has_real_children());
     let (guard, past) = announce(&mut files, key);
     let on_end = action(libc::SIGCHLD).0;
     let mut inventory = Inventory::take(&files, &with_input, guard.as_ref());
@@ -428,6 +426,7 @@ fn end_transcript_if_last() {
         let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;
         inheritance::refill(&pipes, exchange).unwrap_or_else(|_: Errno| note_other_channel());
     }
+    crate::supervisor::after_children();
     let is_whole = IS_TRANSCRIBING.load(Relaxed);
     with_children(|children| children.transcript.take()).into_iter().for_each(Transcript::end);
     if is_whole {
@@ -443,6 +442,7 @@ fn note_end() {
     if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !has_real_children() {
         let ended = with_children(|children| take(&mut children.unended));
         if Tree::own_orphan().is_none() {
+            crate::supervisor::after_children();
             ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &[]));
         }
     }

@@ -45,6 +45,10 @@ pub(super) fn await_tick_after(time: u64) {
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
 pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
     let [first, went_on, transcript, ended] = [0, WENT_ON, TRANSCRIPT, ENDED].map(|part| earlier_record(key + part));
+    // A replay that has a transcript runs no child, and must not need the launcher.
+    if transcript.is_none() && !super::with_children(|it| it.transcript.as_ref().is_some_and(|it| it.is_replay())) {
+        crate::supervisor::before_child(!super::has_real_children());
+    }
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
     let namespace = holdfast_rank::marked::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
     let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id(), namespace));

@@ -35,7 +35,7 @@ pub(crate) fn watch() {
 
 fn note_of(process: i32) -> Option<String> {
     let link = format!("/proc/{process}/fd/{NOTE}");
-    rustix::fs::readlink(&link, []).ok()?.as_bytes().starts_with(b"/memfd:holdfast-change").then_some(link)
+    holdfast_rank::marked::readlink(&link).ok()?.as_bytes().starts_with(b"/memfd:holdfast-change").then_some(link)
 }
 
 /// A file that this process or a descendant has changed.
@@ -47,7 +47,7 @@ fn path_of(Name { folder, text, .. }: Name) -> Option<Vec<u8>> {
     let base = match folder {
         _ if text.starts_with(b"/") => Default::default(),
         libc::AT_FDCWD => rustix::process::getcwd([]).ok()?,
-        _ => rustix::fs::readlink(format!("/proc/self/fd/{folder}"), []).ok()?,
+        _ => holdfast_rank::marked::readlink(format!("/proc/self/fd/{folder}")).ok()?,
     };
     Some(tidy(&[base.as_bytes(), b"/", text].concat()))
 }

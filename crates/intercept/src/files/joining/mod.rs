@@ -42,7 +42,7 @@ pub(crate) fn is_provisional() -> bool {
 /// Where the rank's processes leave word for each other.
 pub(crate) fn folder() -> PathBuf {
     let folder = folder_in(&holdfast_rank::scratch_dir());
-    rustix::io::retry_on_intr(|| rustix::fs::mkdir(&folder, Mode::RWXU)).ok();
+    rustix::io::retry_on_intr(|| holdfast_rank::marked::mkdir(&folder, Mode::RWXU)).ok();
     folder
 }
 
@@ -103,7 +103,7 @@ pub(crate) fn reserve() -> bool {
 fn take_bequest() -> bool {
     let take = || {
         let bequest = holdfast_rank::open(folder().join(VACATED), OFlags::CLOEXEC, Mode::empty())?;
-        rustix::io::retry_on_intr(|| rustix::fs::unlink(folder().join(VACATED)))?;
+        rustix::io::retry_on_intr(|| holdfast_rank::marked::unlink(folder().join(VACATED)))?;
         put_at(&bequest, holdfast_rank::BEQUEST)
     };
     holdfast_rank::luggage().is_some() || holdfast_rank::launched().is_some() && has_file(VACATED) && take().is_ok()

@@ -83,7 +83,7 @@ fn path_of(descriptor: c_int) -> Option<Vec<u8>> {
     (!holdfast_rank::valgrind::owns(descriptor)).then_some(())?;
     let status = borrowed(descriptor).and_then(rustix::fs::fstat).ok()?;
     (FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink > 0).then_some(())?;
-    Some(rustix::fs::readlink(link_of(descriptor), []).ok()?.into_bytes())
+    Some(holdfast_rank::marked::readlink(link_of(descriptor)).ok()?.into_bytes())
 }
 
 fn examine(numbers: &[c_int], path: Vec<u8>) -> Result<OpenFile> {
@@ -177,7 +177,7 @@ impl Files {
         if let Some(local) =
             path_of(first).filter(|it| is_within(it, holdfast_rank::scratch_dir().as_os_str().as_bytes()))
         {
-            rustix::io::retry_on_intr(|| rustix::fs::unlink(&local[..])).ok();
+            rustix::io::retry_on_intr(|| holdfast_rank::marked::unlink(&local[..])).ok();
         }
         if !file.locks.is_empty() {
             // A child may share that lock.

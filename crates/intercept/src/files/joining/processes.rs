@@ -83,7 +83,9 @@ pub(super) fn written_by(processes: &[i32]) -> Vec<Written> {
             && holdfast_rank::marked::stat(link).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
     };
     let links = processes.iter().flat_map(|it| links_of(*it)).filter(is_written);
-    links.filter_map(|(_, link)| rustix::fs::readlink(&link, []).ok().map(|path| (link, path.into_bytes()))).collect()
+    links
+        .filter_map(|(_, link)| holdfast_rank::marked::readlink(&link).ok().map(|path| (link, path.into_bytes())))
+        .collect()
 }
 
 /// The numbers at which a process has the pipe with this inode.

@@ -1,0 +1,80 @@
+//! What the launcher of a job with an archive hears of its ranks' children. The undo log treats those of each rank as one command.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use super::FileService;
+use super::supervisor::Event;
+use super::system_calls::Change;
+use super::undo::{FIRST_OF_CHILDREN, UndoLog};
+
+/// From a rank's supervisor, which waits for the answer.
+#[derive(Serialize, Deserialize)]
+pub(super) enum ChildNews {
+    /// The rank is about to start one.
+    Starts,
+    /// With the [`inodes`] of the first name on the child's machine.
+    Changes(Change, [Option<u64>; 2]),
+    /// What one changes cannot be learnt.
+    Unseen,
+    /// The rank has none left.
+    Ended,
+}
+
+/// Those of the file and of its folder.
+pub(super) fn inodes(path: &Path) -> [Option<u64>; 2] {
+    [Some(path), path.parent()].map(|it| Some(it?.symlink_metadata().ok()?.ino()))
+}
+
+impl FileService {
+    /// Logs what the supervisor of `rank` tells. True if that is the start of a child, which the caller may hold back.
+    pub fn follow_children(&mut self, rank: u32, news: &[u8]) -> bool {
+        let event = match postcard::from_bytes(news) {
+            Ok(ChildNews::Starts) => return true,
+            Ok(ChildNews::Changes(change, theirs)) => {
+                let (name, follow) = change.names()[0];
+                match self.files.paths.writable(name, follow) {
+                    Some(path) if Self::is_own(&path, theirs) => Event::Changes(change, std::sync::mpsc::channel().0),
+                    _ if self.is_temporary(name) => return false,
+                    _ => Event::Unseen,
+                }
+            }
+            Ok(ChildNews::Ended) => Event::Ended,
+            Ok(ChildNews::Unseen) | Err(_) => Event::Unseen,
+        };
+        let id = FIRST_OF_CHILDREN + u64::from(rank);
+        self.files.undo_log.iter_mut().for_each(|log| log.expect_children(id, format!("a child of rank {rank}")));
+        self.follow_event(id, &event);
+        self.files.undo_log.iter_mut().filter(|_| matches!(event, Event::Ended)).for_each(UndoLog::after_command);
+        false
+    }
+
+    pub(super) fn follow_event(&mut self, id: u64, event: &Event) {
+        if let Some(mut log) = self.files.undo_log.take() {
+            let logged = log.follow_command(id, event, &self.files.paths, |id| self.files.has_writer(id));
+            self.files.undo_log = Some(log);
+            self.abandon_log_unless(logged);
+        } else {
+            self.files.unlogged.follow_command(id, event);
+        }
+    }
+
+    /// Whether a rank has started a child, under this launcher or an earlier one.
+    pub fn has_had_children(&self) -> bool {
+        self.files.has_had_children()
+    }
+
+    /// Another process may have made or replaced the file meanwhile, so the same folder is enough.
+    fn is_own(path: &Path, theirs: [Option<u64>; 2]) -> bool {
+        inodes(path).into_iter().zip(theirs).any(|(ours, theirs)| ours.is_some() && ours == theirs)
+    }
+
+    /// Another machine's temporary files are not the job's.
+    fn is_temporary(&self, name: &[u8]) -> bool {
+        let path = Path::new(<std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(name));
+        let directory = self.files.unlogged.folder.as_deref().and_then(Path::parent);
+        directory.is_some_and(|directory| super::raw_calls::is_temporary(path, directory))
+    }
+}

@@ -1,0 +1,59 @@
+//! What a rank's processes have changed since it last had no child. The launcher logs that first, and their machine syncs it.
+
+use std::path::PathBuf;
+
+use rustix::io::Errno;
+
+use super::children::{ChildNews, inodes};
+use super::supervised_rank::SupervisedRank;
+use super::system_calls::Change;
+use super::unsynced::Unsynced;
+
+#[derive(Default)]
+pub(super) struct Episode {
+    unsynced: Unsynced,
+    has_changed: bool,
+    is_unseen: bool,
+}
+
+/// A process whose rank has been replaced must change nothing that the undo log lacks.
+fn tell(rank: &impl SupervisedRank, news: &ChildNews) -> Result<(), Errno> {
+    let is_heard = !rank.has_archive() || rank.tell_launcher(postcard::to_allocvec(news).expect("plain data"));
+    is_heard.then_some(()).ok_or(Errno::STALE)
+}
+
+impl Episode {
+    pub fn before_start(rank: &impl SupervisedRank) -> Result<(), Errno> {
+        tell(rank, &ChildNews::Starts)
+    }
+
+    /// `paths` are where its names lead.
+    pub fn before_change(
+        &mut self,
+        rank: &impl SupervisedRank,
+        change: Change,
+        paths: &[PathBuf],
+    ) -> Result<(), Errno> {
+        self.unsynced.add_change(&change, paths);
+        self.has_changed = true;
+        tell(rank, &ChildNews::Changes(change, inodes(&paths[0])))
+    }
+
+    /// For a 32-bit program, or one whose memory the agent may not read.
+    pub fn before_unknown_change(&mut self, rank: &impl SupervisedRank) -> Result<(), Errno> {
+        rank.demand_checkpoint();
+        (self.has_changed, self.is_unseen) = (true, true);
+        tell(rank, &ChildNews::Unseen)
+    }
+
+    pub fn end(&mut self, rank: &impl SupervisedRank) -> Result<(), Errno> {
+        if std::mem::take(&mut self.has_changed) { tell(rank, &ChildNews::Ended) } else { Ok(()) }
+    }
+
+    /// The error is for the user. `sync_all` is for changes that are not known.
+    pub fn sync(&mut self, sync_all: impl FnOnce() -> Result<(), String>) -> Result<(), String> {
+        let unsynced = std::mem::take(&mut self.unsynced);
+        unsynced.sync_paths()?;
+        if std::mem::take(&mut self.is_unseen) || unsynced.is_anywhere { sync_all() } else { Ok(()) }
+    }
+}

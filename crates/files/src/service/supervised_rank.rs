@@ -1,0 +1,26 @@
+//! The agent, as the supervisor of one of its ranks sees it.
+
+use std::path::Path;
+use std::time::Duration;
+
+/// What a supervisor needs of its agent. It calls these on a thread that has none of the agent's descriptors.
+pub trait SupervisedRank: Send + 'static {
+    /// The id of the process that has joined the job, if that lives, and whether it replays.
+    fn process(&self) -> Option<(u32, bool)>;
+    /// When the job was launched, since the Unix epoch, if an earlier process may have done what this one will.
+    fn repeats_since(&self) -> Option<Duration>;
+    /// The job's.
+    fn directory(&self) -> &Path;
+    /// The rank's private folder, which has no files of the job.
+    fn scratch(&self) -> &Path;
+    /// Whether the launcher keeps an undo log.
+    fn has_archive(&self) -> bool;
+    /// Whether the job can go on after a power cut, so that its files must be as durable as its records.
+    fn outlives_power_cuts(&self) -> bool;
+    /// Waits until the launcher has heard this, or the job is over. False if another process has taken the rank's place.
+    fn tell_launcher(&self, news: Vec<u8>) -> bool;
+    /// Something has happened that no replay could repeat.
+    fn demand_checkpoint(&self);
+    /// Ends the job. The `reason` goes on from "rank 3 ".
+    fn stop_job(&self, reason: String);
+}
