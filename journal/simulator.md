@@ -426,3 +426,19 @@ None had lost a job or published a wrong byte. Both bugs are fixed.
 At 0e2e1c3, 100,000 seeds of `--blackout` pass, and two of seeds 0 to 999,999 lose their job: 384903 and 600455. [Both causes](s380-waiting-rank-with-one-replica.md) are fixed in b761165, at which the whole million pass.
 
 With the fixes of S10, S13 and S520, at 1e97f4a, the million pass again. They do not reach S590, which an aimed scenario found.
+
+## Sizes and rates
+
+A transfer used to take a random time, whatever its size and whatever else was under way. With `Scenario::rates`, each machine's link and disk also carry checkpoints one after another, by their size.
+Determinant logs and messages do not queue behind them. Seeds draw no rates, so their runs are unchanged.
+
+24 machines of two ranks and four spares, with links of 3 GB/s and disks of 1 GB/s, syncing their determinants; one seed (`large_ranks.rs`):
+
+| State a machine | Losses | Generations committed | In |
+| --- | --- | --- | --- |
+| 0.5 GB | one in 70 s | 34 | 394 s |
+| 6 GB | one in 70 s | 11 | 519 s |
+| 20 GB | none | 5 | 346 s |
+| 20 GB | one in 70 s | **0** | 237 s, when the checker of promise 7 stopped it: a recovery had said `running` for 31 s |
+
+Any change of placement breaks a generation off, and three images of 20 GB take a disk 60 s. That is H802.

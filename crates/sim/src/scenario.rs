@@ -38,6 +38,8 @@ pub struct Scenario {
     /// coordinators, whose log is kept there. Otherwise a seat votes whenever it is on, and a rebuilding loses nothing.
     pub store: Option<Store>,
     pub delays: Delays,
+    /// If set, checkpoints also take time by their size.
+    pub rates: Option<Rates>,
     /// How often, in a hundred, an append is dropped, is doubled or is late, and a snapshot or a transfer fails.
     pub flakiness: u32,
     pub jobs: Vec<JobPlan>,
@@ -59,6 +61,16 @@ pub struct Delays {
     pub ledger: Millis,
     pub disk: Millis,
     pub transfer: Millis,
+}
+
+/// The sizes that the model's checkpoints stand for, and what each machine can carry.
+#[derive(Clone, Copy, Debug)]
+pub struct Rates {
+    pub image_bytes: u64,
+    pub bytes_a_logged_byte: u64,
+    /// Each way.
+    pub link_bytes_a_second: u64,
+    pub disk_bytes_a_second: u64,
 }
 
 /// One job, and when its launcher starts.
@@ -269,6 +281,7 @@ impl Scenario {
             decrees_kept: None,
             store: None,
             delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },
+            rates: None,
             flakiness: 0,
             jobs: vec![job],
             archived: false,

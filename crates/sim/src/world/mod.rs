@@ -15,6 +15,7 @@ mod links;
 mod meddlers;
 mod operator;
 mod ranks;
+mod rates;
 mod seats;
 mod standby;
 mod storage;
@@ -100,6 +101,7 @@ struct Site {
     full_until: Millis,
     small_until: Millis,
     stalled_until: Millis,
+    busy: rates::Busy,
     paused_until: Millis,
     lossy_until: Millis,
     /// The extra delay on its links, and until when.

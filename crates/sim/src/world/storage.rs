@@ -43,6 +43,7 @@ impl World<'_> {
             }
         };
         let delay = self.up_to(self.scenario.delays.transfer) + self.link_delay(self.directory[&from], site);
+        let delay = delay + self.time_to_send(self.directory[&from], site, job, &parcels);
         self.schedule_at(site, delay, Local::Transferred(Transfer { job, parcels, from, rank, token, waited: false }));
     }
 
@@ -55,9 +56,13 @@ impl World<'_> {
         {
             return Err(TransferError::Unreachable);
         }
+        self.blob_at(source, job, parcel).ok_or(TransferError::Unsound)
+    }
+
+    pub(super) fn blob_at(&mut self, source: SiteId, job: JobId, parcel: Parcel) -> Option<Blob> {
         let published = self.wing(source, job).and_then(|wing| wing.published.get(&parcel).cloned());
         let stored = || self.sites[source].disk.folders.get(&job)?.parcels.get(&parcel)?.clone();
-        published.or_else(stored).ok_or(TransferError::Unsound)
+        published.or_else(stored)
     }
 
     pub(super) fn transferred(&mut self, site: SiteId, transfer: Transfer) {
@@ -81,6 +86,7 @@ impl World<'_> {
             }
             (None, Ok(mut blobs)) => {
                 let ((parcel, blob), delay) = (blobs.remove(0), self.up_to(self.scenario.delays.disk));
+                let delay = delay + self.time_to_write(site, &blob);
                 self.schedule_at(site, delay, Local::Written { job, parcel, blob, token });
             }
             (None, Err(error)) if wing.storing.get(&transfer.parcels[0]) == Some(&token) => {

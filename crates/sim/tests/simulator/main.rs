@@ -5,6 +5,7 @@ mod cuts;
 mod found;
 mod full_disks;
 mod global;
+mod large_ranks;
 mod model;
 mod new_processes;
 mod old_disks;

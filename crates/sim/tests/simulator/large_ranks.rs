@@ -1,0 +1,42 @@
+//! Checkpoints that take long against the time between losses.
+
+use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When::At, run};
+
+const GB: u64 = 1_000_000_000;
+
+/// How many generations 24 machines with two ranks each commit in a job of six minutes.
+fn commits(image_bytes: u64, losses: u64) -> u64 {
+    const GAP: u64 = 70_000;
+    let rates = Rates { image_bytes, bytes_a_logged_byte: 1_000, link_bytes_a_second: 3 * GB, disk_bytes_a_second: GB };
+    let end = 4_000 + 12 * GAP;
+    let plain = Scenario { machines: 28, zones: 3, sync_determinants: true, ..Scenario::plain(3, 24, 48) };
+    let mut scenario = Scenario { rates: Some(rates), calm_at: end, deadline: 4 * end, ..plain };
+    let (job, mut rng) = (&mut scenario.jobs[0], fastrand::Rng::with_seed(3));
+    (job.checkpoint_every, job.program.pace, job.program.rounds) = (None, 1_000, 400);
+    for at in (0..losses).map(|loss| 4_000 + loss * GAP) {
+        let at = at + rng.u64(..GAP);
+        scenario = scenario.with(At(at), Destroy(Dispensable(rng.usize(..24)))).with(At(at + 2 * GAP), Join);
+    }
+    let outcome = run(&scenario, false);
+    let commits = outcome.marks.get("decree Commit").copied().unwrap_or(0);
+    assert!(commits > 0, "no generation was committed");
+    assert!(outcome.violation.is_none(), "{:?}", outcome.violation);
+    commits
+}
+
+#[test]
+fn small_ranks_are_committed_between_losses() {
+    assert!(commits(GB / 4, 12) >= 20);
+}
+
+#[test]
+fn large_ranks_are_committed_in_a_calm_pool() {
+    assert!(commits(10 * GB, 0) >= 3);
+}
+
+/// H802, among the known issues.
+#[test]
+#[should_panic = "no generation was committed"]
+fn large_ranks_are_committed_between_losses() {
+    commits(10 * GB, 12);
+}
