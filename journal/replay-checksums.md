@@ -32,6 +32,19 @@ that it has read, and at each segment's end back to the sender's checkpoint. Tha
 After a crash, logs that were read in place are read back from the disk; the thread that combined their blocks' CRC-32s is gone. A launcher that syncs makes one more synced write for each batch of stdout.
 A restart from an archive now stops a program that does not repeat what lies between the set's checkpoints, where it used to splice two executions.
 
+**Timed** against f0bf633c with `bench/pingpong.c`, in turns, on four cores of an overloaded host, and with other changes in between. One way, in microseconds:
+
+| | Before | After |
+| --- | --- | --- |
+| In a machine, 8 B | 1.9, 1.9, 9.4 | 0.8, 0.9, 0.9 |
+| In a machine, 1 MiB | 233, 234, 356 | 179, 207, 345 |
+| Between agents, 8 B | 7.3, 11.2, 12.4 | 8.4, 10.1, 16.0 |
+| Between agents, 1 MiB | 502, 533, 933 | 584, 700, and one run cut off after 12 s |
+| Between agents again, 8 B | 13.3, 13.3, 13.5 | 12.7, 13.5, 15.1 |
+| Between agents again, 1 MiB | 681, 892, 991 | 773, 873, 1031 |
+
+The path inside a machine has not changed. Between agents the noise would hide a loss of a third, so that must be timed again on a quiet host.
+
 **Tests.** `tests/bugs/process/replay-differs-unseen.py`, and `crates/sim/tests/simulator/unrepeatable.rs`. There one message, line or request differs in each process and leaves no other trace,
 under the random faults of four kinds of scenario, and the usual checkers judge every job that ends with 0.
 
