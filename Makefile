@@ -4,7 +4,7 @@ MPICC = mpicc.mpich
 # Fused multiply-adds would make the bits depend on the processor.
 CFLAGS = -std=c11 -O2 -g -ffp-contract=off -fno-math-errno -Wall -Wextra -Werror
 
-SHIPPED = -p holdfast-cli -p holdfast-mpiexec -p holdfast-restore -p holdfast-libmpi -p holdfast-abi
+SHIPPED = -p holdfast-cli -p holdfast-mpiexec -p holdfast-restore -p holdfast-libmpi -p holdfast-abi -p holdfast-retry
 
 PREFIX = /usr/local
 

@@ -72,6 +72,7 @@ impl Installation {
     pub fn policy(&self, grants: &Grants, secrets: &[PathBuf]) -> io::Result<Policy> {
         let named = std::env::var_os("HOLDFAST_TOKEN_FILE").filter(|path| !path.is_empty()).map(PathBuf::from);
         let mut policy = Policy::new(grants, &Vec::from_iter(secrets.iter().cloned().chain(named)))?;
+        policy.retry_library = Some(self.libraries.join("libholdfast_retry.so")).filter(|it| it.exists());
         for part in self.parts() {
             policy.allow(&part, Access::Read);
             policy.restrict(&part, Access::Read);

@@ -31,6 +31,7 @@ mod stand_in;
 mod startup;
 mod supervisor;
 mod system_calls;
+mod system_v;
 mod temporary_names;
 mod thread_locks;
 mod waits;

@@ -222,9 +222,10 @@ pub(crate) fn install() -> Result<(), String> {
     redirect(&[on_descriptors(), on_names(), on_processes()].concat())
 }
 
-/// For a script's process at the launcher.
+/// For a script's process at the launcher. `ftruncate` waits for its supervisor too, and so may have to be retried.
 pub(crate) fn install_for_names() {
-    redirect(&on_names()).ok();
+    let resizing = on_descriptors().into_iter().filter(|(names, _)| names[0] == c"ftruncate");
+    redirect(&Vec::from_iter(on_names().into_iter().chain(resizing))).ok();
 }
 
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
@@ -236,7 +237,7 @@ pub(crate) fn install_for_writes() {
         c"kill", c"tgkill", c"open", c"openat", c"creat", c"truncate", c"mkdir", c"mkdirat", c"mknodat", c"rmdir",
         c"unlink", c"unlinkat", c"rename", c"renameat", c"renameat2", c"link", c"linkat", c"symlink", c"symlinkat",
         c"chmod", c"stat", c"lstat", c"fstatat", c"__xstat", c"__lxstat", c"__fxstatat", c"statx", c"access",
-        c"faccessat", c"readlink", c"readlinkat",
+        c"faccessat", c"readlink", c"readlinkat", c"fchmodat",
     ];
     let all = on_descriptors().into_iter().chain(on_names()).chain(on_processes());
     redirect(&Vec::from_iter(all.filter(|(names, _)| wanted.contains(&names[0])))).ok();

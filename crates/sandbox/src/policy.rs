@@ -68,6 +68,8 @@ pub struct Policy {
     pub own_folders: OwnFolders,
     /// The System V objects that the job may use, unless it may use all.
     pub system_v: Option<SystemV>,
+    /// The library that has a supervised command retry the calls that signals interrupt.
+    pub retry_library: Option<PathBuf>,
 }
 
 /// `path` without links or dots, as far as it exists.
@@ -92,6 +94,7 @@ impl Policy {
             private_files: PrivateFiles::default(),
             own_folders: OwnFolders::default(),
             system_v: None,
+            retry_library: None,
         }
     }
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 # Bug L112.
 """With an archive, a command's `mkdir` must not fail with EINTR, which it never does on a local disk. One of its processes waits
-in a call for the launcher, which stands still, when another makes a call and gets a signal. With the argument "storm", signals never cease."""
+in a call for the launcher, which stands still, when another makes a call and gets a signal. With the argument "storm", signals never cease.
+The command drops the library that would retry the call."""
 import sys
 sys.dont_write_bytecode = True
 from unusual_calls import *
@@ -24,7 +25,7 @@ finally:
 
 
 def test(folder):
-    program, cwd = compile_cases(folder, f'-DAPPENDS="{Path(sys.executable).resolve()} -B note.py && echo fine"'), fresh(folder, "job")
+    program, cwd = compile_cases(folder, f'-DAPPENDS="env -u LD_PRELOAD {Path(sys.executable).resolve()} -B note.py && echo fine"'), fresh(folder, "job")
     (cwd / "hold").touch(), (cwd / "stay").touch()
     (cwd / "note.py").write_text("import os, signal, threading, time\nsignal.signal(signal.SIGALRM, lambda *_: 0)" + (STORM if "storm" in sys.argv else QUEUED))
     job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "300ms", "--archive", folder / "archive", "--archive-every", "600s", program, "command")

@@ -7,6 +7,7 @@ use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
@@ -65,6 +66,13 @@ pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Com
     shell
 }
 
+/// After any libraries of the user's.
+fn preload(command: &mut Command, library: &Path) {
+    let changed = command.get_envs().find(|(name, _)| *name == "LD_PRELOAD").map(|(_, value)| value.map(Into::into));
+    let users = changed.unwrap_or_else(|| std::env::var_os("LD_PRELOAD")).filter(|it| !it.is_empty());
+    command.env("LD_PRELOAD", Vec::from_iter(users.into_iter().chain([library.into()])).join(OsStr::new(":")));
+}
+
 impl Commands {
     pub fn new(policy: Policy, used_mounts: UsedMounts) -> Commands {
         let (groups, watch, filters, background) = Default::default();
@@ -102,7 +110,8 @@ impl Commands {
         let capture = capture.map(|it| it.on_thread(&output)).transpose()?;
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
-        let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell| {
+        let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell, is_supervised| {
+            self.policy.retry_library.iter().filter(|_| is_supervised).for_each(|it| preload(shell, it));
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
         });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
@@ -159,7 +168,7 @@ impl Commands {
         command: Command,
         terms: Option<Terms>,
     ) -> (io::Result<Child>, Option<Supervised>) {
-        self.spawn_by(rank, command, (terms, None), |command| self.groups.spawn(command))
+        self.spawn_by(rank, command, (terms, None), |command, _| self.groups.spawn(command))
     }
 
     fn spawn_by(
@@ -167,7 +176,7 @@ impl Commands {
         rank: u32,
         mut command: Command,
         (terms, orders): (Option<Terms>, Option<&Orders>),
-        spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
+        spawn: impl FnOnce(&mut Command, bool) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
         let making = Some(self.policy.clone());
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
@@ -202,7 +211,7 @@ impl Commands {
             command.current_dir("/");
         }
         let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
-        let child = spawn(&mut command);
+        let child = spawn(&mut command, supervisor.is_some());
         drop(command);
         supervisor.is_none().then(|| self.used_mounts.add_all());
         if is_only_watched {

@@ -1,0 +1,127 @@
+//! Keeps `EINTR` from a supervised command. Seccomp lets a signal interrupt any call that waits for the supervisor, and
+//! programs rightly do not expect that of `mkdir` or `rename`.
+//!
+//! This is not part of the MPI library, which would take the place of any other MPI that a command uses.
+
+#![cfg_attr(panic = "abort", no_std)]
+#![expect(unsafe_code, reason = "it stands in for libc's functions")]
+
+use core::ffi::{c_char, c_int, c_void};
+use core::mem::{MaybeUninit, transmute};
+use core::ptr::null_mut;
+use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
+
+#[link(name = "c")]
+unsafe extern "C" {}
+
+/// As they lie in registers. None of these functions takes more, or any but integers and pointers.
+type Arguments = [usize; 5];
+
+/// Defines each function as `$way`, which gets a call of libc's and the arguments.
+macro_rules! interpose {
+    ($way:expr => $($name:ident)*) => {$(
+        /// # Safety
+        /// As for libc's.
+        #[unsafe(no_mangle)]
+        unsafe extern "C" fn $name(a: usize, b: usize, c: usize, d: usize, e: usize) -> usize {
+            static REAL: AtomicPtr<c_void> = AtomicPtr::new(null_mut());
+            let (name, arguments) = (concat!(stringify!($name), "\0").as_ptr().cast(), [a, b, c, d, e]);
+            // SAFETY: the caller keeps the contract of the function that has this name.
+            $way(|| unsafe { call(&REAL, name, arguments) }, arguments)
+        }
+    )*};
+}
+
+interpose!(retry => mkdir mkdirat mknod mknodat __xmknod __xmknodat mkfifo mkfifoat symlink symlinkat link linkat);
+interpose!(retry => unlink unlinkat rmdir remove rename renameat renameat2 chmod lchmod fchmodat);
+interpose!(retry => truncate truncate64 ftruncate ftruncate64);
+interpose!(retry => shmget shmat shmctl msgget msgctl semget semctl);
+interpose!(retry_open => open open64 __open_2 __open64_2 creat creat64);
+interpose!(retry_open_at => openat openat64 __openat_2 __openat64_2);
+interpose!(retry_stream => fopen fopen64);
+interpose!(defer_signals => mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps mkostemps64);
+interpose!(defer_signals => mkdtemp tmpfile tmpfile64);
+interpose!(reopen => freopen freopen64);
+
+/// # Safety
+/// `name` must be a C string, and the arguments valid for that function.
+unsafe fn call(real: &AtomicPtr<c_void>, name: *const c_char, [a, b, c, d, e]: Arguments) -> usize {
+    type Function = unsafe extern "C" fn(usize, ...) -> usize;
+    // SAFETY: the caller says so, and a function ignores the registers that it takes nothing from.
+    unsafe {
+        if real.load(Relaxed).is_null() {
+            real.store(libc::dlsym(libc::RTLD_NEXT, name), Relaxed);
+        }
+        transmute::<*mut c_void, Option<Function>>(real.load(Relaxed)).unwrap_or_else(|| libc::abort())(a, b, c, d, e)
+    }
+}
+
+fn is_interrupted() -> bool {
+    // SAFETY: every thread has an `errno`.
+    unsafe { *libc::__errno_location() == libc::EINTR }
+}
+
+/// An open of one waits for its other end, and a program may limit that wait by an alarm. `errno` stays if it is one.
+fn is_pipe(folder: c_int, path: usize) -> bool {
+    let mut status = MaybeUninit::<libc::stat>::uninit();
+    // SAFETY: the kernel checks the path, and fills the structure if it succeeds.
+    unsafe {
+        libc::syscall(libc::SYS_newfstatat, folder, path, status.as_mut_ptr(), 0) == 0
+            && status.assume_init_ref().st_mode & libc::S_IFMT == libc::S_IFIFO
+    }
+}
+
+fn repeat(real: impl Fn() -> usize, is_due: impl Fn(usize) -> bool) -> usize {
+    loop {
+        let result = real();
+        if !is_due(result) {
+            return result;
+        }
+    }
+}
+
+fn retry(real: impl Fn() -> usize, _: Arguments) -> usize {
+    repeat(real, |result| result as c_int == -1 && is_interrupted())
+}
+
+fn retry_open(real: impl Fn() -> usize, [path, ..]: Arguments) -> usize {
+    retry_open_at(real, [libc::AT_FDCWD as usize, path, 0, 0, 0])
+}
+
+fn retry_open_at(real: impl Fn() -> usize, [folder, path, ..]: Arguments) -> usize {
+    repeat(real, |result| result as c_int == -1 && is_interrupted() && !is_pipe(folder as c_int, path))
+}
+
+fn retry_stream(real: impl Fn() -> usize, [path, ..]: Arguments) -> usize {
+    repeat(real, |stream| stream == 0 && is_interrupted() && !is_pipe(libc::AT_FDCWD, path))
+}
+
+fn reopen(real: impl Fn() -> usize, arguments: Arguments) -> usize {
+    if is_pipe(libc::AT_FDCWD, arguments[0]) { real() } else { defer_signals(real, arguments) }
+}
+
+/// For a function that cannot be called again, since a failure has spoilt its template or closed its stream.
+fn defer_signals(real: impl Fn() -> usize, _: Arguments) -> usize {
+    let (mut all, mut before) = (MaybeUninit::uninit(), MaybeUninit::uninit());
+    // SAFETY: each set is filled before it is read.
+    unsafe {
+        libc::sigfillset(all.as_mut_ptr());
+        libc::sigprocmask(libc::SIG_BLOCK, all.as_ptr(), before.as_mut_ptr());
+        let result = real();
+        libc::sigprocmask(libc::SIG_SETMASK, before.as_ptr(), null_mut());
+        result
+    }
+}
+
+/// AddressSanitizer would refuse to run behind a preloaded library.
+#[unsafe(no_mangle)]
+extern "C" fn __asan_default_options() -> *const c_char {
+    c"verify_asan_link_order=0".as_ptr()
+}
+
+#[cfg(panic = "abort")]
+#[panic_handler]
+fn panic(_: &core::panic::PanicInfo) -> ! {
+    // SAFETY: it has no preconditions.
+    unsafe { libc::abort() }
+}
