@@ -87,7 +87,9 @@ which takes a round of new protocol. The price is that a mapping that ends witho
 
 **Two limits.** Ranks on different nodes share a file by a network file system. NFS promises only that an `open` sees what was written before a `close`. A mapped page that is resident is read without any call, so nothing asks
 the server, and the server does not tell the client. A thread that only watches the memory is therefore stale under any MPI there, for as long as it likes. So is a rank that hears of an outside writer by a message, and does not open or lock the file again.
-Nor could any replay do better: the load that first sees an outside store is a race that no call records. This is an argument; no NFS was at hand for a run.
+Nor could any replay do better: the load that first sees an outside store is a race that no call records.
+No NFS was at hand, so two `bindfs` mounts of one folder, each with its own page cache, stood for two nodes. Under stock MPICH one rank mapped a file, and the other's command wrote and synced it.
+After a barrier and 3 s the first still saw the old byte. When it had mapped the folder's own file instead, it saw the new one.
 
 ## M53: a child's writes that its rank still holds
 
@@ -108,4 +110,8 @@ The cost, only while a child has a job file to write, is a determinant and a rou
 The tests are `rank-misses-others-childs-write.py` and `offered-writes-go-wrong.py` in `tests/bugs/process`.
 
 **Open.** Only the thread that uses MPI offers, and only for its own children, since a replay would not repeat the order of its messages and other threads' starts. And a child may tell another rank by a file of its own, of which its rank knows nothing.
-Both need a way from the launcher to the monitor that is outside the rank's replayed stream.
+Both need a way from the launcher to the monitor that is outside the rank's replayed stream. `rank-misses-unoffered-writes.py` shows both, and is expected to fail.
+They are no limit: NFS too holds a running writer's bytes back, but only until any process closes the file, as `solve` does in `solve; touch done`.
+Nor can the launcher stop the job when bytes come after another has read the file. It does not know when the child wrote them, so that would stop every job that follows a growing log.
+
+**Attacked** by killing the launcher while bytes were on offer, twice with their rank too. After `attach`, the other rank or its command found them, and the file had them once, in four runs of four.

@@ -55,3 +55,11 @@ They carry out each `get` themselves, first with `IPC_EXCL`, which tells whether
 The ids are kept in the agent's and the launcher's memory. Locks on `/dev/shm` would have joined those two, but a job can take such locks itself; and only segments name their maker.
 
 **Cost.** Without the option each such call waits for the supervisor, and fails once the agent or launcher is gone. `shm_cpid` is the supervisor's.
+
+## Attacked
+
+Ten Python programs that use temporary names or System V objects ran under MPICH, f0bf633c and this rule. None gave a wrong answer. An election by `mkdir` after `MPI_Comm_split_type` has one winner, as under MPICH on two nodes that share the folder.
+Four that used to work now stop, and name their option: a cache that each rank renames into place, a stamp that each one's command touches, a common SQLite file, and a command that removes its rank's segment.
+A rank's `semctl` under a timer failed with `EINTR`, which is [mended](l112-command-calls-interrupted.md).
+
+MPICH's results for `probed`, `appended` and `elected` on one and four nodes were found again (M47). And of two jobs under MPICH, the first found the byte that the second's child had appended to its temporary file (M32).

@@ -19,3 +19,6 @@ The tests are `priority-lost-in-restore.py` and `settings-lost-in-move.py` in `t
 
 **Attacked.** After two restores a subreaper collected its orphan, and used `popen` and `system`, as under stock MPICH, and its checkpoints went on. No other rank became one.
 A rank that moved to a machine with a hard limit of 4 KiB on locked memory was restored.
+
+**Open.** A replay from the start has no image, and these calls are not recorded. On a machine with a lower hard limit, a `setrlimit` that had succeeded fails, and the rank ends with 1 (`settings-lost-in-replay-from-start.sh`, expected to fail).
+A program that goes on with other values meets the replay check, like any that is not deterministic.

@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # Bug M761.
-"""A rank that moves to a machine with a higher nice value and a lower hard limit must be told its own, and may go on from those."""
+"""A rank that moves to a machine with a higher nice value and a lower hard limit must be told its own, and may go on from those.
+With the argument "lost", it replays there from its start."""
 import sys
 
 sys.dont_write_bytecode = True
@@ -26,11 +27,15 @@ mpi.MPI_Finalize()
 def test(folder):
     pool = Pool(folder, 3, 1, setup=lambda index: "ulimit -l 4 && renice -n 19 $$" if index == 3 else "true")
     (hold := fresh(folder, "run") / "hold").touch()
-    job = Job(hold.parent, "-n", 3, sys.executable, "-c", PROGRAM, pool=pool)
+    job = Job(hold.parent, "-n", 3, *["--checkpoint-every", "600s"] * ("lost" in sys.argv), sys.executable, "-c", PROGRAM, pool=pool)
     job.until("it holds", (job.cwd / "holding0").exists)
     pool.add()
     wait_for("the strict machine", lambda: len(pool.status().get("machines", [])) == 4)
-    pool.move(job, 0)
+    if "lost" in sys.argv:
+        pool.crash(job.where(0)["machine"])
+        job.until_event("restored", rank=0, machine="m3", checkpoint=0)
+    else:
+        pool.move(job, 0)
     machine = job.where(0)["machine"]
     hold.unlink()
     found = job.wait(), machine, job.stdout

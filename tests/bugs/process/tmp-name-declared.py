@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug M47.
-"""With `--tmp`, nothing is guessed from a name or from how it is made: ranks share all temporary files, or none."""
+"""With `--tmp`, nothing is guessed from a name or from how it is made: ranks share all temporary files, or none. Without it a common log stops."""
 from harness import Job, build, fresh, main
 from temporary_files import compare, outcome
 
@@ -13,7 +13,10 @@ def test(folder):
     for meaning, way in RIGHT:
         words = [fresh(folder, f"{meaning}-{way}-tmp")] + ["scratch.0"] * (way != "folder")
         found[meaning, way] = outcome(Job(fresh(folder, f"{meaning}-{way}"), "--tmp", meaning, "-n", 3, program, way, *words))
-    return compare(found, RIGHT)
+    undeclared = dict.fromkeys(("log", "turns"), "stopped")
+    for way in undeclared:
+        found[way] = outcome(Job(fresh(folder, way), "-n", 3, program, way, fresh(folder, f"{way}-tmp")))
+    return compare(found, RIGHT | undeclared)
 
 
 main(test)
