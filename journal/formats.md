@@ -49,3 +49,9 @@ name in the source. Neither sees a field that keeps its type and changes its mea
 An archive does not carry its release, which has 160 MB with its line tables. Agents of two formats never meet, so there is no
 rolling upgrade, and an old archive needs old agents or a local pool. The wait for the new era is tested on real processes, and
 not in the simulator.
+
+## Attacked
+
+Six real agents of f0bf633c were killed right after a `cancel`, and this release was started on their folders, last name first. The pool kept both jobs on record, ran a new one with the right bytes,
+and outlived a blackout. The cancelled job's archive was refused on that pool with advice, and `--release` finished it on a local one with the right bytes. Nothing was found.
+No seat has a log of this format before the new era, so a `rebuild` amid an upgrade [needs every machine's answer or name](no-old-disk-votes.md#attacked).

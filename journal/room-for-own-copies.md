@@ -38,3 +38,10 @@ Half as much disk again for checkpoints, where a job used to run with a warning.
 A rank that has just arrived has no own copy until it is fetched, and no last checkpoint covers a cut of its machine with the loss of both holders in that time.
 
 **Tests.** The simulator's `room`; `tests/bugs/run.py S11 S16`; and `ranks_wait_for_room_for_their_own_copies` on real disks. One drawn seed in seven shrinks some disks or all.
+
+## Attacked
+
+In the simulator one disk shrank or filled for good, and 0 to 2.5 s later, while limits are gathered and ranks move, came a second fault: the machine destroyed or back with an old disk, both holders destroyed,
+one destroyed amid a power cut, paused or drained. All 360 jobs ended right.
+
+Two scripts in `power_cuts` had become weaker, since their jobs now pause before the first checkpoint. `room` has the cut and the loss of both holders again, after checkpoints were saved.

@@ -78,4 +78,5 @@ And going by the counter's own disk for what was relied on: one that was old by 
 
 **Cost.** A machine's description in each survey, and up to 32 in each frame that lists copies. A machine that dialled another before it joined goes on dialling it if that one never joins. If far more than 32 machines all restart without a majority, those with the same rank may not meet, and then make needless hints, within the usual room.
 
-**The limit.** No system can give a copy to a new machine N if every address that N was started with is dead, and nothing else can be writ
+**The limit.** No system can give a copy to a new machine N if every address that N was started with is dead, and nothing else can be written and read by both sides.
+The machines with copies then hear exactly what they would if N did not exist, and N what it would if they did not. That assumes a network without broadcast, whose addresses may not be scanned, as in most clouds.

@@ -77,3 +77,34 @@ fn both_holders_return_empty_and_the_pool_loses_power_just_after_the_rescue() {
         assert!(campaign.marks.contains_key("decree OwnCopies"));
     }
 }
+
+/// Unlike those of `power_cuts`, this job has saved checkpoints by the time that its disks shrink.
+#[test]
+fn a_machine_without_the_room_is_cut_off_while_both_holders_are_destroyed() {
+    let campaign = all_complete(|timing| {
+        let cut = Isolate { targets: vec![HostOf(11)], outwards: true, inwards: true, lasting: 6_000 };
+        Scenario { sync_determinants: timing % 4 < 2, slots: 1 + timing as u32 % 2, ..plain(timing, 14, 12) }
+            .with(At(4_000), shrink_all(14, 30_000))
+            .with(At(5_000 + 37 * timing), Burst(vec![cut, Destroy(HolderOf(11, 0)), Destroy(HolderOf(11, 1))]))
+    });
+    assert!(campaign.marks.contains_key("decree OwnCopies"));
+}
+
+#[test]
+fn machines_fail_while_the_pool_gathers_limits_and_moves_ranks() {
+    let faults = [
+        Destroy(HostOf(0)),
+        Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]),
+        Burst(vec![Destroy(HolderOf(0, 0)), PowerCut(1_000)]),
+        Restart(HostOf(0), DiskFate::Old, 2_000),
+        Pause(HolderOf(0, 0), 9_000),
+        Drain(HolderOf(0, 1)),
+    ];
+    for fault in faults {
+        all_complete(|timing| {
+            plain(timing, 7, 7)
+                .with(At(4_000), [ShrinkDisk, FillDisk][timing as usize % 2](HostOf(0), 1_000_000))
+                .with(At(4_000 + 43 * timing), fault.clone())
+        });
+    }
+}
