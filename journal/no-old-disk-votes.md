@@ -61,3 +61,22 @@ A running pool pays nothing. Without a majority each seat asks the others twice 
 
 The simulator's `check_election` objects if a log is elected while a known seat has a longer one, on or off. Such runs used to end unjudged, as "the witness comes late".
 On real processes: `tests/bugs/run.py R10 S5 R6 L114`, and `after_a_blackout_the_seats_name_…`.
+
+## Attacked
+
+**Two rebuildings forked the pool, although every declaration was true.** The founder of a new era need not have been a seat, so a second `rebuild` behind a cut did not miss it.
+With five seats destroyed and two other machines cut apart, each began its own era 2 (`second-rebuild-forks.py`).
+A rebuilding retires every living seat before it founds, so a seat that still has its log shows that none has got that far. Without such a seat, `rebuild` now needs every machine's answer or name,
+and it founds on a machine that has never joined only if that one knows more. Asking for every machine always was rejected: users would learn to declare machines that are merely off.
+
+That leaves a third limit. If all the old machines that followed the first rebuilding are destroyed, and newcomers carry it on behind a cut, the rest hear exactly what they would if it had died with those machines.
+
+**S840 is open:** the dead link that is named under the costs (`dead-link-after-blackout.py`). Before this rule such a pool resumed. Seats would have to pass on the answers that they have heard, with their ages.
+
+The argument above holds. `docs/promises.md` said that the wait begins once *most* seats have restarted, but one is enough if two of five have just been destroyed. It also lacked the return to an earlier roster.
+The launcher now repeats whom the seats await.
+
+These held on real processes, with the right bytes: eight seats of a pool of three destroyed and refilled in turn, with a blackout just after every second, which needed nobody;
+and a blackout as the founder began its era, after which `rebuild` refused without that machine and went on with it.
+
+By reading, and not run: if etcd still counts a voter that the roster has dropped, the seats that are let start may be too few for it. The pool then stays paused until `rebuild`, which begins an era after 30 s.

@@ -5,7 +5,7 @@ use holdfast_coordinators::{Backend, Event, Ledger, Seat, Wal};
 use holdfast_format::{from_stored, to_stored};
 use holdfast_net::AskError;
 use holdfast_protocol::pool::{Decree, MachineSpec};
-use holdfast_protocol::resumption::declaration;
+use holdfast_protocol::resumption::{AWAITING, declaration};
 use holdfast_protocol::seating::{self, Finding, Seating};
 use holdfast_protocol::{Annals, Era, Lineage, Machine, MachineId, Millis, View};
 use holdfast_wire::{Response, Scout, Survey, random_id};
@@ -238,9 +238,8 @@ impl Coordination {
         }
         let names = Vec::from_iter(awaited.iter().map(|id| members.name(*id))).join(", ");
         let command = declaration(members, &awaited);
-        let awaiting = format!(
-            "the coordinators await {names}; start or reconnect those, or if they are gone for good, run `{command}`"
-        );
+        let awaiting =
+            format!("{AWAITING} {names}; start or reconnect those, or if they are gone for good, run `{command}`");
         if awaiting != self.awaiting {
             tracing::warn!("{awaiting}");
             self.awaiting = awaiting;

@@ -5,6 +5,8 @@ use std::sync::mpsc::Sender;
 
 use holdfast_protocol::event::{self as protocol, RankEvent};
 use holdfast_protocol::pool::Members;
+use holdfast_protocol::resumption::AWAITING;
+use holdfast_protocol::survey::Survey;
 use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View, name_ranks};
 
 use crate::accounting::Accounting;
@@ -16,11 +18,19 @@ pub(crate) struct Chronicle {
     view: Option<View>,
     live: BTreeSet<MachineId>,
     accounting: Accounting,
+    /// What seats have said since the last decree.
+    awaiting: BTreeSet<String>,
 }
 
 impl Chronicle {
     pub fn new(records: Sender<Record>) -> Chronicle {
-        Chronicle { records, view: None, live: BTreeSet::new(), accounting: Accounting::new(unix_time()) }
+        Chronicle {
+            records,
+            view: None,
+            live: BTreeSet::new(),
+            accounting: Accounting::new(unix_time()),
+            awaiting: BTreeSet::new(),
+        }
     }
 
     pub fn note(&self, event: Event) {
@@ -34,6 +44,14 @@ impl Chronicle {
 
     pub fn warn(&self, message: String) {
         self.note(Event::Warning { message });
+    }
+
+    /// Passes on whom the seats await, since that may need the user.
+    pub fn handle_survey(&mut self, survey: &Survey) {
+        let awaiting = survey.complaint.as_deref().and_then(|it| it.get(it.find(AWAITING)?..));
+        if let Some(news) = awaiting.filter(|it| self.awaiting.insert(it.to_string())) {
+            self.warn(news.into());
+        }
     }
 
     /// Notes all that has happened since the last call.
@@ -51,6 +69,7 @@ impl Chronicle {
         }
         let pool = launcher.pool();
         if launcher.job().is_some() && self.view.replace(pool.view) != Some(pool.view) {
+            self.awaiting.clear();
             self.follow_members(&pool.members);
         }
     }

@@ -18,6 +18,9 @@ const TURN: Millis = 2_000;
 /// A seat that has not answered again for this long may have gone on, or gone.
 const ANSWER_LASTS: Millis = 10_000;
 
+/// Begins the last part of an agent's complaint, if that names the seats that it has not heard.
+pub const AWAITING: &str = "the coordinators await";
+
 /// The last entry of a seat's Raft log. Raft elects nobody whose log ends before that of one of its voters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LogEnd {
@@ -57,7 +60,25 @@ impl Respondent {
 /// The machines that may have entries which these respondents lack, or may be entering more.
 pub fn silent<'a>(members: &Members, heard: impl Iterator<Item = &'a Respondent> + Clone) -> Vec<MachineId> {
     let any_has = |state| heard.clone().any(|it| it.seat == state);
-    let mut machines: Vec<_> = match any_has(SeatState::Site) && !any_has(SeatState::Behind) {
+    unheard(members, any_has(SeatState::Site) && !any_has(SeatState::Behind), heard)
+}
+
+/// Those, and the machines on which an earlier rebuilding may have begun an era that these respondents have not heard of.
+///
+/// It would have retired every seat first. So one that still has its log rules that out. Otherwise any machine may be the founder.
+pub fn silent_for_rebuilding<'a>(
+    members: &Members,
+    heard: impl Iterator<Item = &'a Respondent> + Clone,
+) -> Vec<MachineId> {
+    let is_seat = |it: &Respondent| members.judges().any(|id| members.live[&id].spec.disk == it.disk);
+    match heard.clone().any(|it| it.seat != SeatState::Empty && is_seat(it)) {
+        true => silent(members, heard),
+        false => unheard(members, true, heard),
+    }
+}
+
+fn unheard<'a>(members: &Members, of_all: bool, heard: impl Iterator<Item = &'a Respondent> + Clone) -> Vec<MachineId> {
+    let mut machines: Vec<_> = match of_all {
         true => members.live.keys().copied().collect(),
         false => members.judges().collect(),
     };

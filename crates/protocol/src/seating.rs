@@ -177,6 +177,7 @@ impl Seating {
 
     fn respondent(&self, machine: &Machine) -> Respondent {
         let seat = match self.log_end {
+            _ if self.is_retired => SeatState::Empty,
             _ if self.is_behind => SeatState::Behind,
             _ if self.store == Store::Site => SeatState::Site,
             Some(end) => SeatState::Log { end, runs: !self.has_old_seat || self.resumed.is_some() },

@@ -335,6 +335,10 @@ fn with_most_seats_gone_for_good_one_command_lets_the_job_go_on() {
     let doomed = expendable_majority(&mut trial);
     trial.pool.destroy(&names(&doomed));
     until_paused(&mut trial);
+    wait::until("the launcher to say whom the coordinators await", || {
+        let names_all = |line: &str| line.contains("--destroyed") && doomed.iter().all(|name| line.contains(name));
+        trial.job.stderr().lines().any(names_all)
+    });
     let outcome = trial.pool.holdfast("rebuild", &format!("--destroyed {}", doomed.join(","))).finish().succeeded();
     assert!(outcome.stderr.contains("era 2"), "{}", outcome.stderr);
     trial.job.until_recovered_from(&names(&doomed));

@@ -3,7 +3,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_protocol::MachineId;
 use holdfast_protocol::pool::Members;
-use holdfast_protocol::resumption::{Respondent, could_resume, declaration, silent};
+use holdfast_protocol::resumption::{Respondent, could_resume, declaration, silent_for_rebuilding};
 use holdfast_protocol::survey::{Answer, choose_rebuilder};
 use holdfast_wire::{Request, request, survey};
 
@@ -19,11 +19,11 @@ const REBUILDING_TIME: Duration = Duration::from_secs(120);
 
 /// Go on without coordinators that are gone for good
 ///
-/// Every coordinator must answer, or be named as destroyed. If too few are left with their data, new ones go on from
-/// the most that any agent knows, in a new era of the pool. Paused jobs resume.
+/// Every coordinator must answer, or be named as destroyed; and every machine, if no coordinator has its data.
+/// If too few have it, new ones go on from the most that any agent knows, in a new era of the pool. Paused jobs resume.
 #[derive(clap::Args)]
 pub struct Rebuild {
-    /// The coordinators that will never return. If they are only cut off, the work that they have done since is lost
+    /// The machines that will never return. If they are only cut off, the work that they have done since is lost
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     destroyed: Vec<String>,
     #[command(flatten)]
@@ -35,7 +35,7 @@ impl Rebuild {
         let contact = self.pool.contact()?;
         let (known, mut answers) = survey_everyone(contact.clone())?;
         let members = &known.pool.members;
-        let destroyed = silent(members, respondents(&answers));
+        let destroyed = silent_for_rebuilding(members, respondents(&answers));
         self.ensure_declared(members, &destroyed, &contact)?;
 
         answers.retain(|answer| is_of(&known, answer));
@@ -49,7 +49,7 @@ impl Rebuild {
             }
         }
         tell_all(&present, &Request::Retire)?;
-        begin_era(&present)
+        begin_era(&present, members)
     }
 
     fn ensure_declared(&self, members: &Members, silent: &[MachineId], contact: &Contact) -> Result<()> {
@@ -132,8 +132,13 @@ fn resumes(present: &Contact, members: &Members) -> Result<bool> {
     }
 }
 
-fn begin_era(present: &Contact) -> Result<()> {
-    let answers = survey_again(present)?;
+fn begin_era(present: &Contact, members: &Members) -> Result<()> {
+    let mut answers = survey_again(present)?;
+    // Another rebuilding would not miss a founder that has never joined.
+    let is_member = |(_, it): &Answer| members.live.values().any(|member| member.spec.disk == it.respondent.disk);
+    let knowledge = |(_, it): &Answer| (it.in_touch, it.lineage.era().number, it.lineage.length());
+    let of_members = answers.iter().filter(|it| is_member(it)).map(knowledge).max();
+    answers.retain(|it| is_member(it) || Some(knowledge(it)) > of_members);
     let (founder, _) = best_of(&answers)?;
     request(founder, &present.secret, &Request::Rebuild, TIMEOUT)
         .with_context(|| format!("the agent at {founder} rebuilt nothing"))?;

@@ -417,6 +417,7 @@ impl Session {
                     self.give_up(reason);
                 }
                 Mail::Survey(survey) => {
+                    self.chronicle.handle_survey(&survey);
                     let is_too_far_behind = survey.from > self.launcher.pool().view && survey.pool.is_some();
                     let kinship = self.launcher.handle_survey(&survey.lineage, survey.from, survey.decrees);
                     self.outdated |= is_too_far_behind && kinship == Kinship::Agrees;
