@@ -165,26 +165,31 @@ impl Runtime {
 ///
 /// Where threads use MPI, the call that this gives is the caller's turn. That is taken before the files, since a thread in
 /// an MPI call may want those. `is_child_awaited` says whether a child runs after whose end another thread may make the next call.
-pub fn in_file_order<T>(is_child_awaited: fn() -> bool, mut enter: impl FnMut() -> (T, FileCall)) -> (T, Option<Call>) {
+/// `enter` gives nothing once another thread has given the rank's place up.
+pub fn in_file_order<T>(
+    is_child_awaited: fn() -> bool,
+    mut enter: impl FnMut() -> Option<(T, FileCall)>,
+) -> Option<(T, Option<Call>)> {
     let is_recorded = recording();
     if is_recorded && among_threads() {
         // Without the library's lock, which the thread that must go first may need on its way.
         until(is_child_awaited, |insist| {
-            let ((_files, call), mut runtime) = (enter(), visit());
+            let Some((_files, call)) = enter() else { return Ok(()) };
+            let mut runtime = visit();
             let is_next = runtime.next_file_call().is_none_or(|(action, _)| runtime.file_order.is_same(action, call));
             (insist || is_next).then_some(()).ok_or(call)
         });
     }
     let turn = is_recorded.then(Call::ordered);
     let files = until(is_child_awaited, |insist| {
-        let (files, call) = enter();
-        visit().admit(call, if is_recorded { 0 } else { call.file | 1 }, insist).then_some(files).ok_or(call)
+        let Some((files, call)) = enter() else { return Ok(None) };
+        visit().admit(call, if is_recorded { 0 } else { call.file | 1 }, insist).then_some(Some(files)).ok_or(call)
     });
     CHANGES.fetch_add(1, SeqCst);
     if WAITING.load(SeqCst) > 0 {
         let _ = futex::wake(&CHANGES, futex::Flags::PRIVATE, i32::MAX as u32);
     }
-    (files, turn)
+    Some((files?, turn))
 }
 
 /// `attempt` is told to insist once the awaited call can no longer come. The replay check then says whether that matters.
@@ -201,9 +206,11 @@ fn until<T>(is_child_awaited: fn() -> bool, mut attempt: impl FnMut(bool) -> Res
         let _ = futex::wait(&CHANGES, futex::Flags::PRIVATE, seen, Some(&PAUSE));
         WAITING.fetch_sub(1, SeqCst);
         (looks, found_stuck) = if CHANGES.load(SeqCst) == seen { (looks + 1, found_stuck) } else { (1, 0) };
-        if looks % LOOKS == 0 {
-            found_stuck += u32::from(deadlock::all_others_wait(&[&CHANGES]));
-            let (has_child, mut runtime) = (is_child_awaited(), visit());
+        if looks % LOOKS == 0
+            && let (is_stuck, has_child) = (deadlock::all_others_wait(&[&CHANGES]), is_child_awaited())
+            && let Some(mut runtime) = crate::runtime::visit_while(crate::under_agent)
+        {
+            found_stuck += u32::from(is_stuck);
             let is_like = runtime.next_file_call().is_some_and(|(action, _)| call.is_like(action));
             let is_worth_waiting = has_child && runtime.file_order.has_later_place(call);
             let is_late = found_stuck > 0 || looks >= LOOKS_FOR_A_HINT && !is_worth_waiting;

@@ -9,6 +9,8 @@ from wrapping import OUTPUT, run_all, wrapper
 
 FAULT = None if "calm" in sys.argv else "replay"
 LOGGED = {"stdout": "", "log": OUTPUT}
+# Taking the place must not cost a gigabyte.
+LEAN = "import os, resource, sys; assert resource.getrusage(0).ru_maxrss < 1 << 20; os.execv(sys.argv[1], sys.argv[1:])"
 WAYS = {
     "call": ("sys.exit(sp.call(P, close_fds=False))", {}),
     "closed": ("sys.exit(sp.call(P))", {}),
@@ -20,6 +22,9 @@ WAYS = {
     "signal": (("signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())\n"
                "child = sp.Popen(P); signal.sigwait([signal.SIGCHLD]); child.wait()"), {}),
     "thread": ("(thread := threading.Thread(target=sp.Popen(P).wait)).start(); thread.join()", {}),
+    "busy": (("def look():\n    while True: os.listdir('.'); time.sleep(0.001)\n"
+              "threading.Thread(target=look, daemon=True).start(); sp.call(P)"), {}),
+    "lean": (f"os.execv(sys.executable, [sys.executable, '-c', {LEAN!r}, P])", {}),
     "capture": ("print(sp.run(P, input='in', capture_output=True, text=True).stdout, end='')", {"stdout": "in" + OUTPUT}),
     "copy": ("with open('log', 'w') as log: log.writelines(sp.Popen(P, stdout=sp.PIPE, text=True).stdout)", LOGGED),
     "redirect": ("with open('log', 'wb', 0) as log: log.write(b'<'); sp.run(P, stdout=log, stderr=sp.STDOUT); log.write(b'>')",

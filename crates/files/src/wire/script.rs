@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use std::io::Read;
 
 use super::FileId;
 
@@ -126,10 +127,13 @@ pub struct Inherited {
 }
 
 /// Reads one frame from a socket.
-pub fn receive<T: serde::de::DeserializeOwned>(mut socket: impl std::io::Read) -> std::io::Result<T> {
+pub fn receive<T: serde::de::DeserializeOwned>(mut socket: impl Read) -> std::io::Result<T> {
     let mut header = [0; super::HEADER];
     socket.read_exact(&mut header)?;
-    let mut body = vec![0; u32::from_le_bytes(header) as usize];
-    socket.read_exact(&mut body)?;
+    // What is no frame may claim gigabytes, so the body grows only as it comes.
+    let (length, mut body) = (u32::from_le_bytes(header), Vec::new());
+    if socket.take(length.into()).read_to_end(&mut body)? < length as usize {
+        return Err(std::io::ErrorKind::UnexpectedEof.into());
+    }
     postcard::from_bytes(&body).map_err(|_| std::io::ErrorKind::InvalidData.into())
 }

@@ -311,6 +311,8 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         Some((Call::Sync, mut files)) => return files.client.request(&Request::Sync).map(|_| 0),
         Some((Call::Mask(mask), mut files)) => return files.set_mask(mask),
         Some((Call::Fails(error), _)) => return Err(error),
+        // SAFETY: the caller says so. Another thread has handed the rank over while this one waited for the files.
+        None if joining::has_resigned() => return unsafe { joining::dispatch(number, arguments) },
         None => Verdict::Kernel,
     };
     if let Verdict::Done(result) = verdict {

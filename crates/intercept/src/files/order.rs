@@ -72,9 +72,9 @@ fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
         let turn;
         (entered, turn) = in_file_order(super::children::is_task_running, || {
             let entered = lock().expect("this thread has let go");
-            let call = describe(&entered);
-            (entered, call)
-        });
+            let call = describe(entered.files.as_ref()?);
+            Some((entered, call))
+        })?;
         entered.turn = turn;
     }
     entered.is_in_order = true;
