@@ -12,6 +12,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use super::processes::{self, Written};
@@ -41,6 +42,8 @@ pub(super) struct State {
 }
 
 static STATE: OnceLock<State> = OnceLock::new();
+/// A replay has looked at one of the job's files, which the first run may have changed since it did so.
+static HAS_LOOKED: AtomicBool = AtomicBool::new(false);
 
 /// Also true in the wrapper's forked children.
 #[inline]
@@ -178,19 +181,32 @@ fn exit() {
 /// # Safety
 /// The arguments must be valid for it.
 unsafe fn is_unrepeatable(number: c_long, arguments: Arguments) -> bool {
-    let appends = |file| {
-        rustix::fs::fcntl_getfl(file).is_ok_and(|it| it.contains(OFlags::APPEND))
-            && rustix::fs::fstat(file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file() && it.st_nlink > 0)
-    };
+    let file = arguments[0] as c_int;
+    let appends = |file| rustix::fs::fcntl_getfl(file).is_ok_and(|it| it.contains(OFlags::APPEND));
+    let is_named =
+        |file| rustix::fs::fstat(file).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_file() && it.st_nlink > 0);
     // SAFETY: the caller says so.
     match unsafe { decode(number, arguments) } {
         Some(Call::OnName(name, _)) if is_bytecode(name.text) => false,
         Some(Call::OnName(name, _)) if name.text.starts_with(b"/") && !installed::is_jobs(name.text) => false,
-        Some(Call::OnName(_, NameOperation::Open { flags, .. })) => {
-            flags & (libc::O_RDWR | libc::O_TRUNC) == libc::O_RDWR
+        Some(Call::OnName(name, operation)) if !operation.changes_something() => {
+            // Without a name it is `fstat`.
+            HAS_LOOKED.fetch_or(!name.text.is_empty(), Relaxed);
+            false
         }
-        Some(Call::OnName(_, operation)) => operation.changes_something(),
-        _ if matches!(number, libc::SYS_write | libc::SYS_writev) => borrowed(arguments[0] as c_int).is_ok_and(appends),
+        Some(Call::OnName(_, NameOperation::Open { flags, .. })) => {
+            HAS_LOOKED.load(Relaxed)
+                || flags & libc::O_EXCL != 0
+                || flags & (libc::O_RDWR | libc::O_TRUNC) == libc::O_RDWR
+        }
+        Some(Call::OnName(..)) => true,
+        _ if matches!(number, libc::SYS_read | libc::SYS_readv | libc::SYS_pread64) => {
+            HAS_LOOKED.fetch_or(borrowed(file).is_ok_and(is_named), Relaxed);
+            false
+        }
+        _ if matches!(number, libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64) => {
+            borrowed(file).is_ok_and(|file| is_named(file) && (HAS_LOOKED.load(Relaxed) || appends(file)))
+        }
         _ => number == libc::SYS_execve,
     }
 }
@@ -204,7 +220,9 @@ pub(crate) unsafe fn dispatch(number: c_long, mut arguments: Arguments) -> Resul
     let state = STATE.get().expect("it has resigned");
     // SAFETY: the caller says so.
     unsafe {
-        if wrapper::is_repeated() && is_unrepeatable(number, arguments) && !processes::has_ended(state.program) {
+        // A replay of the program may end before the wrapper has caught up. Only having collected it shows that it has.
+        let is_collected = || processes::state_of(&state.program.to_string()).is_none();
+        if wrapper::is_repeated() && is_unrepeatable(number, arguments) && !is_collected() {
             stop_if_resigned(&format!(
                 "{} runs again for a replay, and may change a file twice. {ADVICE}",
                 state.subject
