@@ -247,11 +247,15 @@ pub(crate) fn search_path() -> Vec<Vec<u8>> {
 
 /// The folder that this library was loaded from, as the loader was told it.
 pub(crate) fn own_folder() -> Vec<u8> {
+    let path = own_path();
+    path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)].to_vec()
+}
+
+pub(crate) fn own_path() -> &'static [u8] {
     // SAFETY: the address is in this library, so the loader fills in its name, which lasts.
-    let path = unsafe {
+    unsafe {
         let mut found: libc::Dl_info = std::mem::zeroed();
         libc::dladdr(own_folder as *const c_void, &raw mut found);
         CStr::from_ptr(found.dli_fname).to_bytes()
-    };
-    path[..path.iter().rposition(|&byte| byte == b'/').unwrap_or(0)].to_vec()
+    }
 }

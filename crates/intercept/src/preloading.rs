@@ -21,9 +21,16 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
         }
         return;
     }
-    let preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default().into_vec();
+    let mut preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default().into_vec();
+    // `LD_PRELOAD=tool` drops this library from the list. In Fortran or Python it is then loaded after libc, and hides nothing.
+    let is_behind_libc = !preloaded.is_empty()
+        && loaded::later_libraries(|path, _| path.ends_with(b"/libc.so.6")).is_empty()
+        && is_needed_by_preloaded(&preloaded);
+    if is_behind_libc {
+        preloaded.extend([b":", loaded::own_path()].concat());
+    }
     let (mut first, layer) = (bypassed_tools(), other_interfaces::missing_layer(&preloaded));
-    if preloaded.is_empty() || first.is_empty() && layer.is_none() {
+    if preloaded.is_empty() || first.is_empty() && layer.is_none() && !is_behind_libc {
         return;
     }
     let for_children = [layer.unwrap_or_default(), preloaded].concat();
@@ -35,6 +42,17 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
         std::process::exit(1);
     }
     start_again(arguments, &[("LD_PRELOAD", &list), (FOR_CHILDREN, &for_children)]);
+}
+
+/// False after a `dlopen`, when the program has begun, and must not begin again.
+fn is_needed_by_preloaded(preloaded: &[u8]) -> bool {
+    preloaded.split(|byte| b": ".contains(byte)).filter(|it| !it.is_empty()).flat_map(CString::new).any(|name| {
+        // SAFETY: the names are C strings, and nothing is loaded.
+        unsafe {
+            let library = libc::dlopen(name.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+            !library.is_null() && !libc::dlsym(library, c"PMPI_Init".as_ptr()).is_null()
+        }
+    })
 }
 
 /// Executes the program anew, with these variables set.

@@ -17,6 +17,10 @@ def test():
         job, code = run("-n", 2, *words)
         if (code, job.read("stdout")) != (0, "the tool saw 1\n" * 2):
             bug(f"{words} ends with {code}, and prints {job.read('stdout')!r}: {job.last_error()}")
+    late = "import ctypes; mpi = ctypes.CDLL(None); mpi.MPI_Init(None, None); mpi.MPI_Finalize()"
+    job, code = run("-n", 1, "env", f"LD_PRELOAD={tool}", "/usr/bin/python3", "-c", late)
+    if (code, job.read("stdout")) != (0, "the tool saw 0\n"):
+        bug(f"a Python that preloads only the tool ends with {code}, and prints {job.read('stdout')!r}: {job.last_error()}")
     for words, name in (([plain, tool], f"loads {tool}"), (["sh", "-c", f"strace -o /dev/null {plain}"], "strace in a script")):
         job, code = run("-n", 2, *words)
         if code != 1 or name not in job.read("stderr"):
