@@ -20,6 +20,7 @@ mod other_interfaces;
 mod pipes;
 mod preloading;
 mod python;
+mod python_imports;
 mod python_time;
 mod random;
 mod redirect;

@@ -13,8 +13,8 @@ use crate::files::joining;
 use crate::kernel::hidden;
 use crate::other_interfaces::{self, LAYERS};
 use crate::{
-    Kind, children, clocks, files, loaded, openmp, preloading, python, random, redirect, script_tools, staged,
-    stand_in, wrappers,
+    Kind, children, clocks, files, loaded, openmp, preloading, python, python_imports, random, redirect, script_tools,
+    staged, stand_in, wrappers,
 };
 
 /// What a script at the launcher arranged for this program.
@@ -75,7 +75,7 @@ fn join_if_due() {
     let links_mpi = loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || loaded::needs_any(&LAYERS);
     let is_program = || when == "load" || when != "init" && (links_mpi || imports_mpi());
     if stand_in::prepare() {
-        if is_program() {
+        if is_program() || when != "init" && is_python && python_imports::lead_to_mpi(&arguments()) {
             stand_in::stand_in(false);
         }
         return joining::changes::watch();

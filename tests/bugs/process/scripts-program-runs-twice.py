@@ -13,6 +13,15 @@ def script(action, setting=""):
     return ["sh", "-c", f'printf s > count; {setting} {PYTHON} -c "{text}"']
 
 
+def importing(words, statement, afterwards=""):
+    """main.py appends, and then comes to `statement` by way of a package."""
+    files = {"main.py": f"{APPEND}\nfrom model import solver", "model/solver.py": "from . import mesh", "model/mesh.py": statement,
+             "mpi4py/__init__.py": "",
+             "mpi4py/MPI.py": "import ctypes; mpi = ctypes.CDLL('libmpich.so.12'); mpi.MPI_Init(None, None); mpi.MPI_Finalize()"}
+    writes = "".join(f'echo "{text}" > {name}; ' for name, text in files.items())
+    return ["sh", "-c", f"mkdir model mpi4py; {writes} {PYTHON} {words}; {afterwards}"]
+
+
 APPEND = "print(end='p', file=open('count', 'a'), flush=True)"
 REFUSED = {"code": 1, "stdout": "", "stderr": "count twice", "count": "sp"}
 main(lambda folder: run_all(folder, {
@@ -20,5 +29,8 @@ main(lambda folder: run_all(folder, {
     "counter": (script("was = open('count').read(); open('count', 'w').write(was + 'p')"), REFUSED, None),
     "child": (script("os.system('printf p >> count')"), REFUSED, None),
     "declared": (script(APPEND, "HOLDFAST_ATTACH=load"), {"stdout": "", "count": "sp"}, None),
+    "imported": (importing("main.py", "from mpi4py import MPI"), {"stdout": "", "count": "p"}, None),
+    "module": (importing("-u -m main", "import os, mpi4py.MPI as MPI"), {"stdout": "", "count": "p"}, None),
+    "unused": (importing("main.py", "def unused():\n    from mpi4py import MPI", '"$0"'), {"count": "p"}, None),
     "harmless": (script("tempfile.TemporaryFile(); open('count').read()"), {"stdout": "", "count": "s"}, None),
 }))
