@@ -68,3 +68,7 @@ Readings are not recorded, for the cost above. So a helper that is late in a rep
 A recorded thread's own tight loop still repeats a reading for up to 20 µs, as in any run.
 
 **Tests.** `unrecorded-thread-goes-back.py` now passes unchanged. `unrecorded-thread-is-held.py` has the spinner and a wait for a deadline, on two clocks. `unrecorded-thread-awaits-clock.py` is the proof's program, and shows the stop.
+
+**Attacked** by somebody else, with four Python helpers between times that are sent. `sleep`, `Event.wait` and `Queue.get` with a timeout replayed rightly. `while time.time() < end: sleep(0.01)`, for 0.2 s, hung, and had replayed rightly before this rule.
+With no earlier recorded reading, the patience was measured against the job's age, which grew faster. It is now the age at which the replay stood still, so the job stops, though only after 16 times that age.
+That is too slow for a script, and was checked by hand. Only recording the helper's readings would make the loop right.

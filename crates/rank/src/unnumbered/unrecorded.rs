@@ -84,7 +84,9 @@ impl Runtime {
         let stands_still = std::mem::replace(&mut given.progress, progress) == progress;
         given.stood_for = if stands_still { given.stood_for + pause } else { 0.0 };
         let allowed = (given.stood_for - LEAST_PATIENCE) / SLOWDOWN;
-        let is_overdue = latest.map_or(allowed > CLOCK.now(), |(last, _)| clock.after(last, allowed) > ceiling);
+        // Without an earlier reading, the first run took at most the job's age as the replay came to stand still.
+        let age = CLOCK.now() - given.stood_for;
+        let is_overdue = latest.map_or(allowed > age, |(last, _)| clock.after(last, allowed) > ceiling);
         // The time of day has gone on while the rank was lost. It runs on from the last replayed reading instead.
         let since = |at: f64| now - if (known.restored_at..=now).contains(&at) { at } else { known.restored_at };
         let behind = latest.filter(|_| clock.later.is_some()).map_or(live, |(last, at)| clock.after(last, since(at)));
