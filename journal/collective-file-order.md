@@ -28,3 +28,7 @@ We had a barrier only before a collective access, so a slow rank's fill landed o
 | HDF5 1.14.6, `testphdf5` and ten others of `testpar` | 11 | 10 | `t_cache_image` had not ended after 900 s, against 67. It was making progress, in small reads of one rank |
 
 Many small accesses are slow: `testphdf5` took 48 s against 9, `t_filters_parallel` 211 against 18, and `t_pmulti_dset` 418 against 13.
+
+**Attacked** by somebody else, on four ranks, undisturbed and with a rank killed after a checkpoint. Chunked and compressed h5py (80 datasets) and netCDF4 (41 variables) gave MPICH's data.
+Veros 1.7's restart file had the same data in both runs, and no holes; it differs from MPICH's by rounding, mostly under 1e-11 of a field's range.
+Split and non-blocking collectives were right too, also on two files at once, awaited in opposite orders, and with a type that was freed meanwhile.

@@ -49,3 +49,17 @@ conda-forge's Python 3.12 with mpi4py and parallel h5py gave the right sum on th
 - That joining earlier could not disturb clocks. A Python with threads replayed on another machine, and its monotonic clock jumped. The likely cause is an unrecorded reading before the first replayed one.
   Each process now records those clocks as it joins, and the test passes.
 - That a file's lock is its process's. Under `flock` it is the tool's, and a replay of that would wait for the launcher's copy for ever.
+
+## Attacked
+
+Somebody who wrote none of it ran 33 scripts and wrappers against MPICH, most also with a killed rank. These were found, and mended:
+
+- **A wrong answer, with code 0.** A wrapper that read a counter and wrote it anew beside the program counted twice in a replay. Once such a wrapper has looked at any of the job's files, its next write stops the job.
+  The watch also ended when the program did, which a wrapper may lag behind. It now ends when the program has been collected; a shell between the two still does that early.
+- **4 GiB for each process that took the place over as it was loaded.** A tag was read as a frame's length. `nohup setsid -w ./model` took 22 s.
+- **A panic** of a wrapper's thread that was waiting for the files at the handover.
+- **The refusal under a script hit five of seven ordinary Pythons,** four of which had been right: an output folder, a cache, a log. Such a Python is now recognised by following its imports that are not indented.
+  Allowing harmless changes instead was rejected: a cache's calls are those of a counter, and a new folder's those of a search for a free name. An import in a function, or through an installed package, is still refused.
+
+A helper that is linked against MPI still takes the place, as it did before; the error now names the remedy (`linked-helper-takes-rank.py`). A replay of `setsid -w` fails in that tool.
+The lost wrapper, the repeated append and M131 each gave code 1 and their cause. The first says so only when the program ends, and `make` and `asyncio` met it even with no checkpoint due.

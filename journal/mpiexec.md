@@ -12,3 +12,5 @@ The variables were taken from the strings of Hydra 4.0.2 and 5.0.2; [the manual]
 The time limit is an alarm, which outlives the `exec`, so no process stays behind to watch the clock.
 
 **Tests.** `tests/bugs/mpi/mpiexec-environment.py`, and those of `crates/mpiexec`.
+
+**Attacked** by somebody else, with eight command lines against Hydra: empty and non-UTF-8 arguments and values, several programs, `-wdir`, a host file, and time limits of -1, 0 and nothing. All agreed.

@@ -25,3 +25,6 @@ and the job ended: once in five runs of `shutdown-is-caught.py`, by our reading 
 **Not done.** The moment at which a signal came is not recorded. A replay in which the handler acts elsewhere stops as not deterministic.
 
 **Tests.** `tests/bugs/mpi/handlers.py`, with and without a second thread, and under a timer of 300 µs; `handler-amid-command.py` shows the stop.
+
+**Attacked** by somebody else, with ten programs in C and one in Fortran, against MPICH and through a replay and a restore: chained handlers, `sysv_signal`, `sigset`, an alarm on `flock`, `siglongjmp` out of polls, `MPI_Finalize` in a handler.
+None gave a wrong answer. A loop that an alarm ends stops a replay as not deterministic, without naming the signal. One with a timer of 300 µs ran out of time on a loaded host, as it did before this rule.

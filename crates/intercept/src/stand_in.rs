@@ -58,7 +58,10 @@ pub(crate) fn stand_in_late() {
             );
         } else {
             stand_in(true);
-            eprintln!("holdfast: this rank has already run an MPI program; start each with its own `holdfast run`");
+            eprintln!(
+                "holdfast: this rank has already run an MPI program; start each with its own `holdfast run`, \
+                 and give HOLDFAST_ATTACH=init to a helper that is only linked against MPI, such as ncdump"
+            );
         }
         // SAFETY: it has no preconditions.
         unsafe { libc::_exit(1) }

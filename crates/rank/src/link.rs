@@ -44,7 +44,8 @@ impl Link {
     pub fn open(bequest: Option<&Bequest>, opened: &Opened) -> Result<Link, String> {
         let is_new = bequest.is_none();
         let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket);
-        let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init, or it has already run an MPI program")?;
+        let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init, or it has already run an MPI program. \
+             Give HOLDFAST_ATTACH=init to a helper that is only linked against MPI, such as ncdump")?;
         for descriptor in descriptors::ALL {
             let _ = rustix::io::fcntl_setfd(inherited(descriptor), rustix::io::FdFlags::CLOEXEC);
         }
