@@ -105,6 +105,7 @@ fn before_attach() {
 fn when_attached() {
     other_interfaces::refuse_unserved();
     preloading::refuse_late_tools();
+    joining::program::withdraw_wrappers_demands();
     if joining::confirm() | HAS_RUN_UNRECORDED.swap(false, Relaxed) {
         holdfast_rank::demand_checkpoint();
         holdfast_rank::await_demanded_checkpoint();

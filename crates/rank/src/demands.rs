@@ -34,6 +34,11 @@ pub fn demand_checkpoint() {
     demands().inspect(|demands| demands.add());
 }
 
+/// Lets the rank go on without the checkpoint that has been demanded so far.
+pub fn withdraw_demands() {
+    demands().inspect(|demands| demands.meet(demands.count()));
+}
+
 /// Changes with each demand, be it the rank's or its agent's.
 pub fn checkpoint_demands() -> u32 {
     demands().map_or(0, Demands::count)

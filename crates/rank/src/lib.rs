@@ -34,7 +34,7 @@ mod unnumbered;
 pub mod valgrind;
 mod waiting;
 
-pub use demands::{await_demanded_checkpoint, checkpoint_demands, demand_checkpoint};
+pub use demands::{await_demanded_checkpoint, checkpoint_demands, demand_checkpoint, withdraw_demands};
 pub use exec::{
     Position, close_bequest, descriptors_to_pass_on, has_more_to_replay, keep_descriptors_on_exec, leave_bequest,
     luggage, note_vacancy, position, prepare_exec, resign,

@@ -19,6 +19,7 @@ pub(super) const ENDED: u64 = 1 << 60;
 const LONGEST_NAP: Duration = Duration::from_millis(50);
 
 static IS_RESTORED: AtomicBool = AtomicBool::new(false);
+static HAS_ASKED: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn after_snapshot(restored: bool) {
     IS_RESTORED.fetch_or(restored, Relaxed);
@@ -32,6 +33,7 @@ pub(crate) fn claim() {
     let Some(folder) = holdfast_rank::scratch_dir_of_ancestors().map(|it| super::folder_in(&it)) else { return };
     let provisional = || String::from_utf8_lossy(&processes::read(folder.join(JOINED))).parse().ok();
     let Some(wrapper) = provisional().filter(|it| *it != super::own_id()) else { return };
+    HAS_ASKED.store(true, Relaxed);
     let Err(error) = ask(&folder, wrapper, || provisional() == Some(wrapper)).and_then(receive) else { return };
     let (rank, name) = (std::env::var("HOLDFAST_RANK").unwrap_or_default(), processes::name_of(wrapper));
     let why = match error {
@@ -40,6 +42,11 @@ pub(crate) fn claim() {
     };
     let advice = "Have it wait for the program or execute it, or use a shell script";
     holdfast_rank::abort(1, &format!("holdfast: the program cannot take over rank {rank} from {name}: {why}. {advice}"))
+}
+
+/// A wrapper demands a checkpoint in order to be saved after its children. One of the program would only lose it.
+pub(crate) fn withdraw_wrappers_demands() {
+    HAS_ASKED.swap(false, Relaxed).then(holdfast_rank::withdraw_demands);
 }
 
 fn ask(folder: &Path, wrapper: i32, is_offered: impl Fn() -> bool) -> Result<OwnedFd> {
