@@ -28,7 +28,7 @@ int main(int argc, char **argv) {
 def restarted(folder, program, name, command):
     cwd, archive = fresh(folder, name), folder / f"{name}-archive"
     (cwd / "before").touch(), (cwd / "after").touch()
-    for old in ("removed", "moved", "count"):
+    for old in ("removed", "moved", "count", "reopened"):
         (cwd / old).write_text("1")
     options = "--checkpoint-every", "300ms", "--archive", archive, "--archive-every", "600s"
     job = Job(cwd, "-n", 2, "--machines", 3, *options, program, command)
@@ -46,9 +46,10 @@ def test(folder):
     program = build(folder, source)
     name = sys.argv[1] if sys.argv[1:] else "ran"
     others = "rm removed && env -i mkdir made && env -i mv moved made && echo $(($(cat count) + 1)) > new && cat new > count"
+    others += " && exec 5< reopened && printf 2 >> /dev/fd/5"
     again, cwd = restarted(folder, program, "appends", f"echo line >> {name} && {others}")
-    ran = [(cwd / it).read_text() for it in (name, "made/moved", "count")]
-    if ran != ["line\n", "1", "2\n"] or again.returncode != 0:
+    ran = [(cwd / it).read_text() for it in (name, "made/moved", "count", "reopened")]
+    if ran != ["line\n", "1", "2\n", "12"] or again.returncode != 0:
         return False, f"`restart` exited with {again.returncode}, and the file has {ran!r}: {again.stderr[-300:]}"
     again, _ = restarted(folder, program, "harmless", "true")
     return again.returncode == 0, f"after a harmless child `restart` exited with {again.returncode}: {again.stderr[-300:]}"

@@ -172,6 +172,16 @@ fn through_own_link(path: &[u8]) -> Option<(i32, &[u8])> {
     Some((str::from_utf8(parts.next()?).ok()?.parse().ok()?, parts.next()?))
 }
 
+/// The descriptor that a path such as `/proc/self/fd/3` stands for.
+fn own_descriptor(path: &[u8]) -> Option<i32> {
+    match path {
+        b"/dev/stdin" => Some(0),
+        b"/dev/stdout" => Some(1),
+        b"/dev/stderr" => Some(2),
+        _ => through_own_link(&[path, b"/"].concat()).filter(|(_, rest)| rest.is_empty()).map(|it| it.0),
+    }
+}
+
 /// A thread that waits in a call.
 struct Caller {
     folder: String,
@@ -190,6 +200,17 @@ impl Caller {
         let length = self.memory.read_at(&mut bytes, self.arguments[argument])?;
         bytes.truncate(bytes[..length].iter().position(|byte| *byte == 0).ok_or(io::ErrorKind::InvalidInput)?);
         Ok(bytes)
+    }
+
+    /// The path of the file that the call opens again by its descriptor, if it still has that.
+    fn reopened(&self, name: Name) -> Option<Vec<u8>> {
+        let text = match name {
+            Name::Path(at) => self.text(at),
+            Name::At(at) => self.text(at + 1),
+            Name::Descriptor(_) => return None,
+        };
+        let path = fs::read_link(format!("{}/fd/{}", self.folder, own_descriptor(&text.ok()?)?)).ok()?;
+        (path.is_absolute() && path.is_file()).then(|| path.into_os_string().into_vec()).filter(|it| !is_special(it))
     }
 
     fn path(&self, name: Name) -> io::Result<Vec<u8>> {
@@ -248,7 +269,8 @@ impl Change {
         let (caller, arguments) = (Caller::of(notification)?, notification.data.args);
         let open = |name, flags: u32| {
             let change = |path| Change::Open(path, OFlags::from_bits_retain(flags));
-            caller.path(name).map(|path| (flags & WRITING != 0).then(|| change(path)))
+            let path = caller.path(name).or_else(|error| caller.reopened(name).ok_or(error));
+            path.map(|path| (flags & WRITING != 0).then(|| change(path)))
         };
         let Some(call) = call_of(notification) else { return Ok(None) };
         Ok(Some(match call {
