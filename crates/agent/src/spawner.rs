@@ -168,6 +168,7 @@ fn sandbox(
         berth: spawn.berth,
         directory: holdfast_sandbox::resolved(&program.directory),
         scratch: holdfast_sandbox::resolved(&spawn.scratch),
+        temporary: program.temporary.clone(),
         repeats_since: spawn.replays.then(|| Duration::try_from_secs_f64(program.launched).unwrap_or_default()),
         has_archive: program.archive.is_some(),
         outlives_power_cuts: program.archive.is_some() || spawn.is_durable,

@@ -2,6 +2,7 @@
 
 use holdfast_files::SupervisedRank;
 use holdfast_protocol::{JobId, Rank};
+use holdfast_sandbox::TemporaryFolders;
 use holdfast_shm::{Arena, Berth, BerthId};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
@@ -40,6 +41,7 @@ pub(crate) struct Supervised {
     pub berth: BerthId,
     pub directory: PathBuf,
     pub scratch: PathBuf,
+    pub temporary: TemporaryFolders,
     pub repeats_since: Option<Duration>,
     pub has_archive: bool,
     pub outlives_power_cuts: bool,
@@ -78,6 +80,10 @@ impl SupervisedRank for Supervised {
 
     fn scratch(&self) -> &Path {
         &self.scratch
+    }
+
+    fn temporary_folders(&self) -> &TemporaryFolders {
+        &self.temporary
     }
 
     fn has_archive(&self) -> bool {

@@ -16,7 +16,7 @@ use holdfast_protocol::{Generation, Lane, Launcher, Millis, Rank, Stream};
 use holdfast_wire::{ArchiveTerms, Program, decode};
 use serde::{Deserialize, Serialize};
 
-use crate::child_starts::ChildStarts;
+use crate::child_starts::{ChildStarts, hear_children};
 use crate::echoes::Echoes;
 use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
@@ -192,12 +192,7 @@ impl Archivist {
         tapes: &MemoryTapes,
         now: Millis,
     ) -> io::Result<()> {
-        while let Some(request) = launcher.next_child_request() {
-            match files.follow_children(request.rank.0, &request.bytes) {
-                true => self.starts.hold(request),
-                false => launcher.answer_child(&request, now),
-            }
-        }
+        hear_children(launcher, files, now).into_iter().for_each(|start| self.starts.hold(start));
         // An earlier launcher may have let one start.
         self.starts.follows_next |= self.seen.is_none() && files.has_had_children();
         let begun = self.begin_set(launcher, files, tapes);

@@ -31,8 +31,8 @@ static void add(const char *how, const char *name) {
         CHECK(!setenv("FILE", name, 1) && !system(how + 3));
         return;
     }
-    if (!strcmp(how, "child")) {
-        CHECK(!setenv("FILE", name, 1) && !pclose(popen("printf x >> $FILE", "r")));
+    if (!strncmp(how, "child ", 6)) {
+        CHECK(!setenv("FILE", name, 1) && !pclose(popen(how + 6, "r")));
         return;
     }
     if (!strcmp(how, "linked")) {

@@ -1,4 +1,4 @@
-//! What the launcher of a job with an archive hears of its ranks' children. The undo log treats those of each rank as one command.
+//! What the launcher hears of its ranks' children. The undo log treats those of each rank as one command.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -6,6 +6,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 
 use super::FileService;
+use super::child_writers::ChildEffect;
 use super::supervisor::Event;
 use super::system_calls::Change;
 use super::undo::{FIRST_OF_CHILDREN, UndoLog};
@@ -21,6 +22,8 @@ pub(super) enum ChildNews {
     Unseen,
     /// The rank has none left.
     Ended,
+    /// Only this is told without an archive too.
+    Temporary(Vec<ChildEffect>),
 }
 
 /// Those of the file and of its folder.
@@ -40,6 +43,10 @@ impl FileService {
                     _ if self.is_temporary(name) => return false,
                     _ => Event::Unseen,
                 }
+            }
+            Ok(ChildNews::Temporary(effects)) => {
+                effects.into_iter().for_each(|it| self.judge_child(rank, it));
+                return false;
             }
             Ok(ChildNews::Ended) => Event::Ended,
             Ok(ChildNews::Unseen) | Err(_) => Event::Unseen,

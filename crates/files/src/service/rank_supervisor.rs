@@ -21,6 +21,7 @@ use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvFlags, SendFlags};
 
 use super::bpf::Steps;
+use super::child_writers::ChildWriters;
 use super::episode::Episode;
 use super::guards::Guards;
 use super::making::Maker;
@@ -66,6 +67,7 @@ impl RankSupervisor {
                     relay,
                     guards: Guards::default(),
                     episode: Episode::default(),
+                    writers: ChildWriters::default(),
                     raw_calls,
                     rank,
                 }
@@ -130,6 +132,7 @@ struct Server<Rank> {
     relay: OwnedFd,
     guards: Guards,
     episode: Episode,
+    writers: ChildWriters,
     /// None in the rank's first process.
     raw_calls: Option<RawCalls>,
     rank: Rank,
@@ -185,6 +188,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     fn serve_request(&mut self, call: &seccomp_notif, request: u32, value: u64) -> Result<i32> {
+        matches!(request, END | EXIT).then(|| self.writers.after_children(&self.rank));
         match request {
             JOIN => return self.guards.add(call, &self.maker),
             RESTORED => self.raw_calls.iter_mut().for_each(|it| it.checkpoint = Duration::from_nanos(value)),
@@ -263,6 +267,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
             && let Some(path) = paths.iter().find(|path| !raw_calls.may_change(path, is_replaying))
         {
             self.refuse_raw(call, "changes", path)?;
+        }
+        if !paths.is_empty() && self.as_raw(call).is_none() {
+            self.writers.before_change(&self.rank, &change);
         }
         if paths.is_empty() { Ok(()) } else { self.episode.before_change(&self.rank, change, &paths) }
     }

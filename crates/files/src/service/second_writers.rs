@@ -11,6 +11,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 
 use holdfast_sandbox::{TemporaryFolders, Tmp, resolved};
 use rustix::fs::OFlags;
+use serde::{Deserialize, Serialize};
 
 use super::claims::{Claims, Start};
 use super::open_files::{Key, OpenFiles};
@@ -77,8 +78,8 @@ pub(super) struct SecondWriters {
     refused: Vec<Sender<Change>>,
 }
 
-#[derive(Clone, Copy)]
-enum Effect {
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Effect {
     Write(Start),
     /// An exclusive creation, of a name that is there.
     Contend,
@@ -90,7 +91,7 @@ enum Effect {
 }
 
 /// What `change` does to which temporary names.
-fn effects(folders: &TemporaryFolders, change: &Change) -> Vec<(PathBuf, Effect)> {
+pub(super) fn effects(folders: &TemporaryFolders, change: &Change) -> Vec<(PathBuf, Effect)> {
     let named = |path: &[u8], follow: bool| {
         let path = Path::new(OsStr::from_bytes(path));
         let unfollowed = path.parent().zip(path.file_name()).filter(|_| !follow);
@@ -118,7 +119,7 @@ fn effects(folders: &TemporaryFolders, change: &Change) -> Vec<(PathBuf, Effect)
     all.into_iter().flatten().collect()
 }
 
-fn modified(name: &Path) -> Option<Timestamp> {
+pub(super) fn modified(name: &Path) -> Option<Timestamp> {
     disk::status_at(name.as_os_str().as_bytes(), true).ok().map(|it| it.modified)
 }
 
@@ -271,7 +272,7 @@ const ADVICE: &str =
 
 impl OpenFiles {
     /// The error goes on from "rank 3 ".
-    fn judge(&mut self, rank: u32, path: &Path, effect: Effect) -> Result<(), String> {
+    pub(super) fn judge(&mut self, rank: u32, path: &Path, effect: Effect) -> Result<(), String> {
         let (name, claims, shown) = (path.as_os_str().as_bytes(), &mut self.claims, path.display());
         let (rival, is_another_jobs) = match effect {
             Effect::Write(start) => (claims.rival(rank, name, Some(start)), !claims.hold(name)),

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::time::Duration;
 
+use holdfast_sandbox::TemporaryFolders;
+
 /// What a supervisor needs of its agent. It calls these on a thread that has none of the agent's descriptors.
 pub trait SupervisedRank: Send + 'static {
     /// The id of the process that has joined the job, if that lives, and whether it replays.
@@ -13,6 +15,8 @@ pub trait SupervisedRank: Send + 'static {
     fn directory(&self) -> &Path;
     /// The rank's private folder, which has no files of the job.
     fn scratch(&self) -> &Path;
+    /// What those mean to the job.
+    fn temporary_folders(&self) -> &TemporaryFolders;
     /// Whether the launcher keeps an undo log.
     fn has_archive(&self) -> bool;
     /// Whether the job can go on after a power cut, so that its files must be as durable as its records.

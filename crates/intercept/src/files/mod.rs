@@ -415,6 +415,7 @@ pub(crate) fn report(text: impl FnOnce() -> String) {
 pub(crate) fn before_child(notice: impl FnOnce() -> String) {
     if let Some(mut files) = enter() {
         files.report(notice());
+        files.tell_node();
         files.client.settle_all();
         holdfast_rank::demand_checkpoint();
     }

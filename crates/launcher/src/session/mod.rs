@@ -442,7 +442,11 @@ impl Session {
     }
 
     fn follow_archive(&mut self) {
-        let (now, Some(archivist)) = (self.millis(), &mut self.archivist) else { return };
+        let now = self.millis();
+        let Some(archivist) = &mut self.archivist else {
+            let starts = crate::child_starts::hear_children(&mut self.launcher, &mut self.files, now);
+            return starts.iter().for_each(|start| self.launcher.answer_child(start, now));
+        };
         let warnings = archivist.echoes.warnings.drain(..).chain(archivist.warnings.drain(..));
         warnings.for_each(|text| self.chronicle.warn(text));
         if self.ending.is_none()
