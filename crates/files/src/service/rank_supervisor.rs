@@ -191,7 +191,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         matches!(request, END | EXIT).then(|| self.writers.after_children(&self.rank));
         match request {
             JOIN => return self.guards.add(call, &self.maker),
-            RESTORED => self.raw_calls.iter_mut().for_each(|it| it.checkpoint = Duration::from_nanos(value)),
+            RESTORED => self.after_restore(call, Duration::from_nanos(value)),
             START => Episode::before_start(&self.rank)?,
             END => {
                 self.rank.outlives_power_cuts().then(|| self.sync());
@@ -201,6 +201,24 @@ impl<Rank: SupervisedRank> Server<Rank> {
             _ => return Err(Errno::INVAL),
         }
         Ok(0)
+    }
+
+    /// The library leaves no descriptor of a job's file in a snapshot. No call on any other is picked, so those are judged now.
+    fn after_restore(&mut self, call: &seccomp_notif, checkpoint: Duration) {
+        let outputs = Vec::from_iter(raw_calls::outputs_of(call.pid).filter_map(|(name, flags)| {
+            let path = self.jobs_path((&self.agents_name(name.as_os_str().as_bytes()), true));
+            path.filter(|path| !self.is_machines_log(path, flags))
+        }));
+        let Some(raw_calls) = &mut self.raw_calls else { return };
+        raw_calls.checkpoint = checkpoint;
+        if let Some(path) = outputs.iter().find(|path| !raw_calls.may_change(path, true)) {
+            self.stop_for_raw("has opened", path);
+        }
+    }
+
+    /// Tracers keep such a log on their machine. A replay that reads it without libc is still stopped.
+    fn is_machines_log(&self, path: &Path, flags: OFlags) -> bool {
+        flags.contains(OFlags::WRONLY | OFlags::APPEND) && raw_calls::is_temporary(path, self.rank.directory())
     }
 
     fn serve_file_call(&mut self, call: &seccomp_notif) {
@@ -252,15 +270,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
     fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<()> {
         change.names_mut().into_iter().for_each(|name| *name = self.agents_name(name));
         let mut paths = Vec::from_iter(change.names().into_iter().filter_map(|name| self.jobs_path(name)));
-        // Tracers keep such a log on their machine. A replay that reads it without libc is still stopped.
-        let is_machines_log = |path: &Path, flags: &OFlags| {
-            flags.contains(OFlags::WRONLY | OFlags::APPEND)
-                && raw_calls::is_temporary(path, self.rank.directory())
-                && self.as_raw(call).is_some()
-        };
         paths.retain(|path| match &change {
             Change::Make(_) | Change::Open(..) if path.is_dir() => false,
-            Change::Open(_, flags) => !is_machines_log(path, flags),
+            Change::Open(_, flags) => !self.is_machines_log(path, *flags) || self.as_raw(call).is_none(),
             _ => true,
         });
         if let Some((is_replaying, raw_calls)) = self.as_raw(call).zip(self.raw_calls.as_mut())
@@ -286,11 +298,15 @@ impl<Rank: SupervisedRank> Server<Rank> {
         if raw_calls::is_runtimes(call) || !self.maker.is_waiting(call) {
             return Ok(());
         }
+        self.stop_for_raw(verb, path);
+        Err(Errno::IO)
+    }
+
+    fn stop_for_raw(&self, verb: &str, path: &Path) {
         self.rank.stop_job(format!(
             "{verb} {} by a system call without libc, which cannot be replayed, and that file may have changed since the \
              rank's checkpoint. The job is stopped, since its answer could be wrong; use libc's calls for the job's files",
             path.display()
         ));
-        Err(Errno::IO)
     }
 }

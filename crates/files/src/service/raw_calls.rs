@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
 use libc::seccomp_notif;
+use rustix::fs::OFlags;
 
 /// Beyond so many names, the rank's own changes count as an earlier process's.
 const OWN_MAX: usize = 1 << 16;
@@ -44,6 +45,17 @@ impl RawCalls {
         self.own.extend((is_safe && self.own.len() < OWN_MAX).then(|| path.to_owned()));
         is_safe
     }
+}
+
+/// The named files that `thread` has open for writing, with their flags.
+pub(super) fn outputs_of(thread: u32) -> impl Iterator<Item = (PathBuf, OFlags)> {
+    std::fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten().filter_map(move |link| {
+        std::fs::metadata(link.path()).ok().filter(|it| it.is_file() && it.nlink() > 0)?;
+        let info = std::fs::read_to_string(format!("/proc/{thread}/fdinfo/{}", link.file_name().display())).ok()?;
+        let flags = info.lines().find_map(|line| line.strip_prefix("flags:"))?;
+        let flags = OFlags::from_bits_retain(u32::from_str_radix(flags.trim(), 8).ok()?);
+        flags.intersects(OFlags::WRONLY | OFlags::RDWR).then_some((link.path().read_link().ok()?, flags))
+    })
 }
 
 /// Whether the call comes from the dynamic loader, from Holdfast's library, or from libc while that library is yet to redirect
