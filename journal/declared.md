@@ -38,7 +38,7 @@ Ranks tell it, without waiting, what the program has learnt of its node. Two ran
 On a host with three times as much load as cores, `system("true")` took 26 to 38 ms, against 27 to 32 before, and a shell's `: > f` 68 to 147 µs, against 27 to 42.
 The supervisor first took two of the launcher's descriptors, which brought [M790](m790-filters-use-up-descriptors.md) back; its thread now has a table of its own.
 The kernel searches the locks in a list, so a job that keeps tens of thousands of temporary files should take `--tmp rank`. A common log in `/tmp` needs `--tmp shared` once its writers have asked for their node.
-Ranks' children are not judged.
+Ranks' children are [judged too](seccomp-filter.md#attacked).
 
 ## `--tmp rank`
 

@@ -55,3 +55,15 @@ attempt this never asks a disk whether it works, and passes over no error. Where
 - *A relay for each rank,* as jobs in the home folder had, would double a machine's processes. There is one for each agent.
 - *Redirecting `open` in every child is harmless.* A child that was becoming the rank then sent the library's own private files to the launcher, and its replay differed.
 - Nine test programs looked at a file without libc, just to differ in a replay, and were duly stopped. They use the mark now.
+
+## Attacked
+
+Seventeen jobs tried the gaps, most with a kill or a `restart` after the change. `make`, `gcc`, `tar`, `gzip`, `sed -i`, `multiprocessing`, a child under `--tmp rank`, and children that outlive their rank all ended right.
+Ranks that start children without a pause got 8 sets in 15 s at `--archive-every 1s`. These gave wrong bytes with code 0:
+
+- **Children's temporary names** ([M5](m5-wrong-files.md)) now go to the launcher in any job without `--tmp`, and [its rule](declared.md) judges them (`child_writers.rs`). Names are kept apart by boot id and folder,
+  since children on two computers may have one process id. An open for update is judged when the last child has ended. It costs a round trip for each such change.
+- **A child's open of `/proc/self/fd/N`** was passed over, and `restart` appended twice. It now counts for the descriptor's file.
+- **A descriptor that is opened without libc and kept across a checkpoint** counted to 3 for 2. The supervisor now looks at a restored rank's outputs, and stops the job if one has changed.
+  To bar such checkpoints would have cost a rank that is never lost. Inputs are left to the image's check of a sample, and were not tried.
+- **Still open:** appends without libc to a temporary file, which cannot be told from a tracer's log; and a file that a wrapper keeps after the handover, to which `restart` appended twice.
