@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+# Bug M12. Expected to fail.
+"""A rank is moved while it waits for the checkpoint that follows its child. It must go on waiting, or a loss runs the child again."""
+
+import checker
+import harness
+from harness import Job, NotLanded, Pool, until
+
+CHILDS_ROUND = 5
+
+
+def reach(job, round):
+    if not until(lambda: job.furthest[0] >= round, 60, 0.005):
+        raise NotLanded(f"no round {round}")
+
+
+def main(folder):
+    pool = Pool(folder, 5)
+    job = Job(pool, 3, "children,ring", "--checkpoint-every 600s", pause=300000)
+    until((job.folder / "aside.0").exists, 60, 0.002)
+    job.home(0).agent.terminate()
+    reach(job, CHILDS_ROUND + 1)
+    until(lambda: " aside " in (job.folder / "record.0").read_text(), 30, 0.005)
+    pool.power_off(job.home(0))
+    job.finish()
+    return int(not checker.Check(checker.Evidence(job.folder)).report(job.last_words()))
+
+
+harness.enter(main, 150)
