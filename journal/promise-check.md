@@ -338,6 +338,44 @@ disks 884902 and 749009, ledgers 23219 and 401727, feigned loans 5742. The seven
 
 The case `lowered`, which `process/process_state.c` has gained since ceb6635, was read by somebody who did not write it. It adds a function and a branch for its own name; the other cases are as strict as before.
 
+## f0bf633c and 34e3510b
+
+At f0bf633c the whole check held, under seed 156905, with 93 faults and 272 restores. Yet that release lost data under parallel HDF5, so the check gained these workloads:
+
+| Workload | Program | At f0bf633c |
+| --- | --- | --- |
+| `datasets` | Chunked datasets by Debian's parallel HDF5, and the calls of HDF5 1.14: a collective fill, and then independent writes | The latter broke P1 and P66 (503124) |
+| `asides` | Handlers that append while the rank waits in MPI, and children that no record can stand for. Where the documents allow a replay to stop, what was published is still checked. | All four jobs broke P7 (164710) |
+| `bulk-by-launcher` | `bulk` without direct writes, as is now the default | Not run |
+
+The runs at 34e3510b shared four cores of a very busy host. Every seed was fresh. **No run gave a wrong byte. Two bugs broke promises.**
+
+| Run | Seed | Verdict |
+| --- | --- | --- |
+| Whole, without the new workloads | 277226 | **Broken: P4,** once, in `printer`. All else held. |
+| `printer` with drains alone | 779749, 474567 | **Broken: P4.** Of 56 ranks that moved, 9 were restored. |
+| The controls, `datasets` and `bulk-by-launcher`, with 18 faults | 107986 | Held. Stock MPICH passed, and 58 of 58 forgeries were noticed. |
+| `asides`, with 21 faults | 456606 | Held, with three stops by name |
+| `asides`, with 60 faults | 217517 | **Broken: P7,** once. Six other jobs stopped as allowed. |
+
+- **A rank with a second thread that prints crashed as it arrived,** and went back to its checkpoint, against P4 and P15. The thread ran before the arena was mapped again, and
+  looked there for [demands for a checkpoint](episodes.md). Nothing of ours named the signal. The kernel's log had the address.
+- **A move ended the wait for the checkpoint after a child,** against P69. The rank published the child's word, and after a loss the job stopped as not deterministic.
+  `child-after-a-move.py` showed it four times in four. Our first guess, that any rank which has just moved counts as replaying, did not reproduce.
+- **Not explained:** four jobs of a draft of that script, run at one time, did their last round and had not ended 90 s later. Some twenty like them ended at once. The host's disk was
+  very busy, and a launcher syncs whole file systems after children, which may be the cause. Their records were not kept.
+
+### Promises that the documents have narrowed since f0bf633c
+
+| Promise | What changed | In the list |
+| --- | --- | --- |
+| P9, P13 | After a blackout the pool waits for every seat, where most were enough. | Unchanged; P75 is the new rule |
+| P44 | `rebuild` needs every coordinator's answer or name. | The row says so |
+| P53 | The disk is six times the ranks' memory, where it was four. With less, a job pauses that used to run. | The row says so, and P76 |
+| P15, P55 | A rank whose child has left a daemon is neither saved nor moved. | Unchanged; P70 |
+| P7, P39 | Some programs that ran unchanged now need `--tmp`, `--allow-ipc`, `--allow-write`, `--allow-unsupervised` or `--any-processor`. A restore that loses a Python wrapper makes the code 1. | Unchanged |
+| P1, P23, P31, P45 | M2, L10, and parts of M32, M40, M47, R6 and S5 were bugs, and are now [limits](../docs/promises.md). | Unchanged |
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
@@ -346,7 +384,7 @@ recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
 | Promises | Are put to the test by |
 | --- | --- |
 | P17, P18, P20, P44, P47, P55 | `make independent-check`, and tests |
-| P19, P27, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64 | Tests in `make test` alone, with fixed faults |
+| P19, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64, P70 to P81 | Tests in `make test` alone, with fixed faults |
 | P54 | A test of a pool that starts with two machines. None shrinks to two and compares the output. |
 | P58 under `attach` | The script of [L41](l41-attach-and-stdin.md) |
 | P65 | `make portability-check`, which was not run. A test checks the versions of glibc that are asked for. |
