@@ -49,3 +49,11 @@ The path inside a machine has not changed. Between agents the noise would hide a
 under the random faults of four kinds of scenario, and the usual checkers judge every job that ends with 0.
 
 **Left.** A file request that a launcher carried out and never committed has no checksum on record. If its rank is lost too, and asks for something else on replay, the first write may stay.
+To close that, its checksum would have to be synced before it is carried out, which is one more sync for each batch of requests.
+
+A job ends once each rank's exit has been published, whatever is still replaying. So nobody checks a replay's messages to a rank that has exited, if that rank's machine is lost or silent
+(`replay-exits-unchecked.py`: code 0 with two values). Holding the sender's exit until its receivers have resumed would cover only the silent machine. The lost one needs the job's end to wait for the replay of a rank that had finished.
+
+**Attacked** with real jobs. One that sends and prints times and receives by wildcard ended right after `restart`, after `attach` and after a further loss, with either kind of protection.
+A cycle counter that had gone over a direct connection stopped the replay, also after its receiver had moved, and after `MPI_Finalize`. Threads that print in a racing order stop a replay after `attach`, as they always did without one.
+The attack found the gap at a job's end.
