@@ -64,8 +64,11 @@ cannot go on a stream that replays, and the first reader may be the rank that ha
 
 **Cost.** A rank that stays where it began asks nothing, but reads each installed file once more. Others wait for one request for each file and machine. A pool of several models runs a job on the commonest only.
 
+**Attacked** by reading. If the machines that had the file did not answer in time, one that lacked it settled the comparison alone. They are now asked again. No test shows that.
+
 ## Still open
 
+A file that all the machines asked lack is read as it is, since it may be a cache or an input that is meant to be on one machine.
 If only lost machines had another version of a file that the rank had not read, nothing shows it. The result is that of a run on the machines that are left.
 A thread that does not use MPI records nothing while another is inside the runtime, and children record nothing. Only opening and loading count, and not `stat` or a listing, so a module that Python does not find is not compared.
 Files over 256 MiB are sampled, since a data set may have terabytes. Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.

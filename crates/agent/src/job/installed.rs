@@ -73,7 +73,8 @@ impl Job {
                 );
                 // A machine that lacks the file has no other version of it.
                 let agrees = answers.iter().flatten().all(|version| Some(*version) == own);
-                let is_known = !answers.is_empty() || others.is_empty();
+                // Nor can it speak for one that has not answered.
+                let is_known = answers.iter().any(|it| it.is_some() || own.is_none()) || answers.len() == others.len();
                 if !is_known {
                     std::thread::sleep(ASK_AGAIN);
                 }
