@@ -16,3 +16,6 @@ A program that differs on every replay finishes only if a set is archived betwee
 **Left.** The launcher tells a failed replay by the words of the job's ending. `--detach` is refused, since the number that it has printed would no longer be the job's, and a restart counts its output as shown.
 
 **Test.** `tests/bugs/process/failed-replay-restarts.py`.
+
+**Attacked** by reading every message that refuses a replay. Four had none of the words, and so restarted nothing: for a system call without libc, for a wrapper, and two for shared memory.
+And a job from `restart --any-processor` lost that option at its next restart. Both are mended, without a test. It never passes `--unchecked`.

@@ -56,4 +56,8 @@ A job ends once each rank's exit has been published, whatever is still replaying
 
 **Attacked** with real jobs. One that sends and prints times and receives by wildcard ended right after `restart`, after `attach` and after a further loss, with either kind of protection.
 A cycle counter that had gone over a direct connection stopped the replay, also after its receiver had moved, and after `MPI_Finalize`. Threads that print in a racing order stop a replay after `attach`, as they always did without one.
-The attack found the gap at a job's end.
+The attack found the gap at a job's end. It also found that a restart still spliced two executions with code 0, in stdout and in file requests.
+The launcher's checksums named the epoch that had written the bytes, and the new job's first process, of the same epoch, passed for that one. Only their values are read now.
+The simulator's launcher still keeps that epoch.
+With that check, the archive of a program which prints something unrepeatable at each step would be of no use. So `restart --unchecked` leaves the set's checksums out (`unrepeatable-job-restarts.py`). That is not the default, since it may splice two executions.
+A running checksum needs the one before, so those streams may stay unchecked for the rest of the job.

@@ -43,7 +43,8 @@ impl ArchiveOptions {
         let (id, every, keep) = (random_id(), self.archive_every, self.archive_keep);
         let auto_restart = self.auto_restart;
         let place = self.archive.as_ref().map(|place| settled(place, confinement)).transpose()?;
-        program.archive = place.map(|place| ArchiveTerms { id, place, every, keep, auto_restart, seed: None });
+        program.archive =
+            place.map(|place| ArchiveTerms { id, place, every, keep, auto_restart, seed: None, unchecked: false });
         program.grants.0.extend(UndoFolder::of(program).map(|folder| (folder.0, Access::Hidden)));
         if let Some(Place::Folder(folder)) = &self.archive {
             // What leads to a rule cannot be replaced, so the job cannot put a link in the archive's place.

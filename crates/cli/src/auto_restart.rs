@@ -19,9 +19,9 @@ const MOST_FROM_ONE_SET: usize = 3;
 
 /// Whether Holdfast has stopped the job because a replay differed, or could not be let go on.
 pub fn is_failed_replay(ending: &Ending) -> bool {
-    let says_so = |reason: &String| {
-        ["is not deterministic", "a replay", "on replay", "its replay"].iter().any(|it| reason.contains(it))
-    };
+    let words =
+        ["is not deterministic", "a replay", "on replay", "its replay", "cannot replay", "cannot be replayed, and"];
+    let says_so = |reason: &String| words.iter().any(|it| reason.contains(it));
     ending.code == 1 && ending.reason.as_ref().is_some_and(says_so)
 }
 
@@ -45,6 +45,8 @@ pub struct AutoRestart<'a> {
     pub sync_files: Syncing,
     pub events: Option<&'a std::path::Path>,
     pub quiet: bool,
+    /// Only `restart`'s option is not on record with the job.
+    pub any_processor: bool,
     /// As [`count`] has left them.
     pub earlier: &'a [u64],
 }
@@ -57,6 +59,7 @@ impl AutoRestart<'_> {
         let mut command = Command::new(std::env::current_exe()?);
         let syncing = self.sync_files.to_possible_value().expect("none is skipped");
         command.args(["restart", "--sync-files", syncing.get_name()]).args(self.quiet.then_some("--quiet"));
+        command.args(self.any_processor.then_some("--any-processor"));
         command.args(self.pool.iter().map(|address| format!("--pool={address}")));
         command.args(self.machines.map(|count| format!("--machines={count}")));
         command.args(self.earlier.iter().map(|set| format!("--failed-from={set}")));

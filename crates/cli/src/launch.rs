@@ -131,7 +131,10 @@ impl Launch {
     pub fn run(self) -> Result<(i32, Option<Place>)> {
         let program =
             spec(&self.task, &self.annals.pool).and_then(|spec| holdfast_wire::decode::<Program>(&spec.program));
-        let terms = program.and_then(|program| program.archive).filter(|terms| terms.auto_restart);
+        let terms = program.and_then(|program| program.archive);
+        let is_checked_restart =
+            matches!(self.task, Task::Restart(..)) && terms.as_ref().is_some_and(|it| !it.unchecked);
+        let terms = terms.filter(|terms| terms.auto_restart);
         // The pool's word may be forged.
         let terms = terms.filter(|terms| match &self.task {
             Task::Attach { legacy, .. } => {
@@ -140,6 +143,11 @@ impl Launch {
             _ => true,
         });
         let (code, replay_failed) = self.run_with(channel(), true)?;
+        if replay_failed && is_checked_restart {
+            say(
+                "if each restart stops so at once, and what differs does not matter, pass `holdfast restart --unchecked`",
+            );
+        }
         Ok((code, terms.filter(|_| replay_failed).map(|terms| terms.place)))
     }
 

@@ -254,7 +254,7 @@ impl Diary {
     }
 }
 
-fn list(checksums: &BTreeMap<Stream, Checksums>) -> Vec<(Stream, Checksum)> {
+pub(crate) fn list(checksums: &BTreeMap<Stream, Checksums>) -> Vec<(Stream, Checksum)> {
     checksums.iter().flat_map(|(stream, all)| all.beyond(0).map(|checksum| (*stream, checksum))).collect()
 }
 

@@ -80,6 +80,11 @@ impl Legacy {
         checksums.into_iter().for_each(|(stream, it)| self.checksums.entry(stream).or_default().replace_from(it));
     }
 
+    /// No replay will be compared with what ranks have printed or asked for so far.
+    pub fn forget_checksums(&mut self) {
+        self.checksums.clear();
+    }
+
     /// Says how much of a rank's stdout or stderr earlier launchers have published.
     pub fn set_published(&mut self, stream: Stream, offset: Offset) {
         self.tapes.publish(stream, offset - self.tapes.published(stream));
@@ -117,7 +122,9 @@ impl Legacy {
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
         let Checkpoint { cut, replies, files, checksums, .. } = Checkpoint::read(folder, set)?;
         // A restart checks the files before it rolls them back.
-        let mut legacy = Legacy { files: vec![files], checksums, is_forced: true, ..Legacy::default() };
+        let mut legacy = Legacy { files: vec![files], is_forced: true, ..Legacy::default() };
+        // Only the values: epochs begin again, so a new process could pass for the one that has written those bytes.
+        legacy.add_checksums(crate::diary::list(&checksums));
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));
         let (requests, printed) = cut.received.into_iter().partition(|(stream, _)| stream.lane == Lane::Files);
         legacy.printed = printed;

@@ -26,6 +26,8 @@ pub struct ArchiveTerms {
     pub auto_restart: bool,
     /// The set that the job was restarted from.
     pub seed: Option<u64>,
+    /// Whether that set's checksums of streams are left out, so that no replay is compared with them.
+    pub unchecked: bool,
 }
 
 /// Where an archive is.

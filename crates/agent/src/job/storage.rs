@@ -117,7 +117,11 @@ fn unarchive(runnable: Option<&Arc<Runnable>>, rank: Rank) -> io::Result<Unpacke
     let (place, number) = named.ok_or_else(|| io::Error::other("the job names none"))?;
     let archive = Archive::open(place, &settings_in(program.environment.clone()))?;
     let create = || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
-    archive.set(number).unpack(rank, create)
+    let mut unpacked = archive.set(number).unpack(rank, create)?;
+    if program.archive.as_ref().is_some_and(|terms| terms.unchecked) {
+        unpacked.seed.manifest.checksums.clear();
+    }
+    Ok(unpacked)
 }
 
 impl Job {

@@ -94,6 +94,7 @@ impl Attach {
             sync_files,
             events: self.telling.events.as_deref(),
             quiet: self.telling.quiet,
+            any_processor: false,
             earlier: &[],
         }
         .follow(ended)

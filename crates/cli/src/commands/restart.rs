@@ -55,6 +55,11 @@ pub struct Restart {
     /// Vouch that the program gives the same bits on another kind of processor than it has run on
     #[arg(long)]
     any_processor: bool,
+    /// Go on although the program does not repeat what it did while the set was taken. Later replays may then differ unnoticed too
+    // That saves the work of a program which never repeats itself. It is off because the result may mix two executions. Turn it
+    // on if a restart stops as not deterministic, and what differs does not matter (journal/replay-checksums.md).
+    #[arg(long)]
+    unchecked: bool,
     /// For an archive from an earlier release: the folder with that release's bin/ and lib/, which then goes on with the job
     #[arg(long, value_name = "FOLDER")]
     release: Option<PathBuf>,
@@ -86,6 +91,7 @@ impl Restart {
             sync_files: self.sync_files,
             events: self.telling.events.as_deref(),
             quiet: self.telling.quiet,
+            any_processor: self.any_processor,
             earlier: &self.failed_from,
         }
         .follow(ended)
@@ -126,6 +132,7 @@ impl Restart {
         self.check_rollback(&folder, set, &legacy, &policy)?;
         archiving::read_files(&program, spec.submitter)?;
         legacy.lock = lock;
+        self.unchecked.then(|| legacy.forget_checksums());
 
         let submitter = MachineId(holdfast_wire::random_id());
         self.point_at(set, &mut program);
@@ -276,7 +283,9 @@ impl Restart {
 
     /// Has the machines read `set`, with today's credentials. Restored ranks have their own environment in their images.
     fn point_at(&self, set: u64, program: &mut Program) {
-        program.archive.iter_mut().for_each(|terms| (terms.place, terms.seed) = (self.archive.clone(), Some(set)));
+        if let Some(terms) = &mut program.archive {
+            (terms.place, terms.seed, terms.unchecked) = (self.archive.clone(), Some(set), self.unchecked);
+        }
         program.environment.retain(|name, _| !name.as_encoded_bytes().starts_with(b"AWS_"));
         if matches!(self.archive, Place::Bucket { .. }) {
             program.environment.extend(own_settings().0.into_iter().map(|(name, value)| (name.into(), value.into())));

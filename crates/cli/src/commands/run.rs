@@ -95,6 +95,7 @@ impl Run {
             sync_files: self.sync_files,
             events: self.telling.events.as_deref(),
             quiet: self.telling.quiet,
+            any_processor: false,
             earlier: &[],
         };
         if self.pool.is_empty() {
