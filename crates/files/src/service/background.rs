@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, Timespec, flock};
 use rustix::io::{Errno, retry_on_intr};
@@ -26,6 +27,8 @@ const ENDED: u8 = b'e';
 const CUT_SHORT: u8 = b'c';
 const TEXT_AT: usize = 64;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
+/// Work that is just ending gets this long. A process closes its output, which wakes the waiter, before it can be reaped.
+const GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 /// The folder of those files. They have the names of their commands' records.
 pub(super) struct Background(PathBuf);
@@ -157,14 +160,18 @@ impl Watch {
         records: &File,
         has_failed: impl Fn() -> bool,
     ) {
-        let (mut has_members, mut is_due, mut noted) = (true, false, AWAITED);
+        let (mut has_members, mut due_since, mut noted) = (true, None, AWAITED);
         loop {
+            let looked_at = Instant::now();
             reap(command);
             // The id of an empty group may be given to another.
             has_members = has_members && process::test_kill_process_group(command).is_ok();
-            // A job releases its work before it removes its records. Work that is just ending gets one more look.
-            let (must_end, is_awaited) =
-                (std::mem::replace(&mut is_due, is_gone(records, &self.leash)), output.iter().any(is_held));
+            // A job releases its work before it removes its records.
+            let must_end = due_since.is_some_and(|since| looked_at >= since + GRACE_PERIOD);
+            due_since = due_since.or_else(|| is_gone(records, &self.leash).then(Instant::now));
+            // The output counts as held until the ends of its pipes are read, which may have come since the last wait.
+            capture.copy();
+            let is_awaited = output.iter().any(is_held);
             let is_over = !has_members && !is_awaited;
             let state = match is_awaited {
                 true if !must_end => AWAITED,
