@@ -429,6 +429,7 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let request = Request::Run { command, folder, variables: environment.changes() };
     let answer = holdfast_rank::signals::endless_wait(|| client.request(&request));
     files.refresh_mappings(true, true);
+    files.follow_working_folder();
     drop(files);
     Some(answer.map(print_output))
 }

@@ -8,6 +8,14 @@ use super::Files;
 use super::names::{Name, NameOperation};
 use super::places::{Place, is_within, tidy};
 
+/// A child may have renamed the working directory, and the `getcwd` of a thread without MPI does not ask. Nor does such
+/// a thread ask here, since timing decides which of a pool's threads collects a child.
+pub(super) fn after_child() {
+    if !super::is_other_thread() && super::order::enter_out_of_turn().is_some_and(|files| files.entered.is_some()) {
+        super::enter().iter_mut().for_each(|files| _ = files.follow_working_folder());
+    }
+}
+
 impl Files {
     /// For the open folders that a call's names are relative to. Nothing is in one that has been removed, whatever has its name now.
     pub(super) fn follow_folders(&mut self, name: Name, operation: &NameOperation) -> Result<()> {

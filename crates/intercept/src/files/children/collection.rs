@@ -46,6 +46,7 @@ pub(super) fn collect(pid: pid_t) {
     close_ended();
     decoy::check();
     end_transcript_if_last();
+    crate::files::renaming::after_child();
 }
 
 impl Child {
