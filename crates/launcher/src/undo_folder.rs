@@ -178,12 +178,23 @@ impl UndoFolder {
     }
 
     /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing, but repairs the logs' copies.
-    /// Names a command or child whose changes would stay, if there is any.
+    /// Gives a refusal that `--force` overrides, if changes of the job's would stay, or another program's would go.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
         let check = || {
             let dry_run = self.dry_run(set, policy)?;
-            let unseen = dry_run.unseen.last().map(|command| format!("`{command}`"));
-            FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen)
+            let unseen = dry_run.unseen.last().map(|command| {
+                format!(
+                    "not all that `{command}` has done to files can be undone, and it may run again. Nothing has changed; \
+                     take back what it must not do twice, or let that be, and pass --force"
+                )
+            });
+            let shared = dry_run.shared_file().map(Path::display).map(|path| {
+                format!(
+                    "another program has had {path} open for writing while a command appended to it, so its bytes would be \
+                     cut off too. Nothing has changed; pass --force, and take them from the copy that it names"
+                )
+            });
+            FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen.or(shared))
         };
         let repaired = || self.back_to(set).filter(|number| UndoLog::repair(&self.log(*number))).count();
         check().or_else(|error| if repaired() > 0 { check() } else { Err(error) })

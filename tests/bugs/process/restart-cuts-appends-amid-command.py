@@ -2,7 +2,7 @@
 # Bug L40. Expected to fail.
 """What another program appends to a file while a command of the job does so too must outlive a restart.
 
-With an argument, it may do so in a copy that is named."""
+With an argument, it may do so in a copy that `restart --force` names."""
 import sys
 sys.dont_write_bytecode = True
 from unusual_calls import *
@@ -24,12 +24,13 @@ def test(folder):
     job.until("it has ended", lambda: "appended" in job.stdout)
     stop(job.process)
     (cwd / "wait").unlink()
-    again = subprocess.run([HOLDFAST, "restart", archive], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
+    again = subprocess.run([HOLDFAST, "restart", *["--force"] * len(sys.argv[1:]), archive], cwd=cwd,
+                           stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
     code, found = again.returncode, (cwd / "steps").read_text()
     if sys.argv[1:]:
         kept = [it.read_text() for copies in cwd.glob("*.removed-*") if str(copies) in again.stderr for it in copies.rglob("steps")]
         return (code, found) == (0, "1") and "1x" in kept and f"{cwd}/steps" in again.stderr, f"code {code}, {found!r}, and copies {kept}"
-    return sorted(found) == ["1", "x"], f"`restart` exited with {code}, and the file has {found!r}"
+    return code == 0 and sorted(found) == ["1", "x"], f"`restart` exited with {code}, and the file has {found!r}"
 
 
 main(test)

@@ -164,10 +164,7 @@ impl Restart {
     fn check_rollback(&self, folder: &UndoFolder, set: u64, legacy: &Legacy, policy: &Policy) -> Result<()> {
         let checked = folder.check_rollback(set, legacy, policy);
         match checked.context("nothing has changed; put this right, and restart again")? {
-            Some(process) if !self.force => bail!(
-                "not all that {process} has done to files can be undone, and it may run again. Nothing has changed; \
-                 take back what it must not do twice, or let that be, and pass --force"
-            ),
+            Some(refusal) if !self.force => bail!(refusal),
             _ => Ok(()),
         }
     }

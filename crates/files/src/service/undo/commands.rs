@@ -13,7 +13,7 @@ use rustix::io::Errno;
 
 use super::notes::{self, Note};
 use super::record::{Digest, Record};
-use super::{UndoLog, doubled, gone, status};
+use super::{UndoLog, doubled, gone, other_writers, status};
 use crate::service::paths::{Paths, Place};
 use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
@@ -47,6 +47,8 @@ struct Append {
     record: Option<u64>,
     /// Nothing else of the job has changed the file meanwhile.
     is_alone: bool,
+    /// Another program had it open for writing already.
+    had_writer: bool,
 }
 
 /// A file that commands have opened for writing, as Fortran does with its inputs, and that is not known to be written.
@@ -168,7 +170,9 @@ impl UndoLog {
         unlogged: &mut Unlogged,
     ) -> io::Result<()> {
         unlogged.folder = self.folder.parent().map(Path::to_owned);
-        for (id, mut command) in last.into_iter().flat_map(|last| last.commands).chain(unlogged.commands.drain()) {
+        let going_on;
+        (going_on, self.other_writers) = last.map(|last| (last.commands, last.other_writers)).unwrap_or_default();
+        for (id, mut command) in going_on.into_iter().chain(unlogged.commands.drain()) {
             // What it has left running would not run again, so its work must stay.
             if !command.is_awaited {
                 continue;
@@ -180,6 +184,7 @@ impl UndoLog {
             // It will run again from its start, so what it has appended before the set must go too.
             for (path, append) in &mut command.appends {
                 append.record = append.is_alone.then(|| self.before_append(path, append.from)).transpose()?;
+                append.had_writer.then(|| other_writers::note(&self.folder, path)).transpose()?;
             }
             if !is_seen {
                 self.note_unseen(&mut command)?;
@@ -200,7 +205,17 @@ impl UndoLog {
         if is_noted { Ok(()) } else { self.append(Record::Unseen(command.text.clone())) }
     }
 
+    fn note_other_writers(&mut self, ended: &Supervised) -> io::Result<()> {
+        self.other_writers.count_closes();
+        let mut shared =
+            ended.appends.iter().filter(|(path, it)| it.is_alone && self.other_writers.has_had_another(path));
+        let noted = shared.try_for_each(|(path, _)| other_writers::note(&self.folder, path));
+        self.other_writers.retain(|path| self.commands.values().any(|it| it.appends.contains_key(path)));
+        noted
+    }
+
     fn note_ends(&mut self, command: Supervised) -> io::Result<()> {
+        self.note_other_writers(&command).ok();
         // What a rank has changed gets its old size back in any case.
         let is_logged = |path: &Path| status(path).is_some_and(|it| self.changed.contains_key(&it.id));
         let appends = command.appends.iter().filter(|(path, _)| !is_logged(path));
@@ -283,6 +298,7 @@ impl UndoLog {
             None => flags.contains(OFlags::CREATE),
         };
         let appends = flags & (OFlags::APPEND | OFlags::TRUNC) == OFlags::APPEND;
+        may_change.then(|| self.other_writers.count_open(&path));
         if !may_change || appends && found.is_some() && command.appends.contains_key(&path) {
             return Ok(());
         }
@@ -292,7 +308,14 @@ impl UndoLog {
             found.map(|it| self.end_unwritten(it.id)).transpose()?;
             let from = found.map(|it| it.size);
             let record = (!is_logged).then(|| self.before_append(&path, from)).transpose()?;
-            command.appends.insert(path, Append { from, record, is_alone });
+            let is_watched = is_alone && !is_logged;
+            let had_writer = is_watched && other_writers::has_writer(&path);
+            if had_writer {
+                other_writers::note(&self.folder, &path)?;
+            } else if is_watched {
+                self.other_writers.watch(&path);
+            }
+            command.appends.insert(path, Append { from, record, is_alone, had_writer });
             return Ok(());
         }
         command.has_changed = true;

@@ -58,6 +58,8 @@ pub struct DryRun {
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
+    /// The names that another program has had open for writing while a command appended there.
+    pub(super) shared: HashSet<PathBuf>,
 }
 
 /// Takes out `top` and all below it, with their paths from there on.
@@ -75,6 +77,7 @@ impl DryRun {
     /// Goes back through the log in `folder`. Later logs come first.
     pub fn roll_back(&mut self, folder: &Path, policy: &Policy) -> io::Result<()> {
         self.gone.extend(gone::read(folder));
+        self.shared.extend(super::other_writers::read(folder));
         self.last_change = self.last_change.max(later::LastChange::of(folder));
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));

@@ -44,16 +44,24 @@ impl Needed {
 }
 
 pub(super) fn note(folder: &Path, paths: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
+    add_paths(&folder.join(GONE), paths)
+}
+
+pub(super) fn add_paths(list: &Path, paths: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
     let bytes: Vec<u8> = paths.into_iter().flat_map(|path| [path.as_os_str().as_bytes(), &[0]].concat()).collect();
     if bytes.is_empty() {
         return Ok(());
     }
-    let mut file = File::options().append(true).open(folder.join(GONE))?;
+    let mut file = File::options().append(true).open(list)?;
     file.write_all(&bytes).and_then(|()| file.sync_data())
 }
 
 pub(super) fn read(folder: &Path) -> Vec<PathBuf> {
-    let bytes = fs::read(folder.join(GONE)).unwrap_or_default();
+    read_paths(&folder.join(GONE))
+}
+
+pub(super) fn read_paths(list: &Path) -> Vec<PathBuf> {
+    let bytes = fs::read(list).unwrap_or_default();
     let whole = bytes.split_inclusive(|byte| *byte == 0).filter_map(|path| path.strip_suffix(&[0]));
     whole.map(|path| OsStr::from_bytes(path).into()).collect()
 }

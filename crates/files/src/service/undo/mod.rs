@@ -14,6 +14,7 @@ mod gone;
 mod later;
 mod made;
 mod notes;
+mod other_writers;
 mod parity;
 mod record;
 mod removal;
@@ -80,6 +81,7 @@ pub struct UndoLog {
     named: Vec<PathBuf>,
     commands: HashMap<u64, commands::Supervised>,
     unwritten: HashMap<FileId, commands::Unwritten>,
+    other_writers: other_writers::OtherWriters,
 }
 
 /// A file whose attributes are logged, or need not be.
@@ -173,6 +175,7 @@ impl UndoLog {
             links,
             named: Vec::new(),
             commands: HashMap::new(),
+            other_writers: Default::default(),
             unwritten: HashMap::new(),
         })
     }
