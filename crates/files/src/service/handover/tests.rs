@@ -37,6 +37,11 @@ fn golden_encodings_hold() {
 
 /// What a successor says, without and with `--force`, after a rank has locked a file and `meanwhile` has been at it.
 fn take_over(meanwhile: impl Fn(&Path)) -> [Result<(), String>; 2] {
+    take_over_after(|_| (), meanwhile)
+}
+
+/// Likewise, if the first launcher has done something `uncommitted`.
+fn take_over_after(uncommitted: impl Fn(&mut FileService), meanwhile: impl Fn(&Path)) -> [Result<(), String>; 2] {
     let root = tempfile::tempdir().unwrap();
     let (name, records) = (root.path().join("job/file"), root.path().join("job/records"));
     std::fs::create_dir_all(&records).and_then(|()| std::fs::write(&name, "old")).unwrap();
@@ -53,6 +58,7 @@ fn take_over(meanwhile: impl Fn(&Path)) -> [Result<(), String>; 2] {
     let whole = first.commit(true).files;
     first.feed(0, &wire::frame(&Request::Write { handle, offset: Some(3), bytes: b" own" }));
     let commits = [whole, first.commit(false).files];
+    uncommitted(&mut first);
     drop(first);
     meanwhile(&name);
     [false, true].map(|is_forced| service(is_forced).restore(&commits, &[]))
@@ -64,6 +70,16 @@ fn a_file_that_is_as_it_was_is_taken_over_under_any_name() {
     let rotate =
         |name: &Path| std::fs::rename(name, name.with_extension("1")).and_then(|()| std::fs::write(name, "new"));
     assert_eq!(take_over(|name| rotate(name).unwrap()), [Ok(()), Ok(())]);
+}
+
+#[test]
+fn a_launcher_that_is_lost_amid_a_commit_is_not_taken_for_another_writer() {
+    let write = |first: &mut FileService| {
+        first.feed(0, &wire::frame(&Request::Write { handle: Handle(1), offset: Some(7), bytes: b" last" }));
+        first.sync().unwrap();
+    };
+    assert_eq!(take_over_after(write, |_| ()), [Ok(()), Ok(())]);
+    assert!(take_over_after(write, |name| std::fs::write(name, "another's update").unwrap())[0].is_err());
 }
 
 #[test]
