@@ -115,3 +115,31 @@ They are no limit: NFS too holds a running writer's bytes back, but only until a
 Nor can the launcher stop the job when bytes come after another has read the file. It does not know when the child wrote them, so that would stop every job that follows a growing log.
 
 **Attacked** by killing the launcher while bytes were on offer, twice with their rank too. After `attach`, the other rank or its command found them, and the file had them once, in four runs of four.
+
+## Attacked
+
+**M11.** A rank's lock on an empty file guarded a counter in another. After a lapse, two updates left 1, with code 0. Now `attach` refuses if it finds such a lock free (`lock-file-lapses-unseen.py`).
+To refuse for every lock that is taken again failed `lock-outlasts-launchers.py`, since a move to another computer takes them again too. So a holder that lets go within 3 s passes for the keeper.
+That stays open, as does a lock file with unchanging text (`lock-file-with-text-lapses-unseen.sh`).
+
+Two ranks wrote HDF5 files every 5 ms, and their launcher and keeper were killed. A standby refused 1 time in 4, where f0bf633c went on. Most of the time between a write and its commit goes to syncs,
+so the versions are now noted before those, unsynced, at the cost of one small write. Then 18 of 18 went on, with MPICH's bytes. A loss amid the writes themselves, or one that takes the note with it, still needs `--force`.
+To trust any change of the last moment was not taken: a program that waits for the lock writes just then.
+
+**M473.** A thread without MPI missed even its own rank's `system("mv …")`. The rank now asks for its folder's path after each command and filter, and after each child that a thread with MPI collects
+(`threads-getcwd-follows-own-processes.py`). That is one more wait, only in a rank that has entered another of the job's folders.
+
+Another rank's or program's renaming is a limit. Under stock MPICH, two ranks used two `bindfs` mounts of one folder, with caching off, as two nodes would. Rank 0 renamed rank 1's working directory. After a barrier, and again 3 s later,
+`getcwd` gave the old path, since it asks only its own kernel's cache of names. On one mount it gave the new one. No NFS was at hand.
+
+**L40.** A restart that cuts off another program's bytes and ends with 0 is not loud, copy or no copy. But such a writer can mostly be noticed (`undo/other_writers.rs`). If it has the file open first, the kernel refuses a read lease.
+If it comes and goes, `inotify` counts more closes than commands have made opens. `restart` then needs `--force` (`restart-notices-other-writers.py`), even if that program wrote nothing. It costs a lease, and a watch on the folder while the command runs.
+
+It misses a writer that opens the file meanwhile and keeps it open, or whose events the kernel drops or merges; and any if the launcher is killed amid the command, or two of the job's commands share the file.
+On NFS and SMB, and for another user's file, there is no lease. None of that was pursued, since a limit remains: a file server tells a client nothing of another's opens or writes. There a command that appends `1x` and one that
+appends `1` beside another's `x` make the same opens and leave the same file. Only to hold up every `write` of every command would tell them apart.
+
+Background work that had just made its last write was taken for cut short in 2 of 35 runs on busy cores (`restart-keeps-background-work.py`). After a cancel its waiter gave it one more look, at most 50 ms later,
+and sooner if it closed its output. It now has a second, which a cancel waits out if a daemon is left. Then 42 of 42 runs held.
+
+**L821 and L10** were tried only by their scripts, in which each refusal names its cause. `disk-mounted-anew-needs-force.sh` asks for the right answer, and is expected to fail.
