@@ -80,3 +80,6 @@ These held on real processes, with the right bytes: eight seats of a pool of thr
 and a blackout as the founder began its era, after which `rebuild` refused without that machine and went on with it.
 
 By reading, and not run: if etcd still counts a voter that the roster has dropped, the seats that are let start may be too few for it. The pool then stays paused until `rebuild`, which begins an era after 30 s.
+
+**Unexplained.** `rebuild-wipes-copies.py`, whose declaration is false, failed in one of eight runs on a busy machine: the three machines returned with no checkpoint in `parcels/`, and the job waited for copies.
+That run's disks were not kept. Runs that pass also move files to `set-aside/`, so the guess is that the old majority had changed every copy in its own history. A longer cut, of up to 25 s, did not bring it back.
