@@ -72,3 +72,6 @@ A recorded thread's own tight loop still repeats a reading for up to 20 µs, as 
 **Attacked** by somebody else, with four Python helpers between times that are sent. `sleep`, `Event.wait` and `Queue.get` with a timeout replayed rightly. `while time.time() < end: sleep(0.01)`, for 0.2 s, hung, and had replayed rightly before this rule.
 With no earlier recorded reading, the patience was measured against the job's age, which grew faster. It is now the age at which the replay stood still, so the job stops, though only after 16 times that age.
 That is too slow for a script, and was checked by hand: the stop came after 162 s, and did not name the clock. In an old job it is as bad as a hang. Only recording the helper's readings would make the loop right.
+
+**Mended without recording.** Between two recorded readings, such a thread's clock now starts at the latest time that any thread has had, however late the thread comes, and runs on from there.
+A wait that fitted between them in the first run therefore fits again (`watches` in `unrecorded-thread-is-held.py`). A thread that is still held is let go after 10 s if all others are blocked, and else after 16 times the job's age.

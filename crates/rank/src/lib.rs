@@ -269,6 +269,7 @@ pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
         return if caller() == Caller::OtherThread { unnumbered::unrecorded::read(clock, live) } else { live() };
     };
     let own = runtime.read_clock(clock.kind, clock.number, live);
+    unnumbered::unrecorded::note(clock, own);
     runtime.as_in_first_run(clock.kind, clock.number, own)
 }
 

@@ -1,5 +1,6 @@
 /* On rank 1, a helper without MPI reads the clock that argv[2] numbers, and the first thread prints a later time.
- * The helper "spins" until the first thread is done, "waits" for a deadline, or in a replay "races" a second ahead. */
+ * The helper "spins" until the first thread is done, "waits" for a deadline, "watches" the clock for one,
+ * or in a replay "races" a second ahead. */
 #include <mpi.h>
 #include <pthread.h>
 #include <stdio.h>
@@ -23,8 +24,9 @@ static long now(void) {
 }
 
 static void *help(void *none) {
-    if (IS("waits") && is_replay) usleep(1500000);
+    if ((IS("waits") || IS("watches")) && is_replay) usleep(1500000);
     seen = now();
+    for (long end = seen + SECOND / 5; IS("watches") && seen < end; usleep(10000)) seen = now();
     while ((IS("spins") && !is_done) || (IS("races") && is_replay && seen < start + SECOND)) seen = now();
     if (IS("waits")) {
         unsigned long long before = __builtin_ia32_rdtsc();

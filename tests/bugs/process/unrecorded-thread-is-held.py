@@ -9,7 +9,7 @@ from harness import main
 
 
 def test(folder):
-    ends = replays(folder, ["spins", "waits"])
+    ends = replays(folder, ["spins", "waits", "watches"])
     return all(end[:2] == (0, "right") for end in ends.values()), str(ends)
 
 

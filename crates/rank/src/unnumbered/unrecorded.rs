@@ -5,17 +5,18 @@
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::*};
 
 use rustix::time::ClockId;
 
 use super::{Clock, Value};
 use crate::link::{CLOCK, seconds};
 use crate::runtime::{self, Runtime};
+use crate::{deadlock, turns};
 
-/// A thread is let go once the recorded ones have stood still outside the library for so many seconds, beyond so many
-/// times what the first run took to the next reading.
-const LEAST_PATIENCE: f64 = 10.0;
+/// A thread is let go if it has been held for so many seconds, in which the replay stood still, and all others wait for good.
+const PATIENCE: f64 = 10.0;
+/// Whatever they do, it is let go once they have been so many times slower than they can have been at first.
 const SLOWDOWN: f64 = 16.0;
 /// No pause between two readings counts for longer, since the whole process may have stood still.
 const PAUSE_MAX: f64 = 1.0;
@@ -56,7 +57,22 @@ pub(crate) fn read(clock: Clock, live: impl FnOnce() -> Value) -> Value {
     if clock.kind != crate::WALL_TIME.kind {
         LAG.set((clock.number, (live - value).max(0)));
     }
-    value.to_le_bytes()
+    note(clock, value.to_le_bytes())
+}
+
+/// The most that a shared clock has given without the runtime, or before there were threads. libc numbers those below 15.
+fn greatest(clock: Clock) -> &'static AtomicI64 {
+    static GREATEST: [AtomicI64; 16] = [const { AtomicI64::new(0) }; 16];
+    &GREATEST[if clock.kind == crate::WALL_TIME.kind { 15 } else { clock.number as usize % 16 }]
+}
+
+/// Passes such a reading on.
+#[inline]
+pub(crate) fn note(clock: Clock, value: Value) -> Value {
+    if clock.is_shared && greatest(clock).load(Relaxed) < i64::from_le_bytes(value) {
+        greatest(clock).fetch_max(i64::from_le_bytes(value), Relaxed);
+    }
+    value
 }
 
 /// Before a snapshot. The threads of a restored process go on before it knows what it has to replay.
@@ -75,23 +91,25 @@ impl Runtime {
     fn hold_unrecorded(&mut self, clock: Clock, live: i64) -> i64 {
         self.release_unrecorded();
         let (name, now) = ((clock.kind, clock.number), seconds(ClockId::Monotonic));
-        let latest = self.unnumbered.latest.get(&name).map(|&(value, at)| (i64::from_le_bytes(value), at));
-        let (key, last) = ((0, 0, (clock.kind, clock.number, true, u16::MAX), 0), latest.map_or(i64::MIN, |it| it.0));
+        let last = self.unnumbered.latest.get(&name).map_or(i64::MIN, |&(value, _)| i64::from_le_bytes(value));
+        let key = (0, 0, (clock.kind, clock.number, true, u16::MAX), 0);
         let Some(ceiling) = self.ceiling(key, last) else { return live };
+        let earliest = clock.after(ceiling, -CLOCK.now()).max(last).max(greatest(clock).load(Relaxed));
         let known = &mut self.unnumbered;
         let (given, progress) = (known.shown.0.entry(name).or_default(), (ceiling, known.messages + known.sleeps));
-        let pause = (now - std::mem::replace(&mut given.looked_at, now)).clamp(0.0, PAUSE_MAX);
-        let stands_still = std::mem::replace(&mut given.progress, progress) == progress;
-        given.stood_for = if stands_still { given.stood_for + pause } else { 0.0 };
-        let allowed = (given.stood_for - LEAST_PATIENCE) / SLOWDOWN;
-        // Without an earlier reading, the first run took at most the job's age as the replay came to stand still.
-        let age = CLOCK.now() - given.stood_for;
-        let is_overdue = latest.map_or(allowed > age, |(last, _)| clock.after(last, allowed) > ceiling);
-        // The time of day has gone on while the rank was lost. It runs on from the last replayed reading instead.
-        let since = |at: f64| now - if (known.restored_at..=now).contains(&at) { at } else { known.restored_at };
-        let behind = latest.filter(|_| clock.later.is_some()).map_or(live, |(last, at)| clock.after(last, since(at)));
-        let is_let_go = is_overdue || given.value > ceiling;
-        given.value = given.value.max(behind.min(live).min(if is_let_go { i64::MAX } else { ceiling })).max(last);
+        let before = std::mem::replace(&mut given.progress, progress);
+        let pause = (now - std::mem::replace(&mut given.looked_at, now)).max(0.0);
+        // Between two recorded readings the clock starts as early as it may, so a wait that first fitted there fits again.
+        let running =
+            if before.0 == ceiling { clock.after(given.value, pause) } else { given.value }.min(live).max(earliest);
+        given.stood_for =
+            if before == progress && running > ceiling { given.stood_for + pause.min(PAUSE_MAX) } else { 0.0 };
+        // The first run took at most the job's age to the next reading.
+        let is_overdue = given.stood_for > PATIENCE + SLOWDOWN * (CLOCK.now() - given.stood_for);
+        let is_due = (given.stood_for / PATIENCE).floor()
+            > ((given.stood_for - pause.min(PAUSE_MAX)).max(0.0) / PATIENCE).floor();
+        let is_awaited = is_overdue || is_due && deadlock::all_others_wait(&[&turns::CHANGES]);
+        given.value = if is_awaited || given.value > ceiling { running } else { running.min(ceiling).max(earliest) };
         given.value
     }
 }
