@@ -47,5 +47,8 @@ In `tests/bugs/process`: `unrecorded-children-run-twice.py` and `background-work
 Python programs ran under MPICH, undisturbed, and with their rank killed. Background work that had ended, 40 children in a row under a handler of `SIGCHLD`, the resource tracker of `multiprocessing`,
 and settings in a replay from the start gave MPICH's output. Children beside a socket, and a living `Pool` that appends, stopped the job by name. A replay from the start on a stricter machine [fails](m761-settings-after-a-restore.md).
 
+A move amid the wait ended it, and counted as a failed snapshot. So the rank published, and a loss then stopped the job. The wait now goes on at the new machine (`tests/bugs/histories/child-after-a-move.py`).
+The first guess was that a moved rank counts as a replay for a while; waiting that out changed nothing.
+
 A machine that was lost up to 0.3 s before the last rank's end took an exited rank's daemon with it, and the code was 0 in three runs of three. That is a limit: `mpiexec` too ended with 0 while that daemon's work was half done,
 since it had neither stdout nor stderr. So the code never vouches for such work, and a loss a moment after the end does the same under any MPI.

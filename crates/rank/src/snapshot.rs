@@ -100,6 +100,7 @@ impl Runtime {
         let began = seconds(ClockId::ThreadCPUTime);
         self.opened.before_snapshot();
         let is_demanded = self.link.berth().demands.are_unmet();
+        let is_awaited = self.link.berth().demands.are_awaited();
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
             // The other threads stand still too, until the agent has noted where the output ends.
@@ -113,7 +114,10 @@ impl Runtime {
             Ok(Capture::Restored) => {
                 self.rejoin();
                 // The image that a move takes along is saved nowhere.
-                (is_demanded && self.link.ticket.is_moved).then(crate::demand_checkpoint);
+                if is_demanded && self.link.ticket.is_moved {
+                    crate::demand_checkpoint();
+                    self.link.berth().demands.set_awaited(is_awaited);
+                }
             }
             Err(error) => self.give_up_snapshot(error.to_string()),
         }
