@@ -50,5 +50,9 @@ and settings in a replay from the start gave MPICH's output. Children beside a s
 A move amid the wait ended it, and counted as a failed snapshot. So the rank published, and a loss then stopped the job. The wait now goes on at the new machine (`tests/bugs/histories/child-after-a-move.py`).
 The first guess was that a moved rank counts as a replay for a while; waiting that out changed nothing.
 
+A second thread that printed just after a restore read the demands before the arena was mapped, and crashed the rank in about one drain of four. Threads without MPI no longer read them, and the others wait for the snapshot's end.
+
+**Open.** The guard discards a finished child's repeated writes without comparing them. A child that appends the time to a file, and tells its rank the same, leaves the two at odds with code 0 (`discarded-writes-differ.py`, expected to fail).
+
 A machine that was lost up to 0.3 s before the last rank's end took an exited rank's daemon with it, and the code was 0 in three runs of three. That is a limit: `mpiexec` too ended with 0 while that daemon's work was half done,
 since it had neither stdout nor stderr. So the code never vouches for such work, and a loss a moment after the end does the same under any MPI.

@@ -2,6 +2,7 @@
 
 use holdfast_shm::Demands;
 use holdfast_shm::tree::Tree;
+use std::sync::atomic::{AtomicBool, Ordering::Acquire};
 use std::time::Duration;
 
 use crate::link::CLOCK;
@@ -13,6 +14,9 @@ const LOOKS_MAX: u32 = 30_000;
 /// No wait begins once they have taken this share of the run, which counts as at least so many seconds.
 const SHARE_OF_RUN: f64 = 0.05;
 const SHORTEST_RUN: f64 = 60.0;
+
+/// Set amid a snapshot. After a restore the other threads run before the arena is mapped, and must not look at the berth.
+pub(crate) static IS_CAPTURED: AtomicBool = AtomicBool::new(false);
 
 #[inline]
 fn demands() -> Option<&'static Demands> {
@@ -50,15 +54,18 @@ pub fn checkpoint_demands() -> u32 {
 /// The demand then stays for the next call, or for an ordinary checkpoint.
 #[inline]
 pub fn await_demanded_checkpoint() {
-    if demands().is_some_and(Demands::are_unmet) {
+    if recording() && (IS_CAPTURED.load(Acquire) || demands().is_some_and(Demands::are_unmet)) {
         wait_if_affordable();
     }
 }
 
 #[cold]
 fn wait_if_affordable() {
+    if !visit().link.berth().demands.are_unmet() {
+        return;
+    }
     let began = CLOCK.now();
-    if !recording() || !visit().may_wait(began) || holdfast_image::has_children() {
+    if !visit().may_wait(began) || holdfast_image::has_children() {
         return;
     }
     if Tree::own_orphan().is_some() {

@@ -89,6 +89,7 @@ impl Runtime {
         if crate::valgrind::is_running() {
             return self.give_up_snapshot("it runs under Valgrind".into());
         }
+        crate::demands::IS_CAPTURED.store(true, SeqCst);
         self.record_repetitions();
         crate::unnumbered::unrecorded::expect_replay();
         hooks::run(|hooks| (hooks.before_snapshot)());
@@ -122,6 +123,7 @@ impl Runtime {
             Err(error) => self.give_up_snapshot(error.to_string()),
         }
         lock_order::set_captured(false);
+        crate::demands::IS_CAPTURED.store(false, SeqCst);
     }
 
     fn give_up_snapshot(&mut self, reason: String) {
