@@ -53,6 +53,7 @@ The first guess was that a moved rank counts as a replay for a while; waiting th
 A second thread that printed just after a restore read the demands before the arena was mapped, and crashed the rank in about one drain of four. Threads without MPI no longer read them, and the others wait for the snapshot's end.
 
 **Open.** The guard discards a finished child's repeated writes without comparing them. A child that appends the time to a file, and tells its rank the same, leaves the two at odds with code 0 (`discarded-writes-differ.py`, expected to fail).
+`child-after-a-move.py` meets that in about one run of three, in a second rank of the lost machine, and so is still expected to fail.
 
 A machine that was lost up to 0.3 s before the last rank's end took an exited rank's daemon with it, and the code was 0 in three runs of three. That is a limit: `mpiexec` too ended with 0 while that daemon's work was half done,
 since it had neither stdout nor stderr. So the code never vouches for such work, and a loss a moment after the end does the same under any MPI.
