@@ -362,8 +362,11 @@ The runs at 34e3510b shared four cores of a very busy host. Every seed was fresh
   looked there for [demands for a checkpoint](episodes.md). Nothing of ours named the signal. The kernel's log had the address.
 - **A move ended the wait for the checkpoint after a child,** against P69. The rank published the child's word, and after a loss the job stopped as not deterministic.
   `child-after-a-move.py` showed it four times in four. Our first guess, that any rank which has just moved counts as replaying, did not reproduce.
-- **Not explained:** four jobs of a draft of that script, run at one time, did their last round and had not ended 90 s later. Some twenty like them ended at once. The host's disk was
+- **Not explained:** four jobs of a draft of that script, run at one time, did their last round and had not ended 90 s later. Over a dozen like them ended at once. The host's disk was
   very busy, and a launcher syncs whole file systems after children, which may be the cause. Their records were not kept.
+
+At d549ddea, before either fix, the whole check ran in six shares at once (`--seed 255597 --share K 6`), in under seven minutes on four cores. All 39 kinds of fault landed.
+**P7 and P9 broke in `printer`:** that crash came at each restore of one rank, and ended the job with 139. All else held.
 
 ### Promises that the documents have narrowed since f0bf633c
 
