@@ -138,7 +138,10 @@ impl Resumption {
         shorter.retain(|(_, end, _)| Some(*end) < longest);
         shorter.sort_by_key(|log| Reverse(*log));
         let turn = shorter.iter().position(|(.., it)| *it == disk).map_or(0, |place| place + 1);
-        let minority = (seats.len() + usize::from(!seats.contains(&disk))) / 2;
+        // A machine that has been given a seat and has yet to take it does not raise the majority.
+        let has_log = |of: DiskId| self.heard.get(&of).and_then(|(it, _)| log_of(it)).is_some();
+        let voters = members.judges().map(|id| &members.live[&id]).filter(|it| it.seated || has_log(it.spec.disk));
+        let minority = (voters.count() + usize::from(!seats.contains(&disk))) / 2;
         if turn > minority {
             mark("a seat with a shorter log is kept from voting");
         }

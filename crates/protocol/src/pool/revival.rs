@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use super::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect, whole};
 use crate::ids::*;
+use crate::journal::Mark;
 use crate::marks::mark;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -242,12 +243,9 @@ impl Job {
             let is_uncut = post.is_idle() && post.ran_until > 0 && first_stamp(post.ran_until) <= void.start;
             let ran_until = if is_uncut { post.ran_until } else { view };
             let tip = claims.iter().find(|(_, claim)| claim.settled >= void.start).map(|(_, claim)| claim.tip);
-            self.restore(
-                rank,
-                Origin::Revival,
-                tip.filter(|tip| self.syncs_since(view) && tip.stamp < void.start),
-                view,
-            );
+            // No cut shortens an empty log, not even one at the first stamp.
+            let is_kept = |tip: &Mark| tip.stamp < void.start || *tip == Mark::default();
+            self.restore(rank, Origin::Revival, tip.filter(|tip| self.syncs_since(view) && is_kept(tip)), view);
             self.posts[rank.0 as usize].ran_until = ran_until;
         }
         self.inherited_below = self.inherited_below.min(void.start);

@@ -48,7 +48,13 @@ impl Share {
             self.room.goes_without = is_one_disk
                 && (balance.spare * self.quota.sharers < RESERVE || self.keep.has_refused_own_copy(context.now));
             balance.lacking *= self.quota.sharers;
-            let limit = self.room.limit(context, self.tenants.len() as u32, &balance).filter(|_| !is_one_disk);
+            let limit = if is_one_disk {
+                // A limit from when the pool had other disks would keep the job paused for good.
+                let known = context.job.disk_limits.of.get(&context.me);
+                known.map(|known| DiskLimit { ranks: context.job.spec.size, lacking: 0, ..*known })
+            } else {
+                self.room.limit(context, self.tenants.len() as u32, &balance)
+            };
             if let Some(limit) = limit.filter(|it| context.job.disk_limits.of.get(&context.me) != Some(it)) {
                 context.propose(JobDecree::DiskLimit { machine: context.me, limit });
             }

@@ -38,3 +38,29 @@ fn a_job_that_needs_a_checkpoint_for_every_step_keeps_advancing_until_it_ends() 
     let outcome = run(&Scenario { faults: Vec::new(), deadline: 30_000, ..Scenario::direct(seeds[0]) }, false);
     assert_eq!((outcome.violation, outcome.endings[0].code, outcome.duration > 60_000), (None, 0, true));
 }
+
+/// The first rescue cuts every log to nothing, and the holder loses power again before it has written that down.
+#[test]
+fn ranks_that_are_rescued_with_empty_logs_lose_power_again_before_they_start() {
+    holds(100, |timing| Scenario { seed: 930_001_690 + 15 * timing, ..Scenario::blackout(930_001_690) });
+}
+
+#[test]
+fn a_disk_limit_is_lifted_when_its_machine_is_the_only_one_left() {
+    holds(2, |at| Scenario::random([950_076_159, 950_096_254][at as usize]));
+    let campaign = holds(20, |timing| {
+        Scenario::plain(15 * timing + 3, 2, 3)
+            .with(At(4_000), FillDisk(Any(0), 1_500))
+            .with(At(5_000 + 37 * timing), Drain(Any(1)))
+    });
+    assert!(campaign.marks.contains_key("a machine lacks room for copies of its own ranks"));
+    assert_eq!(campaign.marks["a job completes"], 20);
+}
+
+#[test]
+fn seats_that_are_not_taken_yet_let_no_more_old_disks_vote() {
+    for found in [Scenario::stores(950_081_945), Scenario::random(950_120_306)] {
+        let campaign = holds(20, |timing| Scenario { seed: found.seed + 15 * timing, ..found.clone() });
+        assert!(campaign.marks.contains_key("a seat with a shorter log is kept from voting"));
+    }
+}
