@@ -35,7 +35,7 @@ The same version moved all ranks into the only zone that had room, and 49 of 60 
 ## What it costs
 
 Half as much disk again for checkpoints, where a job used to run with a warning. A full disk now loses its ranks as well as what it holds. A machine offers room by the largest image, so an uneven job may pause where a cleverer placement exists.
-A rank that has just arrived has no own copy until it is fetched, and no last checkpoint covers a cut of its machine with the loss of both holders in that time.
+A rank that has just arrived has no own copy until it is fetched, and no last checkpoint covers a cut of its machine with the loss of both holders in that time ([measured](simulator.md#a-cut-just-after-an-arrival)).
 
 **Tests.** The simulator's `room`; `tests/bugs/run.py S11 S16`; and `ranks_wait_for_room_for_their_own_copies` on real disks. One drawn seed in seven shrinks some disks or all.
 

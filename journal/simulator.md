@@ -442,3 +442,28 @@ Determinant logs and messages do not queue behind them. Seeds draw no rates, so 
 | 20 GB | one in 70 s | **0** | 237 s, when the checker of promise 7 stopped it: a recovery had said `running` for 31 s |
 
 Any change of placement breaks a generation off, and three images of 20 GB take a disk 60 s. That is H802.
+
+## With own copies required, and seats that wait
+
+Fresh seeds found three bugs in the protocol. No checker was changed. Each has a test in `found.rs`.
+
+| Seeds | Promise | Cause | Fix |
+| --- | --- | --- | --- |
+| 930001690 `--blackout`, and 5 of 99 other timings | Saved | A rescue notes where a log ends if its cut leaves that whole, so that a second power cut before the rank starts costs nothing. It asked whether the last stamp was below the cut. For an empty log and a cut at 0 it is not. | An empty log is always left whole. |
+| 950076159, 950096254 | Liveness | A pool on one file system enters no disk limits. So a machine that had entered one, and was then the only one left, never lifted it. | It lifts it. |
+| 950081945 `--stores`, 950120306 | Returned | Seats with shorter logs may run only as a minority. That was reckoned from four or five seats, of which three had been taken, so two old disks elected. The audit refused their log, but the pool then needed a rebuilding. | Only seats count that are known to be taken, or have a log. |
+
+The simulator has no learners. A real seat that has a log and no vote yet still counts, so in those seconds only the audit stands against old disks.
+
+### A cut just after an arrival
+
+A rank's machine is cut off for 6 s and both holders are destroyed, soon after the rank has come to it. [Last checkpoints](s11-last-checkpoint.md) were made for such a cut. Without them, of 20 jobs so many are lost:
+
+| Milliseconds after the drain begins, or the loss is entered | 50 | 100 | 200 | 400 | 800 | 1,600 | 3,200 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Migrated | 0 | 1 | 5 | 1 | 0 | 0 | 0 |
+| Restored, own copy fetched once it is at rest | 20 | 20 | 19 | 19 | 19 | 13 | 0 |
+| Restored, own copy fetched at once (chosen) | 20 | 15 | 0 | 0 | 0 | 0 | 0 |
+
+That transfer gives way to others for its first 10 s, as before. What it costs a recovery on a real network has not been measured. After a migration it still waits, since a drain has a deadline.
+To start a rank only with its own copy would close nothing: the same faults would then lose a rank that had not started. Writing the fetched image to the disk would shorten the window to one write, and was not built.

@@ -14,7 +14,7 @@ use crate::ids::*;
 use crate::keep::Original;
 use crate::manifest::{Manifest, Snapshot};
 use crate::marks::mark;
-use crate::pool::{COPIES, Holder, Protect};
+use crate::pool::{COPIES, Holder, Origin, Protect};
 
 /// Copying the last checkpoint to a new holder is given up for a fresh one after this many failures.
 const REPAIR_TRIES: u32 = 4;
@@ -67,13 +67,15 @@ impl Tenant {
         let (post, draft) = (context.post(self.rank), self.draft.as_ref());
         let is_at_rest = self.caught_up && draft.is_none() && post.is_secure() && self.destination(context).is_none();
         let is_overdue = context.now >= self.saved_at + OWN_COPY_WITHIN;
+        // A restored rank is not at rest before its replay is over, and losses tend to come together.
+        let is_due = is_at_rest || is_overdue || matches!(post.origin, Origin::Failure | Origin::Revival);
         let turn = (self.rank.0 as usize + (context.now / SOURCE_TURN) as usize) % COPIES;
         Original {
             rank: self.rank,
             epoch: self.epoch,
             journal: &self.journal,
             base: &self.base,
-            source: post.sources(context.members).take(turn + 1).last().filter(|_| is_at_rest || is_overdue),
+            source: post.sources(context.members).take(turn + 1).last().filter(|_| is_due),
             is_overdue,
             image: draft.and_then(|draft| draft.image),
             sealing: draft.and_then(|draft| draft.packed.as_ref()).map(|packed| (&packed.manifest, packed.generation)),

@@ -128,3 +128,15 @@ fn the_machine_restarts_long_after_a_rank_was_restored_there_in_a_pause() {
             .with(At(30_000), reboot())
     });
 }
+
+#[test]
+fn the_machine_is_cut_off_while_a_rank_that_was_restored_there_still_replays() {
+    completes(|timing| {
+        let mut scenario =
+            Scenario { store: Some(Store::Site), calm_at: 40_000, ..Scenario::plain(15 * timing + 3, 13, 12) };
+        (scenario.jobs[0].checkpoint_every, scenario.jobs[0].program.rounds) = (Some(8_000), 150);
+        let cut = Isolate { targets: vec![HostOf(RANK)], outwards: true, inwards: true, lasting: 6_000 };
+        let scenario = scenario.with(after("decree Commit", 1, 3_000), Destroy(HostOf(RANK)));
+        scenario.with(after("decree Lost", 1, 800), without_holders(RANK, cut))
+    });
+}
