@@ -159,13 +159,7 @@ impl World<'_> {
         let has_learnt = is_rebuilt && agent.lineage().era_at(exile.lineage().length()) > fork.era;
         // Nor does one that the agent has yet to apply, since it answers with what it has applied.
         let is_rebuilt = has_learnt && agent.applied_lineage().era_at(exile.lineage().length()) > fork.era;
-        if has_learnt && !is_rebuilt && exile.pool().view > alike {
-            let (before, (from, decrees)) = (exile.lineage().clone(), agent.excerpt(exile.pool().view));
-            exile.handle_survey(&agent.applied_lineage(), from, decrees.to_vec());
-            if *exile.lineage() != before {
-                self.violate(Promise::Fence, format!("a forked ledger is continued from site {other}"));
-            }
-            self.mark(other, "an agent is surveyed before it has applied a rebuilding");
+        if has_learnt && !is_rebuilt {
             return None;
         }
         if exile.pool().view <= alike || !(is_rebuilt || serves && agent.pool().view > alike) {
@@ -189,8 +183,27 @@ impl World<'_> {
         Some((kinship, Kinship::Supersedes))
     }
 
+    /// An exile must take nothing from an agent that has learnt of the rebuilding and has yet to apply it. That lasts only a
+    /// moment, so it is tried at every turn.
+    fn survey_before_applying(&mut self, exile: &mut Machine, other: SiteId, fork: &Fork) {
+        let (length, view) = (exile.lineage().length(), exile.pool().view);
+        let Some(agent) = self.knows_better(other, fork.era).then(|| self.machine(other)) else { return };
+        if agent.lineage().era_at(length) <= fork.era || agent.applied_lineage().era_at(length) > fork.era {
+            return;
+        }
+        if view > fork.decrees.iter().zip(&self.ledger.decrees).take_while(|(a, b)| a == b).count() as View {
+            let (before, (from, decrees)) = (exile.lineage().clone(), agent.excerpt(view));
+            exile.handle_survey(&agent.applied_lineage(), from, decrees.to_vec());
+            if *exile.lineage() != before {
+                self.violate(Promise::Fence, format!("a forked ledger is continued from site {other}"));
+            }
+            self.mark(other, "an agent is surveyed before it has applied a rebuilding");
+        }
+    }
+
     /// Perhaps has an exile survey an agent of the pool. Returns the exile unless it has started over.
     fn patrol(&mut self, mut exile: Exile, fork: &Fork) -> Option<Exile> {
+        self.machines().for_each(|other| self.survey_before_applying(&mut exile.machine, other, fork));
         let other = self.rng.usize(self.machines());
         let asks = self.rng.u32(..PATROL_TURNS) == 0;
         let answer = if asks { self.survey_pool(&mut exile.machine, other, fork) } else { None };
