@@ -1,9 +1,9 @@
 //! A replica's part in archiving: it pins the checkpoints that the launcher names, and uploads some of them.
 
 use holdfast_archive::{Archive, MARK, RETRY_AFTER, Set};
-use holdfast_net::{Depot, Loan, RequestId};
-use holdfast_protocol::journal::Journal;
-use holdfast_protocol::manifest::{Holding, Parcel};
+use holdfast_net::{BlobStore, Loan, RequestId};
+use holdfast_protocol::types::determinant_log::Journal;
+use holdfast_protocol::types::manifest::{Holding, Parcel};
 use holdfast_protocol::{JobId, Machine, MachineId, Rank};
 use holdfast_wire::{CheckOrder, Object, Place, Response, UploadOrder, UploadReport};
 use std::collections::{BTreeMap, HashMap};
@@ -39,7 +39,7 @@ struct Pinned {
 }
 
 impl Archiving {
-    pub fn answer(&mut self, order: UploadOrder, machine: &Machine, depot: &Depot) -> UploadReport {
+    pub fn answer(&mut self, order: UploadOrder, machine: &Machine, blob_store: &BlobStore) -> UploadReport {
         let id = order.job;
         if machine.pool().jobs.get(&id).is_none_or(|job| job.generation < order.generation) {
             return UploadReport::default();
@@ -48,7 +48,7 @@ impl Archiving {
         // A number is used again if its launcher has not got beyond pinning.
         let is_same = |earlier: &UploadOrder| (earlier.set, earlier.generation) == (order.set, order.generation);
         let known = known.filter(|task| is_same(&task.lock().expect("a panic aborts").order));
-        let shared = known.unwrap_or_else(|| Arc::new(Mutex::new(Task::new(order.clone(), machine, depot))));
+        let shared = known.unwrap_or_else(|| Arc::new(Mutex::new(Task::new(order.clone(), machine, blob_store))));
         self.0.insert(id, (shared.clone(), Instant::now()));
         let mut task = shared.lock().expect("a panic aborts");
         let wanted = |rank: &Rank| order.assignment.pin.contains(rank);
@@ -80,8 +80,8 @@ pub(crate) fn check(id: RequestId, CheckOrder { place, settings, set, rank }: Ch
 }
 
 impl Task {
-    fn new(order: UploadOrder, machine: &Machine, depot: &Depot) -> Task {
-        let lender = depot.lender();
+    fn new(order: UploadOrder, machine: &Machine, blob_store: &BlobStore) -> Task {
+        let lender = blob_store.lender();
         let pin = |&rank| {
             let holding = machine.holding(order.job, rank)?;
             let open = |parcel| Some((parcel, lender.lend(&parcel_name(order.job, parcel)).ok()?));

@@ -1,13 +1,13 @@
-//! This agent's dealings with the ledger: its seat, if the pool gives it one, and finding the pool when it has none.
-//! What to do is decided by [`Seating`].
+//! This agent's dealings with the cluster log: its seat, if the pool gives it one, and finding the pool when it has none.
+//! What to do is decided by [`CoordinatorLifecycle`].
 
-use holdfast_coordinators::{Backend, Event, Ledger, Seat, Wal};
+use holdfast_coordinators::{Backend, ClusterLog, Event, Seat, Wal};
 use holdfast_format::{from_stored, to_stored};
 use holdfast_net::AskError;
-use holdfast_protocol::pool::{Decree, MachineSpec};
-use holdfast_protocol::resumption::{AWAITING, declaration};
-use holdfast_protocol::seating::{self, Finding, Seating};
-use holdfast_protocol::{Annals, Era, Lineage, Machine, MachineId, Millis, View};
+use holdfast_protocol::cluster::{LogEntry, MachineSpec};
+use holdfast_protocol::machine::coordinator_lifecycle::{self, CoordinatorLifecycle, Finding};
+use holdfast_protocol::membership::resumption::{AWAITING, declaration};
+use holdfast_protocol::{ClusterHistory, Era, LogSnapshot, Machine, MachineId, Millis, View};
 use holdfast_wire::{Response, Scout, Survey, random_id};
 use std::fs;
 use std::net::SocketAddr;
@@ -26,7 +26,7 @@ const STRANGER: &str = "some agents that this machine knows of are in another po
 const RIVAL: &str = "this machine keeps to its own; start the other coordinators, or stop the agents that have old disks \
                      and run `holdfast rebuild`";
 
-/// What it takes to open the ledger of any era.
+/// What it takes to open the cluster log of any era.
 struct Opener {
     store: Store,
     seats: PathBuf,
@@ -43,8 +43,8 @@ impl Opener {
     }
 
     /// Each era has its own folder, keys and prefix, so the coordinators of two can never meet.
-    fn open(&self, lineage: &Lineage) -> Ledger {
-        let era = lineage.era();
+    fn open(&self, cluster_history: &ClusterHistory) -> ClusterLog {
+        let era = cluster_history.era();
         let backend = match self.store.clone() {
             Store::Seats => Backend::Seats {
                 etcd: self.etcd.clone(),
@@ -57,9 +57,9 @@ impl Opener {
             Store::Embedded(socket) => Backend::Embedded { socket },
         };
         let mailbox = self.mailbox.clone();
-        let ledger = Ledger::start(backend, Box::new(move |event| mailbox.send(News::Ledger(era, event))));
-        ledger.expect_history(lineage.length_at_founding());
-        ledger
+        let cluster_log = ClusterLog::start(backend, Box::new(move |event| mailbox.send(News::ClusterLog(era, event))));
+        cluster_log.expect_history(cluster_history.length_at_founding());
+        cluster_log
     }
 
     fn remove_seats_but(&self, era: Era) {
@@ -69,8 +69,8 @@ impl Opener {
 }
 
 pub(crate) struct Coordination {
-    pub ledger: Ledger,
-    seating: Seating,
+    pub cluster_log: ClusterLog,
+    coordinator_lifecycle: CoordinatorLifecycle,
     opener: Opener,
     history: History,
     migration: Migration,
@@ -87,7 +87,7 @@ fn seat(spec: &MachineSpec) -> Seat {
 }
 
 impl Coordination {
-    /// Also tells `machine` what the disk has of the ledger.
+    /// Also tells `machine` what the disk has of the cluster log.
     pub fn start(
         config: &Config,
         machine: &mut Machine,
@@ -96,9 +96,9 @@ impl Coordination {
         installation: &Installation,
         mailbox: &Mailbox,
     ) -> Coordination {
-        data.migrated.iter().cloned().for_each(|annals| machine.load_annals(annals));
+        data.migrated.iter().cloned().for_each(|log_snapshot| machine.load_log_snapshot(log_snapshot));
         let history = History::open(&data.path, machine);
-        let (era, spec) = (machine.lineage().era(), machine.spec());
+        let (era, spec) = (machine.cluster_history().era(), machine.spec());
         let opener = Opener {
             store: config.store.clone(),
             seats: data.path.join("seats"),
@@ -112,22 +112,23 @@ impl Coordination {
         let mailbox = mailbox.clone();
         let on_answer = move |address: &str, answer| mailbox.send(News::Surveyed(address.into(), answer));
         let store = match config.store {
-            Store::Seats => seating::Store::Seats,
-            Store::Site(_) => seating::Store::Site,
-            Store::Embedded(_) => seating::Store::Embedded,
+            Store::Seats => coordinator_lifecycle::Store::Seats,
+            Store::Site(_) => coordinator_lifecycle::Store::Site,
+            Store::Embedded(_) => coordinator_lifecycle::Store::Embedded,
         };
-        if store == seating::Store::Embedded {
+        if store == coordinator_lifecycle::Store::Embedded {
             machine.expect_no_founder();
         }
-        let mut seating = Seating::new(store, machine, Ledger::has_seat_data(&opener.dir(era)), 0);
+        let mut coordinator_lifecycle =
+            CoordinatorLifecycle::new(store, machine, ClusterLog::has_seat_data(&opener.dir(era)), 0);
         if config.trust_disks {
-            seating.trust_disks();
+            coordinator_lifecycle.trust_disks();
         }
         // An earlier format's log is never opened.
-        let none = Lineage::default();
+        let none = ClusterHistory::default();
         Coordination {
-            ledger: opener.open(if migration::is_pending(machine) { &none } else { machine.lineage() }),
-            seating,
+            cluster_log: opener.open(if migration::is_pending(machine) { &none } else { machine.cluster_history() }),
+            coordinator_lifecycle,
             wal: Wal::default(),
             opener,
             history,
@@ -140,12 +141,12 @@ impl Coordination {
     }
 
     pub fn handle_event(&mut self, machine: &mut Machine, era: Era, event: Event, now: Millis) {
-        if era != self.seating.era() || era != machine.lineage().era() {
+        if era != self.coordinator_lifecycle.era() || era != machine.cluster_history().era() {
             return;
         }
         match event {
             Event::Entry { index, bytes } => match from_stored(&bytes) {
-                Ok(decree) => machine.handle_decrees(index, vec![decree]),
+                Ok(log_entry) => machine.handle_log_entries(index, vec![log_entry]),
                 Err(cause) => panic!("cannot read entry {index} of the cluster log: {cause}"),
             },
             Event::Serving(serving) => {
@@ -153,17 +154,17 @@ impl Coordination {
                 if serving {
                     self.complaint.clear();
                 }
-                self.seating.handle_serving(machine, serving, now);
+                self.coordinator_lifecycle.handle_serving(machine, serving, now);
             }
             Event::Trouble(trouble) => self.complain(trouble),
-            Event::Behind => self.seating.handle_behind(),
+            Event::Behind => self.coordinator_lifecycle.handle_behind(),
             Event::NoRoom => machine.handle_seat_without_room(),
         }
     }
 
     /// The annals in an answer, if `machine` should take them.
-    pub fn annals_for(&self, machine: &Machine, survey: &Survey) -> Option<Annals> {
-        self.seating.annals_for(machine, survey)
+    pub fn log_snapshot_for(&self, machine: &Machine, survey: &Survey) -> Option<LogSnapshot> {
+        self.coordinator_lifecycle.log_snapshot_for(machine, survey)
     }
 
     /// True if the answer voids what `machine` knows, so that the caller must have it start over.
@@ -176,7 +177,7 @@ impl Coordination {
     ) -> bool {
         if let Err(holdfast_wire::Error::Ask(refusal @ (AskError::WrongSecret | AskError::WrongVersion { .. }))) =
             &answer
-            && machine.lineage().length() == 0
+            && machine.cluster_history().length() == 0
         {
             self.complain(format!("cannot join the pool that --join names: {refusal}"));
         }
@@ -184,7 +185,7 @@ impl Coordination {
             return false;
         };
         self.migration.handle_survey(machine, address, &survey);
-        match self.seating.handle_survey(machine, survey, now) {
+        match self.coordinator_lifecycle.handle_survey(machine, survey, now) {
             Finding::Nothing => {}
             Finding::Stranger => self.complain(STRANGER.into()),
             Finding::KnowsLess => self.scout.introduce(address, &machine.spec().address),
@@ -210,29 +211,29 @@ impl Coordination {
     }
 
     pub fn sees_pool(&self, now: Millis) -> bool {
-        self.seating.sees_pool(now)
+        self.coordinator_lifecycle.sees_pool(now)
     }
 
     pub fn is_voting(&self) -> bool {
-        self.seating.is_serving() && matches!(self.opener.store, Store::Seats)
+        self.coordinator_lifecycle.is_serving() && matches!(self.opener.store, Store::Seats)
     }
 
-    /// What this agent tells one that has `known` decrees.
+    /// What this agent tells one that has `known` log entries.
     pub fn survey(&mut self, machine: &Machine, known: View, now: Millis) -> Survey {
         self.read_log_end(machine, now);
         let complaints = [&self.complaint, &self.awaiting].into_iter().filter(|it| !it.is_empty());
         let complaint = complaints.cloned().reduce(|one, other| format!("{one}; {other}"));
-        Survey { complaint, ..self.seating.survey(machine, known, now) }
+        Survey { complaint, ..self.coordinator_lifecycle.survey(machine, known, now) }
     }
 
     fn read_log_end(&mut self, machine: &Machine, now: Millis) {
         if machine.is_adrift(now) && !migration::is_pending(machine) {
-            self.seating.handle_log_end(self.wal.end(&self.opener.dir(self.seating.era())));
+            self.coordinator_lifecycle.handle_log_end(self.wal.end(&self.opener.dir(self.coordinator_lifecycle.era())));
         }
     }
 
     fn say_who_is_awaited(&mut self, machine: &Machine, now: Millis) {
-        let (members, awaited) = (&machine.pool().members, self.seating.awaited(machine, now));
+        let (members, awaited) = (&machine.pool().members, self.coordinator_lifecycle.awaited(machine, now));
         if awaited.is_empty() {
             return self.awaiting.clear();
         }
@@ -247,7 +248,7 @@ impl Coordination {
     }
 
     pub fn handle_destroyed(&mut self, machines: Vec<MachineId>) -> Response {
-        self.seating.handle_destroyed(machines);
+        self.coordinator_lifecycle.handle_destroyed(machines);
         Response::Done
     }
 
@@ -256,11 +257,11 @@ impl Coordination {
         if migration::is_pending(machine) {
             return Response::Done;
         }
-        if let Err(why) = self.seating.retire(machine, now) {
+        if let Err(why) = self.coordinator_lifecycle.retire(machine, now) {
             return Response::Refused(why);
         }
-        (self.ledger, self.roster) = (self.opener.open(machine.lineage()), Default::default());
-        self.ledger.forget_old_seat();
+        (self.cluster_log, self.roster) = (self.opener.open(machine.cluster_history()), Default::default());
+        self.cluster_log.forget_old_seat();
         Response::Done
     }
 
@@ -272,33 +273,33 @@ impl Coordination {
     }
 
     pub fn found(&mut self, machine: &mut Machine, now: Millis) -> Response {
-        let founding = self.seating.found(machine, random_id());
+        let founding = self.coordinator_lifecycle.found(machine, random_id());
         founding.map_or_else(Response::Refused, |founding| self.begin_era(machine, founding, now))
     }
 
     pub fn rebuild(&mut self, machine: &mut Machine, now: Millis) -> Response {
-        let founding = self.seating.rebuild(machine, random_id(), now);
+        let founding = self.coordinator_lifecycle.rebuild(machine, random_id(), now);
         founding.map_or_else(Response::Refused, |founding| self.begin_era(machine, founding, now))
     }
 
-    fn begin_era(&mut self, machine: &mut Machine, founding: Decree, now: Millis) -> Response {
+    fn begin_era(&mut self, machine: &mut Machine, founding: LogEntry, now: Millis) -> Response {
         migration::get_ahead(machine);
         let (first, recent) = machine.excerpt(0);
         let entries = recent.iter().chain([&founding]).map(to_stored).collect();
-        machine.handle_decrees(machine.pool().view, vec![founding]);
+        machine.handle_log_entries(machine.pool().view, vec![founding]);
         self.follow_era(machine, now);
-        self.ledger.found_from(seat(machine.spec()), first, entries);
+        self.cluster_log.found_from(seat(machine.spec()), first, entries);
         Response::Done
     }
 
     fn follow_era(&mut self, machine: &mut Machine, now: Millis) {
-        if !self.seating.follow_era(machine, now) {
+        if !self.coordinator_lifecycle.follow_era(machine, now) {
             return;
         }
-        let era = self.seating.era();
+        let era = self.coordinator_lifecycle.era();
         tracing::info!(era = era.number, "following new coordinators");
         self.migration.keep_old_files();
-        self.ledger = self.opener.open(machine.lineage());
+        self.cluster_log = self.opener.open(machine.cluster_history());
         self.opener.remove_seats_but(era);
         self.history.restart();
         self.roster = Default::default();
@@ -311,10 +312,10 @@ impl Coordination {
         }
         self.follow_era(machine, now);
         self.read_log_end(machine, now);
-        let duties = self.seating.tend(machine, now, random_id);
+        let duties = self.coordinator_lifecycle.tend(machine, now, random_id);
         self.say_who_is_awaited(machine, now);
-        self.ledger.follow_from(duties.known);
-        self.ledger.forget_before(machine.excerpt(0).0);
+        self.cluster_log.follow_from(duties.known);
+        self.cluster_log.forget_before(machine.excerpt(0).0);
         self.follow_roster(machine);
         machine.handle_voting(self.is_voting());
         if !matches!(self.opener.store, Store::Embedded(_)) {
@@ -328,10 +329,10 @@ impl Coordination {
         }
         if duties.resume {
             tracing::info!("no coordinator answers; resuming the ledger here");
-            self.ledger.resume(duties.known);
+            self.cluster_log.resume(duties.known);
         }
         if duties.forget_old_seat {
-            self.ledger.forget_old_seat();
+            self.cluster_log.forget_old_seat();
         }
     }
 
@@ -339,8 +340,8 @@ impl Coordination {
         self.scout.search(machine.pool(), machine.pool().view);
         match self.migration.may_begin_era(machine, now) {
             Ok(true) => {
-                let (era, founder) = (machine.lineage().era().next(random_id()), machine.spec().clone().into());
-                self.begin_era(machine, Decree::Found { era, founder }, now);
+                let (era, founder) = (machine.cluster_history().era().next(random_id()), machine.spec().clone().into());
+                self.begin_era(machine, LogEntry::Found { era, founder }, now);
             }
             Ok(false) => {}
             Err(awaited) => self.complain(awaited),
@@ -352,9 +353,13 @@ impl Coordination {
         // The embedded store is also how an agent finds a local pool.
         let connects = matches!(self.opener.store, Store::Embedded(_));
         let seats = if connects { std::slice::from_ref(&me.id) } else { &members.seats[..] };
-        if (self.roster.0, &self.roster.1[..]) != (me.id, seats) && !seats.is_empty() && !self.seating.is_retired() {
+        if (self.roster.0, &self.roster.1[..]) != (me.id, seats)
+            && !seats.is_empty()
+            && !self.coordinator_lifecycle.is_retired()
+        {
             self.roster = (me.id, seats.to_vec());
-            self.ledger.set_roster(me.id.0, seats.iter().map(|id| seat(members.spec(*id).unwrap_or(me))).collect());
+            self.cluster_log
+                .set_roster(me.id.0, seats.iter().map(|id| seat(members.spec(*id).unwrap_or(me))).collect());
         }
     }
 }

@@ -3,8 +3,8 @@
 //! If there are others, the job ends. Otherwise it gets a second chance, since one failure may be the hardware's or Holdfast's
 //! own: the agent starts again in place, which the pool takes as a reboot, and refuses the job. It ends once two machines have.
 
-use holdfast_protocol::host::Processes;
-use holdfast_protocol::pool::{Decree, Ending, JobDecree};
+use holdfast_protocol::cluster::{Ending, JobLogEntry, LogEntry};
+use holdfast_protocol::io::host::Processes;
 use holdfast_protocol::{JobId, Machine, Millis};
 use rustix::process::{WaitOptions, wait};
 use std::collections::BTreeMap;
@@ -73,7 +73,7 @@ impl Damage {
                 std::process::abort();
             }
             let reason = format!("on {} {REASON}; {ADVICE}", machine.spec().name);
-            machine.propose(Decree::Job(id, JobDecree::End(Ending::failure(reason))));
+            machine.propose(LogEntry::Job(id, JobLogEntry::End(Ending::failure(reason))));
         }
     }
 
@@ -86,13 +86,13 @@ impl Damage {
         let running = machine.pool().running().find(|(id, _)| Some(*id) == self.job);
         let (Some((id, job)), me) = (running, machine.spec().id) else { return self.job = None };
         jobs.get(&id).inspect(|job| job.stay_unfit());
-        let decree = if job.unfit.values().filter(|reason| *reason == REASON).count() >= MACHINES_MAX {
-            JobDecree::End(Ending::failure(format!("on {MACHINES_MAX} machines {REASON}; {ADVICE}")))
+        let log_entry = if job.unfit.values().filter(|reason| *reason == REASON).count() >= MACHINES_MAX {
+            JobLogEntry::End(Ending::failure(format!("on {MACHINES_MAX} machines {REASON}; {ADVICE}")))
         } else if !job.unfit.contains_key(&me) {
-            JobDecree::Unfit { machine: me, rank: None, reason: REASON.into() }
+            JobLogEntry::Unfit { machine: me, rank: None, reason: REASON.into() }
         } else {
             return;
         };
-        machine.propose(Decree::Job(id, decree));
+        machine.propose(LogEntry::Job(id, log_entry));
     }
 }

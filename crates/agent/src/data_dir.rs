@@ -3,7 +3,7 @@
 //! ```text
 //! .holdfast-data   keeps every job out
 //! disk        which machine's disk this is
-//! history     the ledger, as far as this machine knows it
+//! history     the cluster log, as far as this machine knows it
 //! parcels/    other machines' images and owed logs
 //! records/N   job N's manifests and journals
 //! scratch/    spilled logs and ranks' private folders; of no use after a restart
@@ -14,8 +14,8 @@
 //! ```
 
 use holdfast_format::{from_stored, to_stored};
-use holdfast_protocol::host::Record;
-use holdfast_protocol::{Annals, DiskId, JobId};
+use holdfast_protocol::io::host::Record;
+use holdfast_protocol::{DiskId, JobId, LogSnapshot};
 use holdfast_sandbox::DATA_MARK;
 use holdfast_wire::random_id;
 use serde::Serialize;
@@ -32,7 +32,7 @@ pub(crate) struct DataDir {
     pub path: PathBuf,
     pub disk: DiskId,
     /// The history, if the folder is an earlier release's.
-    pub migrated: Option<Annals>,
+    pub migrated: Option<LogSnapshot>,
     lock: File,
     /// Sandboxes find the folder by this descriptor.
     _mark: File,
@@ -172,7 +172,7 @@ pub(crate) fn pack_records<T: Serialize>(records: &[T]) -> Vec<u8> {
     [&(body.len() as u64).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
 }
 
-/// Records that the scribe packs on its own thread.
+/// Records that the disk writer packs on its own thread.
 pub(crate) struct Unwritten(pub Vec<Record>);
 
 impl From<Unwritten> for holdfast_net::Bytes {

@@ -1,8 +1,8 @@
 //! The agent's one loop.
 
-use holdfast_net::{Depot, Links, Scribe};
+use holdfast_net::{BlobStore, DiskWriter, Links};
 use holdfast_platform::Processor;
-use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::cluster::MachineSpec;
 use holdfast_protocol::{JobId, Machine, MachineId, Millis, Standing};
 use holdfast_wire::{Incoming, Request, Response, Transport, encode, random_id};
 use mio::unix::SourceFd;
@@ -20,22 +20,22 @@ use std::time::{Duration, Instant};
 
 use crate::archiving::{self, Archiving};
 use crate::binding::Binding;
+use crate::cleanup_thread::CleanupThread;
 use crate::coordination::Coordination;
 use crate::crowding::Crowding;
 use crate::damage::Damage;
 use crate::data_dir::DataDir;
 use crate::host::RealHost;
 use crate::installation::Installation;
-use crate::janitor::Janitor;
 use crate::job::{ProcessToken, parse_parcel};
 use crate::mailbox::{Mailbox, News};
 use crate::patience::Patience;
 use crate::promptness::{Standstills, keep_freed_memory, reserve_descriptors, run_ahead_of_workers, take_precedence};
 use crate::services::Services;
 use crate::spawner::Spawner;
-use crate::staging::Stockkeeper;
-use crate::vigil::{self, Vigil};
+use crate::staging::StagingService;
 use crate::vitals::vitals;
+use crate::wait_strategy::{self, WaitStrategy};
 use crate::{Config, Error};
 
 /// Other threads and ranks only need to end the wait, so they share a token.
@@ -55,9 +55,9 @@ pub(crate) struct Agent {
     machine: Machine,
     host: RealHost,
     archiving: Archiving,
-    stockkeeper: Stockkeeper,
+    staging_service: StagingService,
     poll: Poll,
-    vigil: Vigil,
+    wait_strategy: WaitStrategy,
     prompt: bool,
     patience: Patience,
     news: Receiver<News>,
@@ -120,24 +120,32 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
     }
 }
 
-fn open_depot(config: &Config, data: &DataDir, mailbox: Mailbox) -> Result<Depot, Error> {
-    let depot =
-        Depot::open(data.path.join("parcels"), &config.secret, move |pulled| mailbox.send(News::Pulled(pulled)));
-    let depot = depot.map_err(|error| Error::DataDir(data.path.clone(), error))?;
-    depot.set_encryption(!config.plain_bulk);
-    Ok(depot)
+fn open_blob_store(config: &Config, data: &DataDir, mailbox: Mailbox) -> Result<BlobStore, Error> {
+    let blob_store =
+        BlobStore::open(data.path.join("parcels"), &config.secret, move |pulled| mailbox.send(News::Pulled(pulled)));
+    let blob_store = blob_store.map_err(|error| Error::DataDir(data.path.clone(), error))?;
+    blob_store.set_encryption(!config.plain_bulk);
+    Ok(blob_store)
 }
 
 /// Tells the protocol what an earlier agent has left on the disk of each job.
-fn load_copies(machine: &mut Machine, data: &DataDir, depot: &Depot) {
+fn load_copies(machine: &mut Machine, data: &DataDir, blob_store: &BlobStore) {
     let mut left: BTreeMap<JobId, (Vec<_>, Vec<_>)> = BTreeMap::new();
     data.records().into_iter().for_each(|(job, records)| left.entry(job).or_default().0 = records);
-    depot
+    blob_store
         .stored()
         .iter()
         .filter_map(|name| parse_parcel(name))
         .for_each(|(job, parcel)| left.entry(job).or_default().1.push(parcel));
     left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
+}
+
+/// Gives what [`take_precedence`] does.
+fn prepare_process(listener: &std::net::TcpListener) -> i32 {
+    reserve_descriptors(listener);
+    let niceness = take_precedence();
+    keep_freed_memory();
+    niceness
 }
 
 impl Agent {
@@ -147,28 +155,28 @@ impl Agent {
         let (listener, bound) = listen(&config)?;
         let data = DataDir::open(&config.data_dir, &config.name)?;
         let spec = describe_machine(&config, bound, &data);
-        reserve_descriptors(&listener);
-        let niceness = take_precedence();
-        keep_freed_memory();
+        let niceness = prepare_process(&listener);
         signal_hook::flag::register(signal_hook::consts::SIGTERM, terminated.clone())?;
 
         let poll = Poll::new()?;
         let (mailbox, news) = Mailbox::new(mio::Waker::new(poll.registry(), WAKE)?);
         let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
         poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
-        let vigil = Vigil::new(&doorbell)?;
-        let (depot, for_scribe) = (open_depot(&config, &data, mailbox.clone())?, mailbox.clone());
+        let wait_strategy = WaitStrategy::new(&doorbell)?;
+        let (blob_store, for_disk_writer) = (open_blob_store(&config, &data, mailbox.clone())?, mailbox.clone());
         let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let patience = Patience::new(config.patience);
         let mut machine = Machine::new(spec.clone(), patience.get(), 0);
-        config.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
-        load_copies(&mut machine, &data, &depot);
+        config.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
+        load_copies(&mut machine, &data, &blob_store);
 
-        let stockkeeper = Stockkeeper::start(data.path.join("staged"), &config.secret, mailbox.clone());
+        let staging_service = StagingService::start(data.path.join("staged"), &config.secret, mailbox.clone());
+        let coordination = Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox);
+        let spawner = Spawner::start(installation, staging_service.stock.clone(), &config, niceness, mailbox.clone());
         let host = RealHost {
-            transport: Transport::new(links.with_routes(depot.routes())),
-            coordination: Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox),
+            transport: Transport::new(links.with_routes(blob_store.routes())),
+            coordination,
             jobs: BTreeMap::new(),
             data_dir: data.path.clone(),
             binding: Binding::new(spec.cores),
@@ -182,11 +190,11 @@ impl Agent {
                 cores: spec.cores,
                 registry: poll.registry().try_clone()?,
                 doorbell,
-                depot,
-                scribe: Scribe::new(&data.path, move |synced| for_scribe.send(News::Synced(synced))),
+                blob_store,
+                disk_writer: DiskWriter::new(&data.path, move |synced| for_disk_writer.send(News::Synced(synced))),
                 syncing: Default::default(),
-                janitor: Janitor::start(data.path.join("scratch")),
-                spawner: Spawner::start(installation, stockkeeper.stock.clone(), &config, niceness, mailbox.clone()),
+                cleanup_thread: CleanupThread::start(data.path.join("scratch")),
+                spawner,
                 mailbox,
                 dying: Default::default(),
                 left_groups: Default::default(),
@@ -200,9 +208,9 @@ impl Agent {
             machine,
             host,
             archiving: Archiving::default(),
-            stockkeeper,
+            staging_service,
             poll,
-            vigil,
+            wait_strategy,
             prompt: false,
             patience,
             news,
@@ -235,7 +243,7 @@ impl Agent {
                     None => self.host.transport.handle_event(event, instant, &mut incoming),
                 }
             }
-            let listens = self.vigil.should_listen(&self.host, !incoming.is_empty());
+            let listens = self.wait_strategy.should_listen(&self.host, !incoming.is_empty());
             incoming.drain(..).for_each(|incoming| self.handle_incoming(incoming, now));
             while let Ok(news) = self.news.try_recv() {
                 if let News::Pulled(holdfast_net::Pulled { result: Err(holdfast_net::PullError::Failed(_)), .. }) =
@@ -270,7 +278,7 @@ impl Agent {
 
     fn wait(&mut self, events: &mut Events, due: Instant) -> Result<(), Error> {
         let due = self.host.transport.links.deadline().map_or(due, |deadline| deadline.min(due));
-        match self.vigil.wait(&mut self.poll, events, &self.host, due) {
+        match self.wait_strategy.wait(&mut self.poll, events, &self.host, due) {
             Err(error) if error.kind() != ErrorKind::Interrupted => Err(error.into()),
             _ => Ok(()),
         }
@@ -296,8 +304,8 @@ impl Agent {
             Incoming::Direct(id, socket) => {
                 self.host.jobs.values_mut().try_fold(socket, |socket, job| job.hand_over_socket(id, socket));
             }
-            Incoming::Bulk(stream) => self.host.services.depot.serve(stream),
-            Incoming::Request(id, Request::Staging(staging)) => self.stockkeeper.answer(id, staging),
+            Incoming::Bulk(stream) => self.host.services.blob_store.serve(stream),
+            Incoming::Request(id, Request::Staging(staging)) => self.staging_service.answer(id, staging),
             Incoming::Request(id, Request::Check(order)) => archiving::check(id, order, &self.host.services.mailbox),
             Incoming::Request(id, Request::FileVersion(job, path)) if self.host.jobs.contains_key(&job) => {
                 self.host.jobs[&job].tell_file_version(id, path)
@@ -319,12 +327,12 @@ impl Agent {
             Request::Consult(address) => self.host.coordination.consult(&self.machine, address),
             Request::Vitals => Response::Vitals(vitals(&self.machine, &mut self.host, now)),
             Request::Upload(order) => {
-                Response::Upload(self.archiving.answer(order, &self.machine, &self.host.services.depot))
+                Response::Upload(self.archiving.answer(order, &self.machine, &self.host.services.blob_store))
             }
             Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
-            Request::Propose(decree) => {
-                self.machine.propose(decree);
+            Request::Propose(log_entry) => {
+                self.machine.propose(log_entry);
                 Response::Done
             }
         }
@@ -332,11 +340,14 @@ impl Agent {
 
     fn handle_news(&mut self, news: News, now: Millis) {
         match news {
-            News::Ledger(era, event) => self.host.coordination.handle_event(&mut self.machine, era, event, now),
+            News::ClusterLog(era, event) => self.host.coordination.handle_event(&mut self.machine, era, event, now),
             News::Surveyed(address, answer) => {
-                let annals = answer.as_ref().ok().and_then(|it| self.host.coordination.annals_for(&self.machine, it));
+                let log_snapshot =
+                    answer.as_ref().ok().and_then(|it| self.host.coordination.log_snapshot_for(&self.machine, it));
                 let id = MachineId(random_id());
-                if annals.is_some_and(|annals| self.machine.handle_annals(annals, id, now, &mut self.host)) {
+                if log_snapshot
+                    .is_some_and(|log_snapshot| self.machine.handle_log_snapshot(log_snapshot, id, now, &mut self.host))
+                {
                     tracing::warn!(
                         "this machine has been away for thousands of decrees or an upgrade, and goes on as if restarted"
                     );
@@ -345,9 +356,9 @@ impl Agent {
                 if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now) {
                     let id = MachineId(random_id());
                     self.machine.start_over(id, now, &mut self.host);
-                    load_copies(&mut self.machine, &self.data, &self.host.services.depot);
+                    load_copies(&mut self.machine, &self.data, &self.host.services.blob_store);
                     self.host.transport.set_identity(id);
-                    // At once, so that the old seat is closed before any decree arrives.
+                    // At once, so that the old seat is closed before any log entry arrives.
                     self.host.coordination.tend(&mut self.machine, now);
                 }
             }
@@ -392,7 +403,7 @@ impl Agent {
         self.host.coordination.tend(&mut self.machine, now);
         self.host.services.tend_left_groups(self.machine.pool());
         if self.standing == Standing::Member {
-            self.stockkeeper.follow(self.machine.pool(), self.machine.spec().id, now);
+            self.staging_service.follow(self.machine.pool(), self.machine.spec().id, now);
             self.damage.tend(&mut self.machine, &self.host.jobs, now);
         }
         if now < self.tidied_at + TIDY_EVERY / 2 {
@@ -406,7 +417,7 @@ impl Agent {
         self.forget_old_launchers();
         let prompt = self.host.ranks_have_cores();
         if std::mem::replace(&mut self.prompt, prompt) != prompt {
-            vigil::set_prompt(prompt);
+            wait_strategy::set_prompt(prompt);
         }
         if self.host.services.terminated.load(Relaxed) || self.standing == Standing::Left {
             self.machine.drain();

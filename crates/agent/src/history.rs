@@ -1,11 +1,11 @@
-//! This machine's copy of the ledger, on disk.
+//! This machine's copy of the cluster log, on disk.
 //!
 //! No decision waits for it. It lets a restarted agent find its pool, shows whether coordinators came back with old
 //! disks, and is what they are rebuilt from.
 
-use holdfast_net::Scribe;
-use holdfast_protocol::pool::Decree;
-use holdfast_protocol::{Annals, Machine, Millis, View};
+use holdfast_net::DiskWriter;
+use holdfast_protocol::cluster::LogEntry;
+use holdfast_protocol::{LogSnapshot, Machine, Millis, View};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::Arc;
@@ -14,19 +14,19 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use crate::data_dir::{pack_records, unpack_records};
 
 const FILE: &str = "history";
-/// Decrees come in bursts, during recoveries, when the disk has better things to do.
+/// Log entries come in bursts, during recoveries, when the disk has better things to do.
 const WRITE_EVERY: Millis = 1_000;
 
-/// The file begins with annals, and goes on with the decrees since.
+/// The file begins with annals, and goes on with the log entries since.
 #[derive(Serialize, Deserialize)]
 enum Entry {
-    Annals(Annals),
-    Decree(Decree),
+    LogSnapshot(LogSnapshot),
+    LogEntry(LogEntry),
 }
 
 pub(crate) struct History {
-    scribe: Scribe,
-    /// The view that the scribe has been given, and that of the annals.
+    disk_writer: DiskWriter,
+    /// The view that the disk writer has been given, and that of the annals.
     written: View,
     begun: View,
     next_write: Millis,
@@ -39,14 +39,16 @@ impl History {
     pub fn open(folder: &Path, machine: &mut Machine) -> History {
         for entry in unpack_records(&std::fs::read(folder.join(FILE)).unwrap_or_default()) {
             match entry {
-                Entry::Annals(annals) => machine.load_annals(annals),
-                Entry::Decree(decree) => machine.handle_decrees(machine.lineage().length(), vec![decree]),
+                Entry::LogSnapshot(log_snapshot) => machine.load_log_snapshot(log_snapshot),
+                Entry::LogEntry(log_entry) => {
+                    machine.handle_log_entries(machine.cluster_history().length(), vec![log_entry])
+                }
             }
         }
         let spoilt = Arc::new(AtomicBool::new(true));
         let flag = spoilt.clone();
-        let scribe = Scribe::new(folder, move |synced| _ = flag.fetch_or(synced.result.is_err(), Relaxed));
-        History { scribe, written: machine.lineage().length(), begun: 0, next_write: 0, spoilt }
+        let disk_writer = DiskWriter::new(folder, move |synced| _ = flag.fetch_or(synced.result.is_err(), Relaxed));
+        History { disk_writer, written: machine.cluster_history().length(), begun: 0, next_write: 0, spoilt }
     }
 
     /// Has the next [`History::store`] replace the file at once.
@@ -60,16 +62,17 @@ impl History {
         if view <= self.written || now < self.next_write {
             return;
         }
-        let (from, decrees) = machine.excerpt(self.written);
-        let is_long = view > self.begun + machine.decrees_kept() as View;
+        let (from, log_entries) = machine.excerpt(self.written);
+        let is_long = view > self.begun + machine.log_entries_kept() as View;
         if self.spoilt.swap(false, Relaxed) || from > self.written || is_long {
-            self.scribe.write_atomically(FILE, pack_records(&[Entry::Annals(machine.annals())]));
+            self.disk_writer.write_atomically(FILE, pack_records(&[Entry::LogSnapshot(machine.log_snapshot())]));
             self.begun = view;
         } else {
-            let new: Vec<_> = decrees[(self.written - from) as usize..].iter().cloned().map(Entry::Decree).collect();
-            self.scribe.append(FILE, pack_records(&new));
+            let new: Vec<_> =
+                log_entries[(self.written - from) as usize..].iter().cloned().map(Entry::LogEntry).collect();
+            self.disk_writer.append(FILE, pack_records(&new));
         }
-        self.scribe.sync(0);
+        self.disk_writer.sync(0);
         (self.written, self.next_write) = (view, now + WRITE_EVERY);
     }
 }

@@ -1,9 +1,9 @@
 //! The real world, as the protocol is handed it.
 
 use holdfast_net::{Pulled, Synced};
-use holdfast_protocol::frame::Packet;
-use holdfast_protocol::host::{Host, JobHost, Network, Report};
-use holdfast_protocol::pool::{Decree, JobSpec};
+use holdfast_protocol::cluster::{JobSpec, LogEntry};
+use holdfast_protocol::io::frame::Packet;
+use holdfast_protocol::io::host::{Host, JobHost, Network, Report};
 use holdfast_protocol::{JobId, MachineId};
 use holdfast_shm::Doorbell;
 use holdfast_wire::Transport;
@@ -126,14 +126,14 @@ impl Network for RealHost {
         self.transport.links.is_deaf(node.0)
     }
 
-    fn append(&mut self, decree: Decree) {
+    fn append(&mut self, log_entry: LogEntry) {
         if self.has_damaged_log() {
             return;
         }
-        if let Decree::Lost(machine) = decree {
+        if let LogEntry::Lost(machine) = log_entry {
             tracing::info!(%machine, kernel_answers = !self.is_deaf(machine), "giving a machine up");
         }
-        self.coordination.ledger.append(holdfast_format::to_stored(&decree));
+        self.coordination.cluster_log.append(holdfast_format::to_stored(&log_entry));
     }
 }
 
@@ -144,9 +144,14 @@ impl Host for RealHost {
 
     fn end_job(&mut self, id: JobId) {
         self.jobs.remove(&id);
-        self.services.scribe.remove(records_file(id));
+        self.services.disk_writer.remove(records_file(id));
         let is_ours = |name: &String| parse_parcel(name).is_some_and(|(job, _)| job == id);
-        self.services.depot.stored().into_iter().filter(is_ours).for_each(|name| self.services.depot.remove(&name));
+        self.services
+            .blob_store
+            .stored()
+            .into_iter()
+            .filter(is_ours)
+            .for_each(|name| self.services.blob_store.remove(&name));
     }
 
     fn close_job(&mut self, id: JobId) {

@@ -4,6 +4,7 @@
 mod archiving;
 mod binding;
 mod child;
+mod cleanup_thread;
 mod confinement;
 mod coordination;
 mod crowding;
@@ -14,7 +15,6 @@ mod history;
 mod host;
 mod idleness;
 mod installation;
-mod janitor;
 mod job;
 mod loader;
 mod log;
@@ -28,8 +28,8 @@ mod services;
 mod spawner;
 mod staging;
 mod supervision;
-mod vigil;
 mod vitals;
+mod wait_strategy;
 
 pub use child::Invocation;
 pub use data_dir::volume_of;
@@ -40,7 +40,7 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-/// Where the pool's ledger is kept.
+/// Where the pool's cluster log is kept.
 #[derive(Clone, Debug, Default)]
 pub enum Store {
     /// In etcd, run by the agents themselves.
@@ -76,14 +76,14 @@ pub struct Config {
     /// Whether the pool may open more to a rank than temporary folders and what is not private. Any machine can claim any
     /// grant, so that gives it this user's account.
     pub takes_grants: bool,
-    /// Where the ledger is.
+    /// Where the cluster log is.
     pub store: Store,
     /// Memory for each job's logs; by default a quarter of the machine's.
     pub log_budget: Option<u64>,
     /// How long another machine may be silent before it is given up.
     pub patience: Option<Duration>,
-    /// By default, [`holdfast_protocol::DECREES_KEPT`].
-    pub decrees_kept: Option<usize>,
+    /// By default, [`holdfast_protocol::LOG_ENTRIES_KEPT`].
+    pub log_entries_kept: Option<usize>,
     /// Let a restarted seat vote without having heard every other. A blackout then ends once most seats are back. It is
     /// off since one old disk can then fork the cluster log; turn it on where no disk is ever restored from a backup or
     /// a snapshot. See `journal/no-old-disk-votes.md`.

@@ -1,8 +1,8 @@
 //! How other threads report to the event loop.
 
 use holdfast_net::{Pulled, RequestId, Synced};
-use holdfast_protocol::host::TransferError;
-use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::io::host::TransferError;
+use holdfast_protocol::types::manifest::Parcel;
 use holdfast_protocol::{Era, JobId, Rank, Stream};
 use holdfast_wire::{Response, Survey};
 use std::io;
@@ -38,7 +38,7 @@ pub(crate) enum JobNews {
 
 /// What other threads have done.
 pub(crate) enum News {
-    Ledger(Era, holdfast_coordinators::Event),
+    ClusterLog(Era, holdfast_coordinators::Event),
     Surveyed(String, Result<Survey, holdfast_wire::Error>),
     Answered(RequestId, Response),
     Pulled(Pulled),

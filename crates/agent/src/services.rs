@@ -1,8 +1,8 @@
 //! What all jobs on the machine use.
 
-use holdfast_net::{Depot, Scribe};
+use holdfast_net::{BlobStore, DiskWriter};
 use holdfast_protocol::JobId;
-use holdfast_protocol::pool::Pool;
+use holdfast_protocol::cluster::Pool;
 use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -13,7 +13,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicU64;
 
 use crate::child::Dying;
-use crate::janitor::Janitor;
+use crate::cleanup_thread::CleanupThread;
 use crate::mailbox::Mailbox;
 use crate::spawner::Spawner;
 
@@ -28,12 +28,12 @@ pub(crate) struct Services {
     pub registry: mio::Registry,
     /// Ranks wake the event loop through this eventfd.
     pub doorbell: OwnedFd,
-    pub depot: Depot,
-    pub scribe: Scribe,
-    /// Whose writes the scribe has yet to report, in order.
+    pub blob_store: BlobStore,
+    pub disk_writer: DiskWriter,
+    /// Whose writes the disk writer has yet to report, in order.
     pub syncing: RefCell<VecDeque<JobId>>,
     pub spawner: Spawner,
-    pub janitor: Janitor,
+    pub cleanup_thread: CleanupThread,
     pub mailbox: Mailbox,
     /// Killed processes that have not gone yet.
     pub dying: RefCell<Vec<Dying>>,

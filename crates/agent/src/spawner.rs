@@ -1,10 +1,10 @@
 //! Starts ranks' processes, on a thread of its own: a start on a busy core can take longer than a machine may be silent.
 
 use holdfast_files::RankSupervisor;
-use holdfast_protocol::rope::Rope;
+use holdfast_protocol::types::rope::Rope;
 use holdfast_protocol::{JobId, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Sandbox, Support};
-use holdfast_shm::{Arena, BerthId, Cursor, Pressure, descriptors};
+use holdfast_shm::{Arena, Cursor, Pressure, ProcessSlotId, descriptors};
 use holdfast_wire::Program;
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{DumpableBehavior, Resource, Rlimit, getrlimit, setrlimit};
@@ -38,7 +38,7 @@ pub(crate) struct Spawn {
     pub rank: u32,
     pub size: u32,
     pub runnable: Arc<Runnable>,
-    pub berth: BerthId,
+    pub process_slot: ProcessSlotId,
     pub scratch: PathBuf,
     /// What it inherits as [`descriptors::ALL`].
     pub inherited: [OwnedFd; descriptors::ALL.len()],
@@ -165,7 +165,7 @@ fn sandbox(
         rank: Rank(spawn.rank),
         serial: spawn.serial,
         arena: Arc::downgrade(&spawn.replay.arena),
-        berth: spawn.berth,
+        process_slot: spawn.process_slot,
         directory: holdfast_sandbox::resolved(&program.directory),
         scratch: holdfast_sandbox::resolved(&spawn.scratch),
         temporary: program.temporary.clone(),

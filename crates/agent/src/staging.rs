@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use holdfast_net::RequestId;
-use holdfast_protocol::pool::Pool;
+use holdfast_protocol::cluster::Pool;
 use holdfast_protocol::{MachineId, Millis, View};
 use holdfast_wire::{PIECE, Program, Request, Response, StagedFile, Staging, decode, random_id, request};
 use std::collections::HashMap;
@@ -52,7 +52,7 @@ enum Chore {
 }
 
 /// The event loop's handle on the stock.
-pub(crate) struct Stockkeeper {
+pub(crate) struct StagingService {
     pub stock: Arc<Stock>,
     chores: Sender<Chore>,
     view: View,
@@ -61,8 +61,8 @@ pub(crate) struct Stockkeeper {
     tidied_at: Millis,
 }
 
-impl Stockkeeper {
-    pub fn start(folder: PathBuf, secret: &[u8], mailbox: Mailbox) -> Stockkeeper {
+impl StagingService {
+    pub fn start(folder: PathBuf, secret: &[u8], mailbox: Mailbox) -> StagingService {
         let stock =
             Arc::new(Stock { folder, secret: secret.into(), peers: Mutex::default(), descriptions: Mutex::default() });
         let ((chores, due), kept) = (channel(), stock.clone());
@@ -78,7 +78,7 @@ impl Stockkeeper {
                 }
             }
         });
-        Stockkeeper { stock, chores, view: 0, jobs: (0, 0), tidied_at: 0 }
+        StagingService { stock, chores, view: 0, jobs: (0, 0), tidied_at: 0 }
     }
 
     /// The response comes as [`News::Answered`].

@@ -3,7 +3,7 @@
 use holdfast_files::SupervisedRank;
 use holdfast_protocol::{JobId, Rank};
 use holdfast_sandbox::TemporaryFolders;
-use holdfast_shm::{Arena, Berth, BerthId};
+use holdfast_shm::{Arena, ProcessSlot, ProcessSlotId};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Sender, channel};
@@ -38,7 +38,7 @@ pub(crate) struct Supervised {
     pub serial: u64,
     /// A child that outlives its job must not keep that.
     pub arena: Weak<Arena>,
-    pub berth: BerthId,
+    pub process_slot: ProcessSlotId,
     pub directory: PathBuf,
     pub scratch: PathBuf,
     pub temporary: TemporaryFolders,
@@ -49,9 +49,9 @@ pub(crate) struct Supervised {
 }
 
 impl Supervised {
-    fn with_berth<T>(&self, act: impl FnOnce(&Berth) -> T) -> Option<T> {
+    fn with_process_slot<T>(&self, act: impl FnOnce(&ProcessSlot) -> T) -> Option<T> {
         let arena = self.arena.upgrade()?;
-        let result = act(arena.berth(self.berth));
+        let result = act(arena.process_slot(self.process_slot));
         if let Some(last) = Arc::into_inner(arena) {
             self.forwarder.run(|_| drop(last));
         }
@@ -66,8 +66,9 @@ impl Supervised {
 
 impl SupervisedRank for Supervised {
     fn process(&self) -> Option<(u32, bool)> {
-        let look = |berth: &Berth| (berth.pid.load(SeqCst), berth.keeps_to_turn.load(SeqCst));
-        self.with_berth(look).filter(|(pid, _)| *pid != 0)
+        let look =
+            |process_slot: &ProcessSlot| (process_slot.pid.load(SeqCst), process_slot.keeps_to_turn.load(SeqCst));
+        self.with_process_slot(look).filter(|(pid, _)| *pid != 0)
     }
 
     fn repeats_since(&self) -> Option<Duration> {
@@ -105,7 +106,7 @@ impl SupervisedRank for Supervised {
     }
 
     fn demand_checkpoint(&self) {
-        self.with_berth(|berth| berth.demands.add());
+        self.with_process_slot(|process_slot| process_slot.demands.add());
     }
 
     fn stop_job(&self, reason: String) {

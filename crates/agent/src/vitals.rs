@@ -1,7 +1,7 @@
 //! The figures behind the metrics, `top` and `doctor`.
 
-use holdfast_protocol::host::Processes;
-use holdfast_protocol::pool::{Job, Place, Protect};
+use holdfast_protocol::cluster::{Job, Place, Protect};
+use holdfast_protocol::io::host::Processes;
 use holdfast_protocol::{Machine, Millis, Rank};
 use holdfast_wire::{NO_MAJORITY, Vitals};
 use std::sync::atomic::Ordering::Relaxed;

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Read, Write};
 
 use holdfast_format::{Unreadable, from_stored, from_stored_since, split, to_stored};
-use holdfast_protocol::manifest::{Holding, Parcel, Seed};
+use holdfast_protocol::types::manifest::{Holding, Parcel, Seed};
 use holdfast_protocol::{MachineId, Rank, Stamp};
 use holdfast_wire::Object;
 use serde::de::DeserializeOwned;
@@ -169,7 +169,7 @@ impl Set<'_> {
 #[cfg(test)]
 mod tests {
     use holdfast_protocol::Epoch;
-    use holdfast_protocol::manifest::Manifest;
+    use holdfast_protocol::types::manifest::Manifest;
 
     use super::*;
     use crate::store::Folder;
@@ -179,7 +179,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let (store, rank) = (Folder(folder.path().into()), Rank(0));
         let manifest = Manifest { image: Some(Parcel { rank, epoch: Epoch(0), serial: 1 }), ..Manifest::default() };
-        let holding = Holding { rank, manifest, journal: Default::default(), settled: 8, revivals: 0 };
+        let holding = Holding { rank, manifest, journal: Default::default(), settled: 8, global_rollbacks: 0 };
         let [old, new] = ["old", "new"].map(|name| {
             let set = Set { store: &store, name: name.into() };
             let object = set.put_rank(MachineId(1), &holding, |_, sink| write!(sink, "the {name} image")).unwrap();

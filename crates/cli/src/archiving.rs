@@ -8,7 +8,7 @@ use holdfast_archive::{Archive, MARK, is_outage, own_settings};
 use holdfast_format::{from_stored, to_stored};
 use holdfast_launcher::UndoFolder;
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::{JobSpec, Protect};
+use holdfast_protocol::cluster::{JobSpec, Protect};
 use holdfast_sandbox::{Access, resolved};
 use holdfast_wire::{ArchiveTerms, Place, Program, random_id};
 use serde::de::DeserializeOwned;

@@ -7,7 +7,7 @@ use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
-use holdfast_protocol::pool::Ending;
+use holdfast_protocol::cluster::Ending;
 use holdfast_wire::Place;
 
 use crate::console::say;

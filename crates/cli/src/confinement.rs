@@ -11,7 +11,7 @@ use anyhow::{Result, bail, ensure};
 use holdfast_agent::Installation;
 use holdfast_files::UNDO_PREFIX;
 use holdfast_platform::Processor;
-use holdfast_protocol::pool::{Member, Pool};
+use holdfast_protocol::cluster::{Member, Pool};
 use holdfast_sandbox::{Access, Grants, Policy, PrivatePaths, Searches, Support, TemporaryFolders, Tmp, resolved};
 use holdfast_wire::{App, Program};
 

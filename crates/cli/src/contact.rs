@@ -5,8 +5,8 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use holdfast_protocol::pool::{Decree, Job, Pool};
-use holdfast_protocol::{Annals, JobId, Kinship, Lineage, View};
+use holdfast_protocol::cluster::{Job, LogEntry, Pool};
+use holdfast_protocol::{ClusterHistory, HistoryRelation, JobId, LogSnapshot, View};
 use holdfast_wire::{Request, Survey, request, survey};
 
 pub const TIMEOUT: Duration = Duration::from_secs(4);
@@ -68,8 +68,8 @@ pub struct Sight {
     /// The agent that was last asked.
     pub address: String,
     /// The last decrees that `pool` has applied.
-    pub history: Vec<Decree>,
-    pub lineage: Lineage,
+    pub history: Vec<LogEntry>,
+    pub cluster_history: ClusterHistory,
     pub pool: Pool,
     /// Whether that agent has news of a majority of the coordinators. If not, all this may be stale.
     pub in_touch: bool,
@@ -99,18 +99,18 @@ impl Contact {
 
     /// The first agent that is in touch with the coordinators, or else the one that knows most.
     pub fn survey_best(&self) -> Result<(String, Survey)> {
-        self.survey_best_for(&Lineage::default())
+        self.survey_best_for(&ClusterHistory::default())
     }
 
     /// The same, among the agents whose ledger is `known` or may become it.
-    fn survey_best_for(&self, known: &Lineage) -> Result<(String, Survey)> {
+    fn survey_best_for(&self, known: &ClusterHistory) -> Result<(String, Survey)> {
         let (mut best, mut failures) = (None::<(String, Survey)>, Vec::new());
         for (address, answer) in self.survey_all() {
             match answer {
                 Ok(survey) if is_foreign(known, &survey) => {
                     failures.push((address, "it follows other coordinators".into()));
                 }
-                Ok(survey) if survey.in_touch && !survey.decrees.is_empty() => return Ok((address, survey)),
+                Ok(survey) if survey.in_touch && !survey.log_entries.is_empty() => return Ok((address, survey)),
                 Ok(survey) if best.as_ref().is_some_and(|(_, best)| best.standing() >= survey.standing()) => {}
                 Ok(survey) => best = Some((address, survey)),
                 Err(error) => failures.push((address, error.to_string())),
@@ -128,7 +128,7 @@ impl Contact {
         let (address, survey) = self.survey_best()?;
         let pool = self.addresses.join(",");
         ensure!(
-            survey.lineage.length() > 0,
+            survey.cluster_history.length() > 0,
             "the agent at {address} is in no pool yet; try `holdfast init --pool {pool}`"
         );
         let has_joined = survey.has_joined;
@@ -144,7 +144,7 @@ impl Contact {
             contact: self.clone(),
             address,
             history: Vec::new(),
-            lineage: Lineage::default(),
+            cluster_history: ClusterHistory::default(),
             pool: Pool::default(),
             in_touch: false,
             may_be_old: false,
@@ -162,34 +162,41 @@ pub fn name_of(job: &Job) -> String {
 
 /// A lost seat's address may answer for a second pool, or for replaced coordinators that have woken. Either can be in
 /// touch with a majority of its own.
-fn is_foreign(known: &Lineage, survey: &Survey) -> bool {
-    match known.kinship(&survey.lineage) {
-        Kinship::Stranger => true,
-        Kinship::Outdated => survey.in_touch,
-        Kinship::Agrees | Kinship::Supersedes | Kinship::Contradicts => false,
+fn is_foreign(known: &ClusterHistory, survey: &Survey) -> bool {
+    match known.history_relation(&survey.cluster_history) {
+        HistoryRelation::Stranger => true,
+        HistoryRelation::Outdated => survey.in_touch,
+        HistoryRelation::Agrees | HistoryRelation::Supersedes | HistoryRelation::Contradicts => false,
     }
 }
 
 impl Sight {
     /// What a launcher begins with.
-    pub fn annals(&self) -> Annals {
-        Annals { pool: self.pool.clone().into(), lineage: self.lineage.clone(), recent: self.history.clone() }
+    pub fn log_snapshot(&self) -> LogSnapshot {
+        LogSnapshot {
+            pool: self.pool.clone().into(),
+            cluster_history: self.cluster_history.clone(),
+            recent: self.history.clone(),
+        }
     }
 
     fn learn(&mut self, survey: Survey) {
-        if let Some(annals) = survey.annals().filter(|annals| annals.overtake(&self.lineage)) {
-            (self.pool, self.lineage, self.history) = (Pool::clone(&annals.pool), annals.lineage, annals.recent);
+        if let Some(log_snapshot) =
+            survey.log_snapshot().filter(|log_snapshot| log_snapshot.overtake(&self.cluster_history))
+        {
+            (self.pool, self.cluster_history, self.history) =
+                (Pool::clone(&log_snapshot.pool), log_snapshot.cluster_history, log_snapshot.recent);
         }
         self.complaint = survey.complaint.map(|complaint| format!("{}: {complaint}", survey.respondent.name));
-        match self.lineage.kinship(&survey.lineage) {
-            Kinship::Agrees => self.in_touch = survey.in_touch,
+        match self.cluster_history.history_relation(&survey.cluster_history) {
+            HistoryRelation::Agrees => self.in_touch = survey.in_touch,
             _ => return self.in_touch = false,
         }
         let Some(known) = self.pool.view.checked_sub(survey.from) else { return };
-        for decree in survey.decrees.into_iter().skip(known as usize) {
-            self.pool.apply(&decree);
-            self.lineage.push(&decree);
-            self.history.push(decree);
+        for log_entry in survey.log_entries.into_iter().skip(known as usize) {
+            self.pool.apply(&log_entry);
+            self.cluster_history.push(&log_entry);
+            self.history.push(log_entry);
         }
     }
 
@@ -200,8 +207,8 @@ impl Sight {
         let (seats, mut answered) = (Contact { addresses, secret: self.contact.secret.clone() }, 0);
         for (address, survey) in seats.survey_all().filter_map(|(address, answer)| Some((address, answer.ok()?))) {
             answered += 1;
-            let knows_more = survey.in_touch || survey.lineage.length() > self.pool.view;
-            if knows_more && survey.lineage.length() > 0 && !is_foreign(&self.lineage, &survey) {
+            let knows_more = survey.in_touch || survey.cluster_history.length() > self.pool.view;
+            if knows_more && survey.cluster_history.length() > 0 && !is_foreign(&self.cluster_history, &survey) {
                 *self = self.contact.sight(address, survey);
             }
             if self.in_touch {
@@ -243,8 +250,8 @@ impl Sight {
         match survey(&self.address, &self.contact.secret, self.pool.view, TIMEOUT) {
             // An agent that has news is worth asking again, even while it waits for a majority itself.
             Ok(survey)
-                if (survey.in_touch || survey.lineage.length() > self.pool.view)
-                    && !is_foreign(&self.lineage, &survey) =>
+                if (survey.in_touch || survey.cluster_history.length() > self.pool.view)
+                    && !is_foreign(&self.cluster_history, &survey) =>
             {
                 self.learn(survey);
             }
@@ -254,7 +261,7 @@ impl Sight {
                 wider.addresses.extend(members.seats.iter().map(|seat| members.live[seat].spec.address.clone()));
                 wider.addresses.sort();
                 wider.addresses.dedup();
-                let (address, survey) = wider.survey_best_for(&self.lineage)?;
+                let (address, survey) = wider.survey_best_for(&self.cluster_history)?;
                 self.address = address;
                 self.learn(survey);
             }
@@ -275,9 +282,9 @@ impl Sight {
         Ok(true)
     }
 
-    /// Proposes `decree` until the pool shows its `effect`.
-    pub fn enact(&mut self, decree: Decree, mut effect: impl FnMut(&Pool) -> bool) -> Result<()> {
-        let proposal = Request::Propose(decree);
+    /// Proposes `log_entry` until the pool shows its `effect`.
+    pub fn enact(&mut self, log_entry: LogEntry, mut effect: impl FnMut(&Pool) -> bool) -> Result<()> {
+        let proposal = Request::Propose(log_entry);
         for _ in 0..30 {
             // If the agent has gone, the wait finds another.
             request(&self.address, &self.contact.secret, &proposal, TIMEOUT).ok();
@@ -293,23 +300,23 @@ impl Sight {
 mod tests {
     use super::*;
 
-    fn founded(mut lineage: Lineage, random: u64) -> Lineage {
-        lineage.push(&Decree::Found { era: lineage.era().next(random), founder: Default::default() });
-        lineage
+    fn founded(mut cluster_history: ClusterHistory, random: u64) -> ClusterHistory {
+        cluster_history.push(&LogEntry::Found { era: cluster_history.era().next(random), founder: Default::default() });
+        cluster_history
     }
 
     #[test]
     fn a_command_does_not_follow_a_second_pool_or_replaced_coordinators() {
-        let old = founded(Lineage::default(), 7 << 32);
-        let (rebuilt, second) = (founded(old.clone(), 1), founded(Lineage::default(), 8 << 32));
-        let answer = |lineage: &Lineage| {
-            let (respondent, lineage, decrees) = (Default::default(), lineage.clone(), Vec::new());
+        let old = founded(ClusterHistory::default(), 7 << 32);
+        let (rebuilt, second) = (founded(old.clone(), 1), founded(ClusterHistory::default(), 8 << 32));
+        let answer = |cluster_history: &ClusterHistory| {
+            let (respondent, cluster_history, log_entries) = (Default::default(), cluster_history.clone(), Vec::new());
             Survey {
                 respondent,
-                lineage,
+                cluster_history,
                 spec: Default::default(),
                 from: 0,
-                decrees,
+                log_entries,
                 pool: None,
                 in_touch: true,
                 serving: true,
@@ -319,6 +326,6 @@ mod tests {
             }
         };
         assert!(is_foreign(&rebuilt, &answer(&second)) && is_foreign(&rebuilt, &answer(&old)));
-        assert!(!is_foreign(&old, &answer(&rebuilt)) && !is_foreign(&Lineage::default(), &answer(&second)));
+        assert!(!is_foreign(&old, &answer(&rebuilt)) && !is_foreign(&ClusterHistory::default(), &answer(&second)));
     }
 }

@@ -17,7 +17,7 @@ use holdfast_files::sync_path;
 use holdfast_format::{from_stored_since, to_stored};
 use holdfast_launcher::fence::{FENCING_TIME, Marker, TAKEN_OVER};
 use holdfast_launcher::{DiaryPlace, Legacy, records};
-use holdfast_protocol::pool::{JobSpec, Protect};
+use holdfast_protocol::cluster::{JobSpec, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
 use holdfast_sandbox::{Grants, OWN_PREFIX, Policy, folder_of_jobs};
 use holdfast_wire::{Program, decode};

@@ -8,7 +8,7 @@ use clap::value_parser;
 use holdfast_launcher::Task;
 use holdfast_platform::{Level, Processor};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::{COPIES, JobSpec, Protect};
+use holdfast_protocol::cluster::{COPIES, JobSpec, Protect};
 use holdfast_sandbox::{Policy, Tmp};
 use holdfast_wire::{Program, random_id};
 
@@ -202,7 +202,7 @@ impl JobOptions {
         let policy = confinement::policy(&program.all_grants(), None)?;
         let task =
             Task::Submit(self.spec(MachineId(random_id()), program, &policy, &[Processor::here()], shapes.len())?);
-        let (contact, annals) = pool.assemble()?;
-        Ok((pool, Launch { contact, annals, task, policy, output, progress }))
+        let (contact, log_snapshot) = pool.assemble()?;
+        Ok((pool, Launch { contact, log_snapshot, task, policy, output, progress }))
     }
 }

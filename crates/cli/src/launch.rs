@@ -13,8 +13,8 @@ use anyhow::{Context, Result, bail, ensure};
 use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task, UndoFolder};
-use holdfast_protocol::pool::{Ending, JobSpec, Pool, Protect};
-use holdfast_protocol::{Annals, Lane, Offset, Rank, Stream};
+use holdfast_protocol::cluster::{Ending, JobSpec, Pool, Protect};
+use holdfast_protocol::{Lane, LogSnapshot, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::{Place, Program};
 use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGUSR2};
@@ -119,7 +119,7 @@ impl Output {
 
 pub struct Launch {
     pub contact: Contact,
-    pub annals: Annals,
+    pub log_snapshot: LogSnapshot,
     pub task: Task,
     pub policy: Policy,
     pub output: Output,
@@ -130,7 +130,7 @@ impl Launch {
     /// Returns the job's code, and its archive if it is now to be restarted from there.
     pub fn run(self) -> Result<(i32, Option<Place>)> {
         let program =
-            spec(&self.task, &self.annals.pool).and_then(|spec| holdfast_wire::decode::<Program>(&spec.program));
+            spec(&self.task, &self.log_snapshot.pool).and_then(|spec| holdfast_wire::decode::<Program>(&spec.program));
         let terms = program.and_then(|program| program.archive);
         let is_checked_restart =
             matches!(self.task, Task::Restart(..)) && terms.as_ref().is_some_and(|it| !it.unchecked);
@@ -167,9 +167,9 @@ impl Launch {
         (records, heard): (Sender<Record>, Receiver<Record>),
         outlasts_halts: bool,
     ) -> Result<(i32, bool)> {
-        let Launch { contact, annals, mut task, policy, output, mut progress } = self;
-        let rank_command = stage_task(&mut task, &policy, &annals.pool, contact.clone())?;
-        let keeper = spec(&task, &annals.pool).map(|spec| keeper::terms(&contact, spec.submitter));
+        let Launch { contact, log_snapshot, mut task, policy, output, mut progress } = self;
+        let rank_command = stage_task(&mut task, &policy, &log_snapshot.pool, contact.clone())?;
+        let keeper = spec(&task, &log_snapshot.pool).map(|spec| keeper::terms(&contact, spec.submitter));
         let Contact { addresses, secret } = contact;
         let Output { mut stdout, stderr, folder, incomplete, .. } = output;
         if let Some(spool) = folder.is_none().then(|| spool_for_restart(&task)).flatten() {
@@ -187,7 +187,7 @@ impl Launch {
         let settings = Settings {
             addresses,
             secret,
-            annals,
+            log_snapshot,
             task,
             policy,
             owns_pool,

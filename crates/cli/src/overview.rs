@@ -4,7 +4,7 @@ use std::ffi::OsStr;
 
 use std::collections::BTreeMap;
 
-use holdfast_protocol::pool::{Job, Place};
+use holdfast_protocol::cluster::{Job, Place};
 use holdfast_protocol::{JobId, MachineId, Rank, name_ranks};
 use holdfast_wire::{NO_MAJORITY, Program, Vitals};
 use serde::Serialize;
@@ -22,7 +22,7 @@ pub struct Overview {
     pub jobs: Vec<JobRow>,
     /// If false, the rest is what one agent last heard.
     pub majority: bool,
-    /// The length of the ledger.
+    /// The length of the cluster log.
     pub decrees: u64,
     /// What is wrong, in sentences, once [`health::examine`] has asked the machines.
     #[serde(skip_serializing_if = "Vec::is_empty")]

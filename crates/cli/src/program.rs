@@ -11,7 +11,7 @@ use clap::{Args, FromArgMatches, value_parser};
 use holdfast_agent::Loader;
 use holdfast_launcher::event::unix_time;
 use holdfast_platform::{Level, Needs, Processor};
-use holdfast_protocol::pool::MAX_RANKS;
+use holdfast_protocol::cluster::MAX_RANKS;
 use holdfast_protocol::{JobId, Rank};
 use holdfast_sandbox::Policy;
 use holdfast_wire::{App, Program};

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_agent::{Installation, Loader};
 use holdfast_platform::{Environment, Inspector};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::{Member, Pool};
+use holdfast_protocol::cluster::{Member, Pool};
 use holdfast_sandbox::Policy;
 use holdfast_wire::{PIECE, Program, Request, Response, StagedFile, Staging, decode, encode, request};
 

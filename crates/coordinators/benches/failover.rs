@@ -5,7 +5,7 @@
 //! Each etcd shares one core with 16 spinning threads, and five more threads write and sync 64 MiB files.
 
 #[expect(dead_code, reason = "the tests use the rest")]
-#[path = "../tests/ledger/machine.rs"]
+#[path = "../tests/cluster_log/machine.rs"]
 mod machine;
 
 use std::fs;

@@ -22,7 +22,7 @@ const RETRY: Duration = Duration::from_millis(50);
 
 type Log = watch::Sender<Vec<Arc<[u8]>>>;
 
-/// Serves a ledger from memory until it is dropped.
+/// Serves a cluster log from memory until it is dropped.
 pub struct EmbeddedStore {
     socket: PathBuf,
     running: Option<(oneshot::Sender<()>, JoinHandle<()>)>,

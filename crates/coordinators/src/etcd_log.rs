@@ -18,7 +18,7 @@ use etcd_client::{
 };
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
-use holdfast_protocol::seating::audit;
+use holdfast_protocol::machine::coordinator_lifecycle::audit;
 use tokio::time::sleep;
 
 use crate::batch;

@@ -1,10 +1,10 @@
-//! The ledger: a linearizable, append-only log of opaque entries with dense indices from 0.
+//! The cluster log: a linearizable, append-only log of opaque entries with dense indices from 0.
 //!
 //! The agents fold the entries into the pool's state. That state names a *roster* of machines that should hold
 //! *seats*, and this crate makes it so: it runs etcd on those machines, or connects them to a store elsewhere.
 //! Only seats read and append; the other agents hear from them.
 //!
-//! A [`Ledger`] works on a thread of its own, which it starts only once the agent needs a seat. No call blocks.
+//! A [`ClusterLog`] works on a thread of its own, which it starts only once the agent needs a seat. No call blocks.
 
 mod batch;
 mod embedded;
@@ -50,7 +50,7 @@ pub enum Backend {
     Site {
         /// URLs of its members.
         endpoints: Vec<String>,
-        /// The start of every key of this ledger.
+        /// The start of every key of this cluster log.
         prefix: String,
     },
     /// In the memory of an [`EmbeddedStore`].
@@ -71,7 +71,7 @@ pub struct Seat {
     pub port: u16,
 }
 
-/// What the ledger tells its agent.
+/// What the cluster log tells its agent.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// A committed entry. Indices rise by one, except over entries that the agent said it knows.
@@ -83,7 +83,7 @@ pub enum Event {
     },
     /// This agent is a voter in touch with a majority, or (within 3 s) is not any more.
     Serving(bool),
-    /// Something that an operator should read. The ledger keeps trying.
+    /// Something that an operator should read. The cluster log keeps trying.
     Trouble(String),
     /// The store has lost entries, and will never serve again. It is said again every second.
     Behind,
@@ -91,35 +91,35 @@ pub enum Event {
     NoRoom,
 }
 
-/// One agent's handle on the ledger. Dropping it kills the agent's etcd and leaves the seat's data on disk.
-pub struct Ledger {
+/// One agent's handle on the cluster log. Dropping it kills the agent's etcd and leaves the seat's data on disk.
+pub struct ClusterLog {
     orders: watch::Sender<Orders>,
     proposals: mpsc::Sender<Proposal>,
     dormant: Mutex<Option<(Backend, Worker)>>,
     running: Mutex<Option<(oneshot::Sender<()>, JoinHandle<()>)>>,
 }
 
-impl Ledger {
-    /// Makes a ledger that does nothing yet. `on_event` is called on the ledger's thread and must not block.
-    pub fn start(backend: Backend, on_event: Box<dyn Fn(Event) + Send + Sync>) -> Ledger {
+impl ClusterLog {
+    /// Makes a cluster log that does nothing yet. `on_event` is called on the cluster log's thread and must not block.
+    pub fn start(backend: Backend, on_event: Box<dyn Fn(Event) + Send + Sync>) -> ClusterLog {
         let (orders, orders_heard) = watch::channel(Orders::default());
         let (proposals, proposals_heard) = mpsc::channel(PROPOSALS_MAX);
         let worker = Worker::new(orders_heard, proposals_heard, on_event);
-        Ledger { orders, proposals, dormant: Mutex::new(Some((backend, worker))), running: Mutex::new(None) }
+        ClusterLog { orders, proposals, dormant: Mutex::new(Some((backend, worker))), running: Mutex::new(None) }
     }
 
-    /// Whether `dir`, as given to [`Backend::Seats`], holds a seat that [`Ledger::resume`] could restart.
+    /// Whether `dir`, as given to [`Backend::Seats`], holds a seat that [`ClusterLog::resume`] could restart.
     pub fn has_seat_data(dir: &Path) -> bool {
         seat::has_data(dir)
     }
 
-    /// Begins a new, empty ledger whose only seat is this agent. Repeating the call changes nothing.
+    /// Begins a new, empty cluster log whose only seat is this agent. Repeating the call changes nothing.
     pub fn found(&self, me: Seat) {
         self.found_from(me, 0, Vec::new());
     }
 
-    /// Begins a new ledger that has `entries` from index `first` on, to rebuild one whose majority is gone for good.
-    /// To fence the old seats, give the new ledger another `secret` or `prefix`.
+    /// Begins a new cluster log that has `entries` from index `first` on, to rebuild one whose majority is gone for good.
+    /// To fence the old seats, give the new cluster log another `secret` or `prefix`.
     pub fn found_from(&self, me: Seat, first: u64, entries: Vec<Vec<u8>>) {
         self.order(|orders| {
             if !matches!(orders.origin, Origin::Found { .. }) {
@@ -163,7 +163,7 @@ impl Ledger {
         }
     }
 
-    /// Names this agent and the machines that should hold seats. A newcomer looks for the ledger at the
+    /// Names this agent and the machines that should hold seats. A newcomer looks for the cluster log at the
     /// addresses of this roster and of those just before it.
     pub fn set_roster(&self, me: u64, seats: Vec<Seat>) {
         self.order(|orders| orders.set_roster(me, seats));
@@ -208,7 +208,7 @@ impl Ledger {
     }
 }
 
-impl Drop for Ledger {
+impl Drop for ClusterLog {
     fn drop(&mut self) {
         if let Some((stop, thread)) = self.running.get_mut().expect("no holder panics").take() {
             drop(stop);
@@ -217,7 +217,7 @@ impl Drop for Ledger {
     }
 }
 
-/// The ledger's thread. etcd is started from here, because the kernel ties a child's life to the thread that forked.
+/// The cluster log's thread. etcd is started from here, because the kernel ties a child's life to the thread that forked.
 fn run(backend: Backend, worker: Worker, stopped: oneshot::Receiver<()>) {
     let runtime = match tokio::runtime::Builder::new_current_thread().enable_all().build() {
         Ok(runtime) => runtime,

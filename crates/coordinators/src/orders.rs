@@ -1,4 +1,4 @@
-//! What the agent has asked of its ledger so far.
+//! What the agent has asked of its cluster log so far.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ pub(crate) enum Origin {
     /// The existing seats let it in.
     #[default]
     Invitation,
-    /// It begins the ledger.
+    /// It begins the cluster log.
     Found { me: Seat, first: u64, history: Arc<[Vec<u8>]> },
     /// It restarts the seat of an earlier incarnation.
     Resume,
@@ -23,10 +23,10 @@ pub(crate) enum Origin {
 pub(crate) struct Orders {
     pub me: Option<u64>,
     pub roster: Vec<Seat>,
-    /// Seats that left the roster, oldest first. They hold the ledger until the new ones have taken over.
+    /// Seats that left the roster, oldest first. They hold the cluster log until the new ones have taken over.
     pub former: Vec<Seat>,
     pub origin: Origin,
-    /// This agent founded or resumed the ledger, and serves although no roster has named it since.
+    /// This agent founded or resumed the cluster log, and serves although no roster has named it since.
     pub uninvited: bool,
     /// The first index that the agent lacks.
     pub wanted_from: u64,

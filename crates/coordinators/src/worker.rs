@@ -1,4 +1,4 @@
-//! The ledger thread's side of its agent: orders and proposals come in, events go out.
+//! The cluster log thread's side of its agent: orders and proposals come in, events go out.
 
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, Instant};

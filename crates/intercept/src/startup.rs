@@ -21,7 +21,7 @@ use crate::{
 static SETTING: OnceLock<Setting> = OnceLock::new();
 
 /// What the process that had the rank's place has left to this one.
-static LUGGAGE: OnceLock<files::exec::Luggage> = OnceLock::new();
+static CALLER_STATE: OnceLock<files::exec::CallerState> = OnceLock::new();
 
 /// The process has run for a while without joining, so that a replay could not repeat its clocks and seeds.
 static HAS_RUN_UNRECORDED: AtomicBool = AtomicBool::new(false);
@@ -99,7 +99,7 @@ fn join_if_due() {
 fn before_attach() {
     stand_in::stand_in_late();
     joining::program::claim();
-    files::exec::luggage().into_iter().for_each(|luggage| _ = LUGGAGE.set(luggage));
+    files::exec::caller_state().into_iter().for_each(|caller_state| _ = CALLER_STATE.set(caller_state));
 }
 
 fn when_attached() {
@@ -155,10 +155,10 @@ fn after_attach(world: World) {
     // Another rank's wait may ask for one. A restored process would lack the files that this one has yet to read or hand over.
     holdfast_rank::defer_snapshots(true);
     // In a replay, the first run reads ahead no further than this record.
-    LUGGAGE.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
+    CALLER_STATE.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
     joining::withdraw_offer();
     clocks::after_attach();
-    files::start(world.rank, SETTING.get().cloned(), LUGGAGE.get().cloned().unwrap_or_default());
+    files::start(world.rank, SETTING.get().cloned(), CALLER_STATE.get().cloned().unwrap_or_default());
     wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));

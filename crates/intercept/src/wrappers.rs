@@ -65,7 +65,7 @@ pub(crate) fn report() {
 pub(crate) fn setting() -> Option<Setting> {
     // Valgrind's launcher leaves it to the program.
     let is_valgrind = || std::env::current_exe().is_ok_and(|path| path.file_stem().is_some_and(|it| it == "valgrind"));
-    script::receive(&holdfast_rank::luggage()?[..]).ok().filter(|_| !is_valgrind())
+    script::receive(&holdfast_rank::caller_state()?[..]).ok().filter(|_| !is_valgrind())
 }
 
 fn hand_to_launcher() -> ! {

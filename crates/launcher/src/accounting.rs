@@ -3,7 +3,7 @@
 //! Bytes sent stand for the program's progress. Any stretch of time is useful for as long as its progress would have
 //! taken at the pace of the quiet times around it. The rest was lost to whatever the runtime was doing.
 
-use holdfast_protocol::event::{Activity, Progress};
+use holdfast_protocol::io::event::{Activity, Progress};
 use serde::{Deserialize, Serialize};
 
 /// The pace is worked out afresh after so many quiet seconds, since programs have phases and machines drift.

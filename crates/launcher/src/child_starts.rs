@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 use holdfast_files::FileService;
-use holdfast_protocol::frame::{ChildRequest, Unsaved};
+use holdfast_protocol::io::frame::{ChildRequest, Unsaved};
 use holdfast_protocol::{Generation, Launcher, Millis};
 
 /// A rank that is held back may be one that another's child waits for, so the wait is limited. Each that is in vain doubles the

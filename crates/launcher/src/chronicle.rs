@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc::Sender;
 
-use holdfast_protocol::event::{self as protocol, RankEvent};
-use holdfast_protocol::pool::Members;
-use holdfast_protocol::resumption::AWAITING;
-use holdfast_protocol::survey::Survey;
+use holdfast_protocol::cluster::Members;
+use holdfast_protocol::io::event::{self as protocol, RankEvent};
+use holdfast_protocol::membership::resumption::AWAITING;
+use holdfast_protocol::membership::survey::Survey;
 use holdfast_protocol::{Epoch, Launcher, MachineId, Rank, View, name_ranks};
 
 use crate::accounting::Accounting;
@@ -18,7 +18,7 @@ pub(crate) struct Chronicle {
     view: Option<View>,
     live: BTreeSet<MachineId>,
     accounting: Accounting,
-    /// What seats have said since the last decree.
+    /// What seats have said since the last log entry.
     awaiting: BTreeSet<String>,
 }
 

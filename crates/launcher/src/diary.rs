@@ -13,7 +13,7 @@ use std::rc::Rc;
 
 use holdfast_files::{Commit, Doubt, FileService, sync_path};
 use holdfast_format::to_stored;
-use holdfast_protocol::checksum::{Checksum, Checksums};
+use holdfast_protocol::types::checksum::{Checksum, Checksums};
 use holdfast_protocol::{Lane, Launcher, Offset, Rank, Reliance, Stream};
 use rustix::fs::FallocateFlags;
 use serde::{Deserialize, Serialize};

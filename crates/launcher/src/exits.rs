@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::host::Exit;
-use holdfast_protocol::pool::Ending;
+use holdfast_protocol::cluster::Ending;
+use holdfast_protocol::io::host::Exit;
 use holdfast_protocol::{Lane, Offset, Rank};
 
 /// After an abort, the time that other ranks get to say why. It is usually rank 0 that prints the complaint.

@@ -10,8 +10,8 @@ use std::thread::Thread;
 use std::time::Duration;
 
 use holdfast_files::client::LEASE;
-use holdfast_protocol::pool::Pool;
-use holdfast_protocol::{JobId, Kinship, Launcher, Lineage, MachineId, Millis, View, adrift_after};
+use holdfast_protocol::cluster::Pool;
+use holdfast_protocol::{ClusterHistory, HistoryRelation, JobId, Launcher, MachineId, Millis, View, adrift_after};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::mailbox::Remote;
@@ -69,9 +69,15 @@ struct Known {
 pub(crate) struct Lease(Arc<Mutex<Known>>);
 
 impl Lease {
-    pub fn start(me: MachineId, given: Vec<String>, secret: Vec<u8>, lineage: Lineage, session: Remote) -> Lease {
+    pub fn start(
+        me: MachineId,
+        given: Vec<String>,
+        secret: Vec<u8>,
+        cluster_history: ClusterHistory,
+        session: Remote,
+    ) -> Lease {
         let known = Arc::<Mutex<Known>>::default();
-        let asker = Asker { me, given, secret, lineage, known: known.clone() };
+        let asker = Asker { me, given, secret, cluster_history, known: known.clone() };
         ASKER.get_or_init(|| std::thread::spawn(move || asker.run(&session)).thread().clone());
         LAPSES_AT.store(now() + TERM, SeqCst);
         Lease(known)
@@ -138,7 +144,7 @@ struct Asker {
     me: MachineId,
     given: Vec<String>,
     secret: Vec<u8>,
-    lineage: Lineage,
+    cluster_history: ClusterHistory,
     known: Arc<Mutex<Known>>,
 }
 
@@ -169,11 +175,14 @@ impl Asker {
     /// Whether the job still runs, and is this launcher's. None if the agent at `address` cannot tell.
     fn ask(&self, address: &str, known: &Known) -> Option<Result<(), Farewell>> {
         let survey = holdfast_wire::survey(address, &self.secret, 0, ANSWER_TIME).ok()?;
-        let is_ours = !matches!(self.lineage.kinship(&survey.lineage), Kinship::Stranger | Kinship::Outdated);
-        let mut annals = (is_ours && survey.in_touch).then(|| survey.annals().unwrap_or_default())?;
-        let applied = annals.pool.view.checked_sub(survey.from)?;
-        survey.decrees.into_iter().skip(applied as usize).for_each(|decree| annals.push(decree));
-        let (id, pool) = (known.job?, Some(&annals.pool).filter(|pool| pool.view >= known.view)?);
+        let is_ours = !matches!(
+            self.cluster_history.history_relation(&survey.cluster_history),
+            HistoryRelation::Stranger | HistoryRelation::Outdated
+        );
+        let mut log_snapshot = (is_ours && survey.in_touch).then(|| survey.log_snapshot().unwrap_or_default())?;
+        let applied = log_snapshot.pool.view.checked_sub(survey.from)?;
+        survey.log_entries.into_iter().skip(applied as usize).for_each(|log_entry| log_snapshot.push(log_entry));
+        let (id, pool) = (known.job?, Some(&log_snapshot.pool).filter(|pool| pool.view >= known.view)?);
         let stood_still = |what: &str| format!("holdfast: while this launcher stood still, job {id} {what}\n");
         Some(match pool.jobs.get(&id).map(|job| (job.launcher.1 == self.me, &job.ending)) {
             Some((true, None)) => Ok(()),

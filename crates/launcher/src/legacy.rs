@@ -6,13 +6,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use holdfast_files::{Doubt, FileService, Policy};
-use holdfast_protocol::checksum::{Checksum, Checksums};
-use holdfast_protocol::host::Tapes;
-use holdfast_protocol::pool::JobSpec;
+use holdfast_protocol::cluster::JobSpec;
+use holdfast_protocol::io::host::Tapes;
+use holdfast_protocol::types::checksum::{Checksum, Checksums};
 use holdfast_protocol::{Errand, JobId, Lane, MachineId, Offset, Reliance, Stream};
 use holdfast_wire::random_id;
 
-use crate::archivist::Checkpoint;
+use crate::archive_publisher::Checkpoint;
 use crate::diary::{Diary, DiaryPlace, Entry};
 use crate::tapes::MemoryTapes;
 use crate::undo_folder::UndoFolder;

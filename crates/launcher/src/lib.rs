@@ -5,7 +5,7 @@
 #![deny(unsafe_code)]
 
 mod accounting;
-mod archivist;
+mod archive_publisher;
 mod child_starts;
 mod chronicle;
 mod diary;

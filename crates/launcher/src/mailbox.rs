@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
 use holdfast_protocol::Lane;
-use holdfast_protocol::pool::Ending;
+use holdfast_protocol::cluster::Ending;
 use holdfast_wire::Survey;
 use mio::Waker;
 

@@ -12,13 +12,13 @@ use holdfast_archive::{
     Archive, Index, RETRY_AFTER, own_settings, settings_for_machines, side_by_side, through_outages,
 };
 use holdfast_files::{FileSystems, sync_file};
-use holdfast_protocol::archive::{Assignment, Uploads};
-use holdfast_protocol::manifest::Holding;
-use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::cluster::MachineSpec;
+use holdfast_protocol::launcher::archive::{Assignment, Uploads};
+use holdfast_protocol::types::manifest::Holding;
 use holdfast_protocol::{Generation, JobId, MachineId, Millis, Rank};
 use holdfast_wire::{ArchiveTerms, Object, Request, Response, UploadOrder, UploadReport, request};
 
-use crate::archivist::Checkpoint;
+use crate::archive_publisher::Checkpoint;
 use crate::mailbox::{Mail, Remote};
 use crate::undo_folder::UndoFolder;
 

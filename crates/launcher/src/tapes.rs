@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use holdfast_protocol::host::{Connections, Tapes};
+use holdfast_protocol::io::host::{Connections, Tapes};
 use holdfast_protocol::{Offset, Stream};
 use serde::{Deserialize, Serialize};
 

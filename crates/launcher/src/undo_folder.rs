@@ -266,7 +266,7 @@ impl UndoFolder {
 
 #[cfg(test)]
 mod tests {
-    use crate::archivist::Checkpoint;
+    use crate::archive_publisher::Checkpoint;
 
     #[test]
     fn golden_encodings_hold() {

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use holdfast_net::{Bytes, Depot, LinkEvent, Links, Mapping, Origin, Place, Pulled, Source};
+use holdfast_net::{BlobStore, Bytes, LinkEvent, Links, Mapping, Origin, Place, Pulled, Source};
 use mio::{Events, Poll};
 use rustix::fs::MemfdFlags;
 
@@ -53,10 +53,10 @@ impl Node {
 /// A server that echoes frames and publishes images, and a client of it.
 struct Pair {
     client: Node,
-    server: Arc<Depot>,
+    server: Arc<BlobStore>,
     images: Vec<(File, Mapping)>,
     origin: Origin,
-    depot: Depot,
+    blob_store: BlobStore,
     pulled: mpsc::Receiver<Pulled>,
     _folder: tempfile::TempDir,
 }
@@ -64,9 +64,9 @@ struct Pair {
 impl Pair {
     fn new(secret: &str) -> Self {
         let (folder, (sender, pulled)) = (tempfile::tempdir().unwrap(), mpsc::channel());
-        let server = Arc::new(Depot::open(folder.path().join("server"), secret.as_bytes(), drop).unwrap());
+        let server = Arc::new(BlobStore::open(folder.path().join("server"), secret.as_bytes(), drop).unwrap());
         let report = move |pulled| sender.send(pulled).unwrap();
-        let depot = Depot::open(folder.path().join("client"), secret.as_bytes(), report).unwrap();
+        let blob_store = BlobStore::open(folder.path().join("client"), secret.as_bytes(), report).unwrap();
         let (mut node, mut client, serving) = (Node::new(1, secret), Node::new(2, secret), server.clone());
         client.links.set_address(1, &node.address);
         let (origin, mut reported) = (Origin::Address(node.address.clone()), Vec::new());
@@ -82,7 +82,15 @@ impl Pair {
                 }
             }
         });
-        Self { client, server, images: (0..IMAGES).map(|_| image()).collect(), origin, depot, pulled, _folder: folder }
+        Self {
+            client,
+            server,
+            images: (0..IMAGES).map(|_| image()).collect(),
+            origin,
+            blob_store,
+            pulled,
+            _folder: folder,
+        }
     }
 
     /// The buffers are reused, as a rank's is. By default every page of them changes.
@@ -99,7 +107,8 @@ impl Pair {
     /// Pulls a generation of images, and meanwhile times small frames if `pinging`.
     fn pull(&mut self, label: &str, generation: usize, from: Origin, into: Place, urgent: bool, pinging: bool) {
         let (started, processor) = (Instant::now(), processor_time());
-        (0..IMAGES).for_each(|image| self.depot.pull(&format!("{generation}.{image}"), from.clone(), into, urgent));
+        (0..IMAGES)
+            .for_each(|image| self.blob_store.pull(&format!("{generation}.{image}"), from.clone(), into, urgent));
         let (mut pings, mut delivered) = (Vec::new(), Vec::new());
         while delivered.len() < IMAGES {
             let wait = Duration::from_millis(if pinging { 10 } else { 1000 });
@@ -153,7 +162,7 @@ fn main() {
                     pair.pull(&label, generation, origin.clone(), Place::Disk, urgent, true);
                     for image in 0..IMAGES {
                         pair.server.withdraw(&format!("{generation}.{image}"));
-                        pair.depot.remove(&format!("{}.{image}", generation.wrapping_sub(1)));
+                        pair.blob_store.remove(&format!("{}.{image}", generation.wrapping_sub(1)));
                     }
                 }
                 pair.pull("own disk to Memory", 7, Origin::Local, Place::Memory, true, false);

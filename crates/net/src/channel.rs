@@ -281,7 +281,7 @@ impl Write for Quiet<'_> {
     }
 }
 
-/// An authenticated connection on which a peer's depot wants a parcel.
+/// An authenticated connection on which a peer's blob store wants a parcel.
 pub struct BulkStream(pub(crate) Channel<std::net::TcpStream>);
 
 impl BulkStream {

@@ -110,7 +110,7 @@ pub fn framing(input: &[u8]) {
 }
 
 /// Seals messages under a real session, changes the ciphertext on its way, and has it opened: by a link if the first byte is
-/// even, and else as a depot reads. Exactly the records before the first changed byte may be delivered.
+/// even, and else as a blob store reads. Exactly the records before the first changed byte may be delivered.
 pub fn records(input: &[u8]) {
     let Some((&[manner, piece], script)) = input.split_first_chunk() else { return };
     let step = |&[action, low, high, mask]: &[u8; 4]| (action % 8, usize::from(u16::from_le_bytes([low, high])), mask);

@@ -2,26 +2,26 @@
 //!
 //! - [`Links`]: reliable, ordered frames between nodes, driven by the caller's event loop;
 //! - [`ask`]: one request to whoever is at an address, and its reply;
-//! - [`Depot`]: large immutable parcels, pulled into memory or onto disk by worker threads.
+//! - [`BlobStore`]: large immutable parcels, pulled into memory or onto disk by worker threads.
 //!
 //! Links and parcels go round a dead link through another agent ([`Routes`]).
 //!
-//! [`Scribe`] makes small writes durable off the event loop.
+//! [`DiskWriter`] makes small writes durable off the event loop.
 //!
 //! The handshake proves that both ends know the pool's secret. Unless that is empty, TLS protects all that follows;
-//! [`Depot::set_encryption`] exempts parcels.
+//! [`BlobStore::set_encryption`] exempts parcels.
 
+mod blob_store;
 mod channel;
 mod client;
-mod depot;
 mod direct;
+mod disk_writer;
 #[cfg(any(test, feature = "fuzz"))]
 pub mod fuzz;
 mod handshake;
 mod links;
 mod records;
 mod relay;
-mod scribe;
 mod syncs;
 #[cfg(any(test, feature = "tap"))]
 pub mod tap;
@@ -29,16 +29,16 @@ mod tcp_info;
 mod tls;
 mod worker;
 
+pub use blob_store::{
+    Base, BlobStore, Checksum, Delivery, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage,
+};
 pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
-pub use depot::{
-    Base, Checksum, Delivery, Depot, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage,
-};
 pub use direct::dial_direct;
+pub use disk_writer::{DiskWriter, Synced};
 pub use links::{LinkEvent, Links, RequestId};
 pub use relay::Routes;
-pub use scribe::{Scribe, Synced};
 pub use syncs::syncs;
 pub use worker::spawn;
 

@@ -28,7 +28,7 @@ const ROUTE_LIFE: Duration = Duration::from_secs(60);
 const KEEPALIVE: Duration = Duration::from_secs(10);
 const BUFFER_LEN: usize = 256 << 10;
 
-/// What a node knows of ways round dead links. Its links and its depot share one.
+/// What a node knows of ways round dead links. Its links and its blob store share one.
 #[derive(Clone, Default)]
 pub struct Routes(Arc<Mutex<Table>>);
 

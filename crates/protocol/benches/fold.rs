@@ -1,16 +1,16 @@
-//! What the decrees of a loss cost every agent, by the size of the job: `cargo bench -p holdfast-protocol`.
+//! What the log entries of a loss cost every agent, by the size of the job: `cargo bench -p holdfast-protocol`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::pool::{Decree, Job, JobDecree, JobSpec, MachineSpec, Place, Pool, Testimony};
+use holdfast_protocol::cluster::{Job, JobLogEntry, JobSpec, LogEntry, MachineSpec, Place, Pool, ReplicaReport};
 use holdfast_protocol::{DiskId, JobId, MachineId};
 
 const JOB: JobId = JobId(1);
 const LOSSES: u64 = 30;
 const SPARES: u64 = 4;
 
-/// A pool, and how long each kind of decree has taken it.
+/// A pool, and how long each kind of log entry has taken it.
 #[derive(Default)]
 struct Timed {
     pool: Pool,
@@ -18,9 +18,9 @@ struct Timed {
 }
 
 impl Timed {
-    fn apply(&mut self, kind: &'static str, decree: Decree) {
+    fn apply(&mut self, kind: &'static str, log_entry: LogEntry) {
         let began = Instant::now();
-        self.pool.apply(&decree);
+        self.pool.apply(&log_entry);
         self.times.entry(kind).or_default().push(began.elapsed());
     }
 
@@ -32,33 +32,33 @@ impl Timed {
         let (id, name) = (MachineId(number.wrapping_mul(0x9e37_79b9_7f4a_7c15)), format!("m{number}"));
         let hardware = MachineSpec { slots, cores: 1, memory: 1 << 32, ..MachineSpec::default() };
         let spec = MachineSpec { id, process: id, disk: DiskId(number), address: name.clone(), name, ..hardware };
-        self.apply(kind, Decree::Join(spec.into()));
+        self.apply(kind, LogEntry::Join(spec.into()));
     }
 
     fn lose(&mut self, lost: MachineId) {
         let ranks = self.job().posts.hosted_by(lost).to_vec();
-        self.apply("loss", Decree::Lost(lost));
+        self.apply("loss", LogEntry::Lost(lost));
         let holders = ranks.iter().flat_map(|rank| self.job().posts[rank.0 as usize].wanted_holders());
         let mut witnesses: BTreeSet<_> = holders.collect();
         while let Some(witness) = witnesses.pop_first() {
-            let testify = JobDecree::Testify {
+            let report_replica = JobLogEntry::ReportReplica {
                 lost,
                 witness,
-                testimony: Testimony::default(),
-                rumours: Vec::new(),
+                replica_report: ReplicaReport::default(),
+                piggybacks: Vec::new(),
                 logs: Vec::new(),
             };
-            self.apply(if witnesses.is_empty() { "verdict" } else { "testimony" }, Decree::Job(JOB, testify));
+            self.apply(if witnesses.is_empty() { "verdict" } else { "testimony" }, LogEntry::Job(JOB, report_replica));
         }
         let insecure = self.job().ranks().filter(|(_, post)| !post.is_secure());
-        let repairs = insecure.map(|(rank, post)| (rank, post.tenure, 0)).collect();
-        self.apply("repair", Decree::Job(JOB, JobDecree::Secured(repairs)));
+        let repairs = insecure.map(|(rank, post)| (rank, post.replica_set_version, 0)).collect();
+        self.apply("repair", LogEntry::Job(JOB, JobLogEntry::Secured(repairs)));
         for rank in ranks {
             let post = &self.job().posts[rank.0 as usize];
             if let Some(to) = post.home.filter(|home| post.place != Place::On(*home)) {
                 self.apply(
                     "move",
-                    Decree::Job(JOB, JobDecree::Moved { ranks: vec![(rank, post.epoch)], to, depends: 0 }),
+                    LogEntry::Job(JOB, JobLogEntry::Moved { ranks: vec![(rank, post.epoch)], to, depends: 0 }),
                 );
             }
         }
@@ -70,16 +70,19 @@ fn main() {
     for (machines, slots) in [(250, 16), (1_000, 4), (1_000, 16), (1_000, 64), (2_000, 8), (2_000, 16)] {
         let mut timed = Timed::default();
         (1..=machines + SPARES).for_each(|number| timed.join("join, no job", number, slots));
-        timed.apply("launch", Decree::Submit(JobSpec { size: machines as u32 * slots, ..JobSpec::default() }.into()));
+        timed.apply("launch", LogEntry::Submit(JobSpec { size: machines as u32 * slots, ..JobSpec::default() }.into()));
         for loss in 1..=LOSSES {
             let hosts = timed.job().roster.iter().filter(|machine| !timed.job().posts.hosted_by(**machine).is_empty());
             timed.lose(*hosts.cycle().nth(loss as usize * 37).expect("the job has machines"));
             timed.join("arrival", machines + SPARES + loss, slots);
             let (layout, slacks) = (timed.job().layout, timed.job().roster.iter().map(|id| (*id, 30)).collect());
             let commit =
-                JobDecree::Commit { generation: loss, settled: loss, closed: loss, layout, image_bytes: 1 << 20 };
-            timed.apply("commit", Decree::Job(JOB, commit));
-            timed.apply("rebalance", Decree::Job(JOB, JobDecree::Rebalance { layout, slacks, logs_are_short: true }));
+                JobLogEntry::Commit { generation: loss, settled: loss, closed: loss, layout, image_bytes: 1 << 20 };
+            timed.apply("commit", LogEntry::Job(JOB, commit));
+            timed.apply(
+                "rebalance",
+                LogEntry::Job(JOB, JobLogEntry::Rebalance { layout, slacks, logs_are_short: true }),
+            );
         }
         let medians = timed.times.into_iter().map(|(kind, mut times)| {
             times.sort();

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Acquire};
 use std::time::Duration;
 
 use crate::link::CLOCK;
-use crate::runtime::{Runtime, berth, recording, visit};
+use crate::runtime::{Runtime, process_slot, recording, visit};
 
 const LOOK_EVERY: Duration = Duration::from_millis(2);
 /// Looks are counted and not timed, so that a pause of the job ends no wait.
@@ -15,12 +15,12 @@ const LOOKS_MAX: u32 = 30_000;
 const SHARE_OF_RUN: f64 = 0.05;
 const SHORTEST_RUN: f64 = 60.0;
 
-/// Set amid a snapshot. After a restore the other threads run before the arena is mapped, and must not look at the berth.
+/// Set amid a snapshot. After a restore the other threads run before the arena is mapped, and must not look at the process slot.
 pub(crate) static IS_CAPTURED: AtomicBool = AtomicBool::new(false);
 
 #[inline]
 fn demands() -> Option<&'static Demands> {
-    berth().map(|berth| &berth.demands)
+    process_slot().map(|process_slot| &process_slot.demands)
 }
 
 /// What the waits have cost. All are seconds, by the job's clock.
@@ -61,7 +61,7 @@ pub fn await_demanded_checkpoint() {
 
 #[cold]
 fn wait_if_affordable() {
-    if !visit().link.berth().demands.are_unmet() {
+    if !visit().link.process_slot().demands.are_unmet() {
         return;
     }
     let began = CLOCK.now();
@@ -77,7 +77,7 @@ fn wait_if_affordable() {
     let mut runtime = visit();
     // Otherwise this process was restored from that very checkpoint.
     if !runtime.may_be_repeating() {
-        let (now, has_failed) = (CLOCK.now(), runtime.link.berth().demands.are_unmet());
+        let (now, has_failed) = (CLOCK.now(), runtime.link.process_slot().demands.are_unmet());
         let pause = if has_failed { (2.0 * runtime.waits.pause).max(1.0) } else { 0.0 };
         runtime.waits = Waits { total: runtime.waits.total + (now - began), next_at: now + pause, pause };
     }
@@ -92,16 +92,16 @@ impl Runtime {
 }
 
 fn wait() {
-    visit().link.berth().demands.set_awaited(true);
+    visit().link.process_slot().demands.set_awaited(true);
     visit().link.arena.doorbell().ring();
     for _ in 0..LOOKS_MAX {
         let mut runtime = visit();
         runtime.safe_point();
-        if !runtime.link.berth().demands.are_awaited() {
+        if !runtime.link.process_slot().demands.are_awaited() {
             break;
         }
         drop(runtime);
         let _ = rustix::thread::nanosleep(&LOOK_EVERY.try_into().expect("it is short"));
     }
-    visit().link.berth().demands.set_awaited(false);
+    visit().link.process_slot().demands.set_awaited(false);
 }

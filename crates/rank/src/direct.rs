@@ -1,7 +1,7 @@
-//! A rank's direct connections. `protocol/src/streams/direct.rs` says why losing any of this costs only time.
+//! A rank's direct connections. `protocol/src/channel/direct.rs` says why losing any of this costs only time.
 
-use holdfast_protocol::checksum::segment_end;
-use holdfast_protocol::frame::Digest;
+use holdfast_protocol::io::frame::Digest;
+use holdfast_protocol::types::checksum::segment_end;
 use holdfast_protocol::{Lane, Offset};
 use holdfast_shm::{Arena, Note, Port, SharedConnection, descriptors};
 use rustix::buffer::spare_capacity;

@@ -1,6 +1,6 @@
 //! Passes a rank's place on: through an `exec`, or to another of its processes.
 
-use holdfast_shm::{Bequest, Note, Ticket, descriptors};
+use holdfast_shm::{ExecState, Note, Ticket, descriptors};
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::io::FdFlags;
 use std::os::fd::IntoRawFd;
@@ -10,21 +10,21 @@ use crate::link::inherited;
 use crate::runtime::{Runtime, detach, enter, visit};
 
 /// What the program before this one left, if there was one.
-pub(crate) fn bequest() -> Option<Bequest> {
-    let file = inherited(descriptors::BEQUEST);
+pub(crate) fn exec_state() -> Option<ExecState> {
+    let file = inherited(descriptors::EXEC_STATE);
     let mut bytes = vec![0; rustix::fs::fstat(file).ok()?.st_size as usize];
     crate::marked::pread(file, &mut bytes[..], 0).ok()?;
-    Bequest::decode(&bytes)
+    ExecState::decode(&bytes)
 }
 
 /// What was given to [`prepare_exec`], until this process has attached.
-pub fn luggage() -> Option<Vec<u8>> {
-    bequest().map(|bequest| bequest.luggage)
+pub fn caller_state() -> Option<Vec<u8>> {
+    exec_state().map(|exec_state| exec_state.caller_state)
 }
 
-/// Leaves the streams, and `luggage`, to the next program of this process. No outcome may have been recorded.
-pub fn prepare_exec(luggage: Vec<u8>) {
-    leave_bequest(&enter().bequeath(false, luggage));
+/// Leaves the streams, and `caller_state`, to the next program of this process. No outcome may have been recorded.
+pub fn prepare_exec(caller_state: Vec<u8>) {
+    leave_exec_state(&enter().bequeath(false, caller_state));
     keep_descriptors_on_exec();
 }
 
@@ -47,8 +47,8 @@ pub fn note_vacancy() {
     visit().link.note(&Note::Vacated);
 }
 
-/// Leaves the job, and gives the bequest for the next process. That must begin by recording an outcome.
-pub fn resign(kind: u8, luggage: Vec<u8>) -> Vec<u8> {
+/// Leaves the job, and gives the exec state for the next process. That must begin by recording an outcome.
+pub fn resign(kind: u8, caller_state: Vec<u8>) -> Vec<u8> {
     let mut runtime = visit();
     runtime.record_repetitions();
     // A replay so passes all of this process's records that have no index.
@@ -56,28 +56,28 @@ pub fn resign(kind: u8, luggage: Vec<u8>) -> Vec<u8> {
         Some(_) => runtime.read_replayed(&mut []),
         None => runtime.record(kind, &[]),
     }
-    let bequest = runtime.bequeath(true, luggage);
+    let exec_state = runtime.bequeath(true, caller_state);
     detach();
     // No other thread may touch the tapes again.
     std::mem::forget(runtime);
-    bequest
+    exec_state
 }
 
 /// Puts it where the next process looks for it.
-pub fn leave_bequest(bequest: &[u8]) {
+pub fn leave_exec_state(exec_state: &[u8]) {
     let leave = || -> std::io::Result<()> {
         let file = memfd_create("holdfast-bequest", MemfdFlags::CLOEXEC)?;
-        assert_eq!(rustix::io::write(&file, bequest)?, bequest.len(), "a file in memory takes all at once");
-        let placed = rustix::io::fcntl_dupfd_cloexec(&file, descriptors::BEQUEST)?.into_raw_fd();
-        assert_eq!(placed, descriptors::BEQUEST, "nothing has run that could take the number");
+        assert_eq!(rustix::io::write(&file, exec_state)?, exec_state.len(), "a file in memory takes all at once");
+        let placed = rustix::io::fcntl_dupfd_cloexec(&file, descriptors::EXEC_STATE)?.into_raw_fd();
+        assert_eq!(placed, descriptors::EXEC_STATE, "nothing has run that could take the number");
         Ok(())
     };
     leave().expect("a new process has room for one more small file");
 }
 
-/// Those that the next process needs, with the bequest last.
+/// Those that the next process needs, with the exec state last.
 pub fn descriptors_to_pass_on() -> impl Iterator<Item = i32> {
-    let all = descriptors::ALL.into_iter().chain([descriptors::STAGED, descriptors::BEQUEST]);
+    let all = descriptors::ALL.into_iter().chain([descriptors::STAGED, descriptors::EXEC_STATE]);
     all.filter(|it| rustix::io::fcntl_getfd(inherited(*it)).is_ok())
 }
 
@@ -89,32 +89,32 @@ pub fn keep_descriptors_on_exec() {
 }
 
 impl Runtime {
-    fn bequeath(&self, has_recorded: bool, luggage: Vec<u8>) -> Vec<u8> {
+    fn bequeath(&self, has_recorded: bool, caller_state: Vec<u8>) -> Vec<u8> {
         let replay = if has_recorded { self.link.ticket.replay } else { self.link.replay_start };
-        let bequest = Bequest {
+        let exec_state = ExecState {
             // Otherwise the next process counts its place in the journal from the start, and needs what this one has set aside.
             ticket: Ticket { replay, ..self.link.ticket.clone() },
             journal: has_recorded.then_some((self.journal.index, self.journal.offset, self.journal.early)),
             logs: self.ports.logs.places(),
             sources: self.ports.sources.places(),
             snapshot_wanted: self.snapshot_wanted,
-            luggage,
+            caller_state,
         };
-        bequest.encode()
+        exec_state.encode()
     }
 
-    pub fn inherit(&mut self, bequest: &Bequest) {
-        self.ports.logs.resume(&bequest.logs);
-        self.ports.sources.resume(&bequest.sources);
-        if let Some(place) = bequest.journal {
+    pub fn inherit(&mut self, exec_state: &ExecState) {
+        self.ports.logs.resume(&exec_state.logs);
+        self.ports.sources.resume(&exec_state.sources);
+        if let Some(place) = exec_state.journal {
             (self.journal.index, self.journal.offset, self.journal.early) = place;
         }
-        self.snapshot_wanted = bequest.snapshot_wanted;
+        self.snapshot_wanted = exec_state.snapshot_wanted;
     }
 }
 
-/// For a process that has taken its bequest, or passed it on.
-pub fn close_bequest() {
+/// For a process that has taken its exec state, or passed it on.
+pub fn close_exec_state() {
     // SAFETY: nothing else uses the descriptor.
-    unsafe { rustix::io::close(descriptors::BEQUEST) }
+    unsafe { rustix::io::close(descriptors::EXEC_STATE) }
 }

@@ -83,12 +83,12 @@ fn identify(path: &Path) -> Option<FileVersion> {
 
 /// Whether the rank has come from elsewhere, and the job's other machines have another version of this file.
 fn is_disputed(link: &mut Link, path: &Path) -> bool {
-    if !link.berth().comparison.is_needed.load(SeqCst) {
+    if !link.process_slot().comparison.is_needed.load(SeqCst) {
         return false;
     }
     link.note(&Note::Compare(path.into()));
     loop {
-        match link.berth().comparison.take() {
+        match link.process_slot().comparison.take() {
             Some(agrees) => return !agrees,
             None => std::thread::sleep(LOOK_EVERY),
         }

@@ -280,7 +280,7 @@ impl Runtime {
     #[inline]
     pub fn publish_choices(&mut self) {
         self.journal.published = self.journal.index;
-        self.link.berth().choices.publish(&self.link.arena, self.journal.index);
+        self.link.process_slot().choices.publish(&self.link.arena, self.journal.index);
     }
 
     /// Passes a wait that has ended on the port that it named.
@@ -295,7 +295,7 @@ impl Runtime {
         }
         self.journal.index += 1;
         self.journal.waited = self.journal.index;
-        self.link.berth().waits.publish(&self.link.arena, self.journal.index);
+        self.link.process_slot().waits.publish(&self.link.arena, self.journal.index);
         self.notice_end_of_replay();
     }
 
@@ -309,8 +309,8 @@ impl Runtime {
     #[inline]
     pub fn notice_end_of_replay(&mut self) {
         let awaits_message = self.journal.awaits_message || !self.poll_runs.owed.is_empty();
-        if self.link.berth().is_replaying.load(Relaxed) && !awaits_message && !self.has_more_to_replay() {
-            self.link.berth().is_replaying.store(false, SeqCst);
+        if self.link.process_slot().is_replaying.load(Relaxed) && !awaits_message && !self.has_more_to_replay() {
+            self.link.process_slot().is_replaying.store(false, SeqCst);
         }
     }
 

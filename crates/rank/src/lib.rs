@@ -36,8 +36,8 @@ mod waiting;
 
 pub use demands::{await_demanded_checkpoint, checkpoint_demands, demand_checkpoint, withdraw_demands};
 pub use exec::{
-    Position, close_bequest, descriptors_to_pass_on, has_more_to_replay, keep_descriptors_on_exec, leave_bequest,
-    luggage, note_vacancy, position, prepare_exec, resign,
+    Position, caller_state, close_exec_state, descriptors_to_pass_on, has_more_to_replay, keep_descriptors_on_exec,
+    leave_exec_state, note_vacancy, position, prepare_exec, resign,
 };
 pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
@@ -46,8 +46,8 @@ pub use holdfast_image::{
     replace_stream, request, revived_clock, scheduling, serve_requests, stack, supervision, thread_name,
 };
 pub use holdfast_protocol::Lane;
-pub use holdfast_protocol::envelope::Envelope;
-pub use holdfast_shm::descriptors::{BEQUEST, STAGED_PATH, TICKET};
+pub use holdfast_protocol::types::envelope::Envelope;
+pub use holdfast_shm::descriptors::{EXEC_STATE, STAGED_PATH, TICKET};
 pub use holdfast_shm::{Port, tree};
 pub use hooks::{
     Hooks, OPENED_TOGETHER, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading,

@@ -1,6 +1,6 @@
 //! The process's connection to its agent. It is all that a restore replaces.
 
-use holdfast_shm::{Arena, Attention, Bequest, Berth, Cursor, Note, Spinning, Ticket, descriptors};
+use holdfast_shm::{Arena, Attention, Cursor, ExecState, Note, ProcessSlot, Spinning, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
@@ -11,8 +11,8 @@ use crate::installed::{Opened, find_difference};
 /// Whether the send in progress is unhurried, and whether one has been since the last [`crate::hurry`].
 pub(crate) static UNHURRIED: AtomicBool = AtomicBool::new(false);
 pub(crate) static LEFT_WORD: AtomicBool = AtomicBool::new(false);
-/// The process's berth, for what must not enter the runtime, such as a signal handler.
-pub(crate) static BERTH: AtomicPtr<Berth> = AtomicPtr::new(std::ptr::null_mut());
+/// The process's process slot, for what must not enter the runtime, such as a signal handler.
+pub(crate) static PROCESS_SLOT: AtomicPtr<ProcessSlot> = AtomicPtr::new(std::ptr::null_mut());
 
 pub(crate) struct Link {
     pub arena: Arena,
@@ -40,10 +40,10 @@ pub(crate) fn ticket_in(file: impl std::os::fd::AsFd) -> Option<Ticket> {
 }
 
 impl Link {
-    /// Takes the berth that the inherited ticket names, unless the process has it by a bequest.
-    pub fn open(bequest: Option<&Bequest>, opened: &Opened) -> Result<Link, String> {
-        let is_new = bequest.is_none();
-        let ticket = bequest.map(|bequest| bequest.ticket.clone()).or_else(read_ticket);
+    /// Takes the process slot that the inherited ticket names, unless the process has it by an exec state.
+    pub fn open(exec_state: Option<&ExecState>, opened: &Opened) -> Result<Link, String> {
+        let is_new = exec_state.is_none();
+        let ticket = exec_state.map(|exec_state| exec_state.ticket.clone()).or_else(read_ticket);
         let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init, or it has already run an MPI program. \
              Give HOLDFAST_ATTACH=init to a helper that is only linked against MPI, such as ncdump")?;
         for descriptor in descriptors::ALL {
@@ -54,14 +54,14 @@ impl Link {
         let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
         let mut link = Link { arena, replay_start: ticket.replay, matched_files: BTreeSet::new(), ticket };
         let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
-        let last = link.berth().pid.swap(pid, SeqCst);
+        let last = link.process_slot().pid.swap(pid, SeqCst);
         if is_new && last != 0 {
             return Err("this rank has already run an MPI program; start each with its own `holdfast run`".into());
         }
         // Under a wrapper script this process is not the agent's child, and would outlive a killed agent.
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
-        BERTH.store(std::ptr::from_ref(link.berth()).cast_mut(), Relaxed);
+        PROCESS_SLOT.store(std::ptr::from_ref(link.process_slot()).cast_mut(), Relaxed);
         if is_new && let Some(reason) = find_difference(&mut link, opened) {
             link.note(&Note::CannotRun(reason));
             crate::runtime::exit(holdfast_image::RESTORE_FAILED);
@@ -73,8 +73,8 @@ impl Link {
     }
 
     #[inline]
-    pub fn berth(&self) -> &Berth {
-        self.arena.berth(self.ticket.berth)
+    pub fn process_slot(&self) -> &ProcessSlot {
+        self.arena.process_slot(self.ticket.process_slot)
     }
 
     pub fn note(&mut self, note: &Note) {
@@ -101,7 +101,7 @@ impl Link {
     /// Lets the agent see that the rank needs another to go on.
     #[inline]
     pub fn note_waiting(&self) {
-        self.berth().has_waited.store(true, Relaxed);
+        self.process_slot().has_waited.store(true, Relaxed);
     }
 
     /// Whether the agent has yet to read some note of this rank's.

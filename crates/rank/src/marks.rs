@@ -4,7 +4,7 @@
 //! message. So a write that messages and files order before a point has left a mark there, and a rank that has seen none need
 //! not ask the launcher.
 
-use holdfast_protocol::envelope::Envelope;
+use holdfast_protocol::types::envelope::Envelope;
 
 use crate::runtime::{Runtime, recording, visit};
 

@@ -121,7 +121,7 @@ impl Runtime {
         self.notice_end_of_replay();
         // The program may take the owed messages only after the call that waits. Their arrival binds their senders as well.
         if !self.poll_runs.owed.is_empty() && !self.has_more_to_replay() && self.has_owed_messages() {
-            self.link.berth().is_replaying.store(false, SeqCst);
+            self.link.process_slot().is_replaying.store(false, SeqCst);
         }
     }
 

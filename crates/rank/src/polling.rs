@@ -46,7 +46,7 @@ impl Runtime {
     pub fn end_busy_wait(&mut self) {
         if std::mem::take(&mut self.busy_wait.empty_polls) > 0 {
             self.busy_wait.began = None;
-            self.link.berth().is_polling.store(false, Relaxed);
+            self.link.process_slot().is_polling.store(false, Relaxed);
         }
     }
 
@@ -79,13 +79,13 @@ impl Runtime {
         // Yielding gives a rank that computes no more than its fair share. But a program may do a little work between
         // polls after all, so it sleeps only while that leaves no core idle.
         if wait.empty_polls.is_multiple_of(POLLS_A_SLEEP) {
-            self.link.berth().is_polling.store(only_waits, Relaxed);
+            self.link.process_slot().is_polling.store(only_waits, Relaxed);
         }
-        let (arena, berth) = (&self.link.arena, self.link.ticket.berth);
-        if only_waits && arena.idle_cores_without(Some(berth)) <= usize::from(arena.is_transferring()) {
+        let (arena, process_slot) = (&self.link.arena, self.link.ticket.process_slot);
+        if only_waits && arena.idle_cores_without(Some(process_slot)) <= usize::from(arena.is_transferring()) {
             let waited = self.busy_wait.waited(seconds(ClockId::Monotonic));
             let timeout = Duration::from_secs_f64((waited * PART_OF_WAIT).clamp(SLEEP.0, SLEEP.1));
-            self.link.berth().sleep(None, timeout, || has_message(self) || self.link.has_mail());
+            self.link.process_slot().sleep(None, timeout, || has_message(self) || self.link.has_mail());
         } else {
             rustix::thread::sched_yield();
         }

@@ -164,21 +164,21 @@ pub fn attach_until_exec() -> World {
 }
 
 fn join() -> World {
-    let bequest = exec::bequest();
-    let link = Link::open(bequest.as_ref(), &Opened::default()).unwrap_or_else(|problem| {
+    let exec_state = exec::exec_state();
+    let link = Link::open(exec_state.as_ref(), &Opened::default()).unwrap_or_else(|problem| {
         eprintln!("holdfast: {problem}");
         exit(1)
     });
     let world = World { rank: link.ticket.rank, size: link.ticket.size };
     let mut runtime = Runtime::new(link);
-    if let Some(bequest) = bequest {
-        runtime.inherit(&bequest);
+    if let Some(exec_state) = exec_state {
+        runtime.inherit(&exec_state);
         // A tool that was passed over still has it, and may start another process.
-        crate::marked::ftruncate(crate::link::inherited(crate::BEQUEST), 0).ok();
-        exec::close_bequest();
+        crate::marked::ftruncate(crate::link::inherited(crate::EXEC_STATE), 0).ok();
+        exec::close_exec_state();
     }
     unnumbered::prepare();
-    holdfast_image::scheduling::OWN_NICENESS.set(|| berth()?.own_niceness()).ok();
+    holdfast_image::scheduling::OWN_NICENESS.set(|| process_slot()?.own_niceness()).ok();
     runtime.notice_end_of_replay();
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
     unsafe {
@@ -197,9 +197,9 @@ pub fn under_agent() -> bool {
 }
 
 #[inline]
-pub(crate) fn berth() -> Option<&'static holdfast_shm::Berth> {
+pub(crate) fn process_slot() -> Option<&'static holdfast_shm::ProcessSlot> {
     // SAFETY: a process that has attached never unmaps its arena.
-    under_agent().then(|| unsafe { crate::link::BERTH.load(Relaxed).as_ref() }).flatten()
+    under_agent().then(|| unsafe { crate::link::PROCESS_SLOT.load(Relaxed).as_ref() }).flatten()
 }
 
 /// On whose behalf the calling thread runs.
@@ -415,7 +415,7 @@ impl Runtime {
 
     /// Runs `sleep`, from which any thread that wants the runtime wakes this one.
     pub fn until_visited(&mut self, sleep: impl FnOnce(&mut Self)) {
-        SHARED.futex.store(self.link.berth().futex_address(), Relaxed);
+        SHARED.futex.store(self.link.process_slot().futex_address(), Relaxed);
         sleep(self);
         SHARED.futex.store(0, Relaxed);
     }

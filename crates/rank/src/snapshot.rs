@@ -100,8 +100,8 @@ impl Runtime {
         self.installed.clear();
         let began = seconds(ClockId::ThreadCPUTime);
         self.opened.before_snapshot();
-        let is_demanded = self.link.berth().demands.are_unmet();
-        let is_awaited = self.link.berth().demands.are_awaited();
+        let is_demanded = self.link.process_slot().demands.are_unmet();
+        let is_awaited = self.link.process_slot().demands.are_awaited();
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
             // The other threads stand still too, until the agent has noted where the output ends.
@@ -117,7 +117,7 @@ impl Runtime {
                 // The image that a move takes along is saved nowhere.
                 if is_demanded && self.link.ticket.is_moved {
                     crate::demand_checkpoint();
-                    self.link.berth().demands.set_awaited(is_awaited);
+                    self.link.process_slot().demands.set_awaited(is_awaited);
                 }
             }
             Err(error) => self.give_up_snapshot(error.to_string()),
@@ -127,7 +127,7 @@ impl Runtime {
     }
 
     fn give_up_snapshot(&mut self, reason: String) {
-        self.link.berth().demands.set_awaited(false);
+        self.link.process_slot().demands.set_awaited(false);
         self.link.note(&Note::CannotSnapshot(reason));
     }
 
@@ -144,7 +144,7 @@ impl Runtime {
             micros: (took * 1e6) as u64,
         });
         while self.halted {
-            self.link.berth().sleep(None, Duration::from_secs(1), || self.link.has_mail());
+            self.link.process_slot().sleep(None, Duration::from_secs(1), || self.link.has_mail());
             self.read_mail();
         }
     }

@@ -1,6 +1,6 @@
 //! Writing to logs, reading from sources, and waiting.
 
-use holdfast_protocol::envelope::Envelope;
+use holdfast_protocol::types::envelope::Envelope;
 use holdfast_protocol::{Lane, Offset};
 use holdfast_shm::{Arena, Cursor, Note, Port, Pressure, READ_STEP};
 use rustix::time::ClockId;
@@ -367,7 +367,7 @@ impl Runtime {
     /// Whether this process is a replay, and a roll call has yet to find that all have written again what their receivers had.
     #[inline]
     pub fn may_be_repeating(&self) -> bool {
-        self.link.berth().keeps_to_turn.load(SeqCst)
+        self.link.process_slot().keeps_to_turn.load(SeqCst)
     }
 
     /// With `block`, none means that no choice has been made yet, since another thread wants the runtime.

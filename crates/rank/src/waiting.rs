@@ -63,7 +63,7 @@ impl Runtime {
         let (cursor, mut spin) = (end.and_then(|end| end.cursor), Spin::default());
         // The agent must not take the core of a rank that polls a socket with reason.
         let polls_socket = self.direct.is_flowing && end.is_some_and(|end| self.direct.is_open(end.connection));
-        self.link.berth().set_spinning(cursor.filter(|_| !polls_socket));
+        self.link.process_slot().set_spinning(cursor.filter(|_| !polls_socket));
         self.link.note_waiting();
         let found = 'spinning: loop {
             for glance in 0..GLANCES {
@@ -84,7 +84,7 @@ impl Runtime {
                 break false;
             }
         };
-        self.link.berth().set_spinning(None);
+        self.link.process_slot().set_spinning(None);
         found
     }
 
@@ -114,14 +114,14 @@ impl Runtime {
 
     #[inline]
     fn hosts_agent(&self) -> bool {
-        self.link.arena.doorbell().core() == self.link.berth().core.load(Relaxed)
+        self.link.arena.doorbell().core() == self.link.process_slot().core.load(Relaxed)
     }
 
     /// What a spinning rank does every few microseconds. False once it should sleep.
     #[cold]
     fn pass_time(&self, spin: &mut Spin, needs_agent: bool) -> bool {
         let (arena, bell, now) = (&self.link.arena, self.link.arena.doorbell(), seconds(ClockId::Monotonic));
-        self.link.berth().core.store(this_core(), Relaxed);
+        self.link.process_slot().core.store(this_core(), Relaxed);
         spin.unattended_since = needs_agent.then(|| spin.unattended_since.unwrap_or(now));
         if spin.unattended_since.is_some_and(|since| now > since + CALL_AFTER) {
             bell.ring();
@@ -141,13 +141,13 @@ impl Runtime {
         let after = seconds(ClockId::Monotonic);
         let round = after - spin.seen.replace(after).unwrap_or(now);
         if round > LONGEST_ROUND {
-            self.link.berth().displaced.fetch_add((round.min(1.0) * 1e6) as u32, Relaxed);
+            self.link.process_slot().displaced.fetch_add((round.min(1.0) * 1e6) as u32, Relaxed);
         }
         waited < if freely { LONG_SPIN } else { BRIEF_SPIN }
     }
 
     fn count_waiting(&self, seconds: f64) {
-        self.link.berth().waited.fetch_add((seconds * 1e6) as u32, Relaxed);
+        self.link.process_slot().waited.fetch_add((seconds * 1e6) as u32, Relaxed);
     }
 
     pub fn sleep(&mut self, source: Option<usize>, timeout: Duration, ready: impl Fn(&Self) -> bool) {
@@ -160,7 +160,7 @@ impl Runtime {
         let (peers, mut notes) = (self.silent_peers(&is_awaited), self.link.ticket.notes);
         self.link.note_waiting();
         let began = seconds(ClockId::Monotonic);
-        self.link.berth().sleep(tape, timeout, || {
+        self.link.process_slot().sleep(tape, timeout, || {
             // On shared cores the last rank to wait calls the agent, which then has all of their messages for one packet.
             let arena = &self.link.arena;
             if arena.spinning() != Spinning::Never || arena.idle_cores_without(None) > 0 {

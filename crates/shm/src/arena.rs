@@ -8,16 +8,16 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*};
 use std::time::Duration;
 
-use crate::berth::{Berth, BerthId};
 use crate::damage::Findings;
 use crate::doorbell::{Doorbell, DoorbellState};
+use crate::process_slot::{ProcessSlot, ProcessSlotId};
 use crate::supply::Supply;
 use crate::tape::{TapeHeader, TapeId};
 
 /// Tapes grow and shrink by this many bytes.
 pub const BLOCK: usize = 16 << 10;
 
-const BERTHS: usize = 1 << 14;
+const PROCESS_SLOTS: usize = 1 << 14;
 const TAPES: usize = 1 << 21;
 /// Memory and spill together: 1 TiB.
 pub(crate) const BLOCKS: usize = 1 << 26;
@@ -31,8 +31,8 @@ const WARM_AHEAD: u32 = 1 << 14;
 
 const CANARY: u32 = 0x4846_5354;
 
-const BERTHS_AT: usize = 4096;
-const TAPES_AT: usize = BERTHS_AT + BERTHS * size_of::<Berth>();
+const PROCESS_SLOTS_AT: usize = 4096;
+const TAPES_AT: usize = PROCESS_SLOTS_AT + PROCESS_SLOTS * size_of::<ProcessSlot>();
 const TAPE_LINKS_AT: usize = TAPES_AT + TAPES * size_of::<TapeHeader>();
 const BLOCK_LINKS_AT: usize = TAPE_LINKS_AT + TAPES * 4;
 const SEGMENTS_AT: usize = BLOCK_LINKS_AT + BLOCKS * 4;
@@ -75,8 +75,8 @@ struct Header {
     full: AtomicBool,
     /// How many segments of the spill file have a block in use.
     segments: AtomicU32,
-    /// How many berths have been in use, and how many cores they share.
-    berths: AtomicU32,
+    /// How many process slots have been in use, and how many cores they share.
+    process_slots: AtomicU32,
     cores: AtomicU32,
     is_transferring: AtomicBool,
     /// A block of the spill file that a rank has found changed or unreadable, or zero.
@@ -134,8 +134,8 @@ impl Arena {
     pub const IN_RANKS: std::ops::Range<usize> = 0x2000_0000_0000..0x2000_0000_0000 + SPAN;
     /// Messages within a machine do not wake the agent, so ranks call it each time that the logs have grown by this much.
     pub const GROWTH_STEP: u64 = 32 << 20;
-    /// The most processes that can have berths at once.
-    pub const BERTHS: u32 = BERTHS as u32 - 1;
+    /// The most processes that can have process slots at once.
+    pub const PROCESS_SLOTS: u32 = PROCESS_SLOTS as u32 - 1;
 
     /// A new arena with `budget` bytes of memory for tapes. Ranks wake the agent through the eventfd `doorbell`.
     pub fn create(budget: u64, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
@@ -214,10 +214,10 @@ impl Arena {
         &self.table(0, 1)[0]
     }
 
-    /// The berth of this number.
+    /// The process slot of this number.
     #[inline]
-    pub fn berth(&self, berth: BerthId) -> &Berth {
-        self.item(BERTHS_AT, BERTHS, berth.0)
+    pub fn process_slot(&self, process_slot: ProcessSlotId) -> &ProcessSlot {
+        self.item(PROCESS_SLOTS_AT, PROCESS_SLOTS, process_slot.0)
     }
 
     #[inline]
@@ -430,9 +430,9 @@ impl Arena {
     }
 
     /// Says what [`Self::idle_cores_without`] and [`Self::is_transferring`] go by.
-    pub fn set_load(&self, cores: u32, berths: u32, is_transferring: bool) {
+    pub fn set_load(&self, cores: u32, process_slots: u32, is_transferring: bool) {
         self.header().cores.store(cores, Relaxed);
-        self.header().berths.store(berths, Relaxed);
+        self.header().process_slots.store(process_slots, Relaxed);
         self.header().is_transferring.store(is_transferring, Relaxed);
     }
 
@@ -442,11 +442,18 @@ impl Arena {
     }
 
     /// How many cores no rank would have a use for, if this one slept. Only a hint.
-    pub fn idle_cores_without(&self, sleeper: Option<BerthId>) -> usize {
-        let (berths, cores) = (self.header().berths.load(Relaxed), self.header().cores.load(Relaxed).max(1) as usize);
-        let others =
-            (1..=berths.min(Self::BERTHS)).map(BerthId).filter(|id| Some(*id) != sleeper).map(|id| self.berth(id));
-        cores - others.filter(|berth| berth.pid.load(Relaxed) != 0 && !berth.is_asleep()).take(cores).count()
+    pub fn idle_cores_without(&self, sleeper: Option<ProcessSlotId>) -> usize {
+        let (process_slots, cores) =
+            (self.header().process_slots.load(Relaxed), self.header().cores.load(Relaxed).max(1) as usize);
+        let others = (1..=process_slots.min(Self::PROCESS_SLOTS))
+            .map(ProcessSlotId)
+            .filter(|id| Some(*id) != sleeper)
+            .map(|id| self.process_slot(id));
+        cores
+            - others
+                .filter(|process_slot| process_slot.pid.load(Relaxed) != 0 && !process_slot.is_asleep())
+                .take(cores)
+                .count()
     }
 
     /// The number that ranks stamp their outcomes with; see [`crate::collect_outcomes`].

@@ -4,7 +4,7 @@
 //! close the connection without waiting for the rank.
 
 use holdfast_protocol::Offset;
-use holdfast_protocol::frame::Digest;
+use holdfast_protocol::io::frame::Digest;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};

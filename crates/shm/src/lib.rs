@@ -3,7 +3,6 @@
 //! A rank may be killed at any instruction, so nothing here takes a lock: the worst that a death leaves is a few lost blocks.
 
 mod arena;
-mod berth;
 mod checksums;
 mod connection;
 mod copying;
@@ -13,6 +12,7 @@ mod doorbell;
 mod installed;
 mod mail;
 mod outcomes;
+mod process_slot;
 mod spill;
 mod stash;
 mod supply;
@@ -20,13 +20,13 @@ mod tape;
 pub mod tree;
 
 pub use arena::{Arena, BLOCK, Pressure, SEGMENT_BLOCKS, Spinning};
-pub use berth::{Berth, BerthId};
 pub use connection::SharedConnection;
 pub use demands::Demands;
 pub use doorbell::{Attention, Doorbell};
 pub use installed::{Comparison, FileVersion, file_version};
-pub use mail::{Bequest, Mail, Note, Port, Ticket, descriptors};
+pub use mail::{ExecState, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};
+pub use process_slot::{ProcessSlot, ProcessSlotId};
 pub use spill::{Extent, READ_STEP, SEGMENT, Segment, load};
 pub use stash::Stash;
 pub use tape::{Cursor, TapeId};

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 
 use crate::arena::{Arena, Pressure};
-use crate::berth::BerthId;
 use crate::connection::SharedConnection;
+use crate::process_slot::ProcessSlotId;
 use crate::tape::{Cursor, TapeId};
 
 /// The descriptors that a rank's process inherits, high enough to stay out of the program's way.
@@ -23,8 +23,8 @@ pub mod descriptors {
     pub const SOCKETS: RawFd = 1005;
     /// All of the above, in order.
     pub const ALL: [RawFd; 6] = [TICKET, ARENA[0], ARENA[1], ARENA[2], SNAPSHOT, SOCKETS];
-    /// A file that holds a [`super::Bequest`], from an `exec` until the new program attaches.
-    pub const BEQUEST: RawFd = 1006;
+    /// A file that holds a [`super::ExecState`], from an `exec` until the new program attaches.
+    pub const EXEC_STATE: RawFd = 1006;
     /// This machine's folder of staged files, if the job has any.
     pub const STAGED: RawFd = 1007;
     /// That as a path. The loader reads its search path once, and this one holds after a restore too.
@@ -50,7 +50,7 @@ pub struct Ticket {
     /// How many ranks the job has.
     pub size: u32,
     /// This process's place in the arena.
-    pub berth: BerthId,
+    pub process_slot: ProcessSlotId,
     /// Where it reads [`Mail`].
     pub mail: Cursor,
     /// Where it writes [`Note`]s.
@@ -87,7 +87,7 @@ impl Ticket {
 
 /// Where a process had come to when it replaced its program.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Bequest {
+pub struct ExecState {
     /// With its cursors moved on, but for that of the replay.
     pub ticket: Ticket,
     /// Where it writes on each stream that it has opened.
@@ -100,17 +100,17 @@ pub struct Bequest {
     /// The agent has asked for one, and will not ask again.
     pub snapshot_wanted: bool,
     /// Whatever else the new program must be told.
-    pub luggage: Vec<u8>,
+    pub caller_state: Vec<u8>,
 }
 
-impl Bequest {
+impl ExecState {
     /// The bytes of its file.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a bequest can be encoded")
     }
 
-    /// The bequest in these bytes, if they are one.
-    pub fn decode(bytes: &[u8]) -> Option<Bequest> {
+    /// The exec state in these bytes, if they are one.
+    pub fn decode(bytes: &[u8]) -> Option<ExecState> {
         postcard::from_bytes(bytes).ok()
     }
 }

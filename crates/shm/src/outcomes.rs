@@ -5,7 +5,7 @@
 //! choices, is stamped with the arena's round, and the agent starts a new round before it collects the old ones.
 
 use crate::arena::Arena;
-use crate::berth::Berth;
+use crate::process_slot::ProcessSlot;
 use crate::tape::Cursor;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::*};
 
@@ -76,8 +76,14 @@ impl ChoiceCount {
 
 /// Moves a rank's records from before `round`, which the arena has just begun, into `journal`. Returns the index below
 /// which every choice without a record came out as usual.
-pub fn collect_outcomes(arena: &Arena, berth: &Berth, head: &mut Cursor, round: u32, journal: &mut Vec<u8>) -> u64 {
-    let polled = berth.choices.before_round(round);
+pub fn collect_outcomes(
+    arena: &Arena,
+    process_slot: &ProcessSlot,
+    head: &mut Cursor,
+    round: u32,
+    journal: &mut Vec<u8>,
+) -> u64 {
+    let polled = process_slot.choices.before_round(round);
     let mut taken = *head;
     while let available @ 1.. = taken.available(arena) {
         let mut record = taken;

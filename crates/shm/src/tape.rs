@@ -10,8 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 
 use crate::arena::{Arena, BLOCK, Pressure, prefetch};
-use crate::berth::BerthId;
 use crate::copying::{self, LONG};
+use crate::process_slot::ProcessSlotId;
 use crate::spill::READ_STEP;
 use crate::stash::Stash;
 
@@ -23,7 +23,7 @@ pub struct TapeId(pub(crate) u32);
 #[repr(C, align(128))]
 struct WriterSide {
     end: AtomicU64,
-    /// The berth that reads the tape, or zero for the agent.
+    /// The process slot that reads the tape, or zero for the agent.
     reader: AtomicU32,
     /// Whether the agent has been told of bytes that it has not looked at yet.
     announced: AtomicU32,
@@ -147,8 +147,8 @@ impl Cursor {
         let side = &arena.tape(self.tape).writer;
         match side.reader.load(SeqCst) {
             0 => side.announced.swap(1, SeqCst) == 0,
-            berth => {
-                arena.berth(BerthId(berth)).wake(Some(self.tape));
+            process_slot => {
+                arena.process_slot(ProcessSlotId(process_slot)).wake(Some(self.tape));
                 false
             }
         }
@@ -313,11 +313,11 @@ impl TapeId {
         consumed < range.end && (scanning || consumed + READ_STEP as u64 >= range.start)
     }
 
-    /// Has the writer wake `berth`, which has read up to `consumed`, from now on.
-    pub fn set_reader(self, arena: &Arena, berth: BerthId, consumed: Offset) {
+    /// Has the writer wake `process_slot`, which has read up to `consumed`, from now on.
+    pub fn set_reader(self, arena: &Arena, process_slot: ProcessSlotId, consumed: Offset) {
         arena.tape(self).reader.consumed.store(consumed, SeqCst);
         arena.tape(self).reader.scanning.store(false, SeqCst);
-        arena.tape(self).writer.reader.store(berth.0, SeqCst);
+        arena.tape(self).writer.reader.store(process_slot.0, SeqCst);
     }
 
     /// Has the writer send the agent a note at its next write. The agent must look at the end afterwards.
@@ -340,11 +340,11 @@ impl TapeId {
     }
 }
 
-impl BerthId {
+impl ProcessSlotId {
     /// Wakes the rank whatever it waits for.
     pub fn wake(self, arena: &Arena) {
         fence(SeqCst);
-        arena.berth(self).wake(None);
+        arena.process_slot(self).wake(None);
     }
 }
 

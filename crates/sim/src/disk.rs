@@ -1,8 +1,8 @@
 //! What survives a machine's loss of power.
 
-use holdfast_protocol::host::Record;
-use holdfast_protocol::manifest::Parcel;
-use holdfast_protocol::{Annals, DiskId, JobId, View};
+use holdfast_protocol::io::host::Record;
+use holdfast_protocol::types::manifest::Parcel;
+use holdfast_protocol::{DiskId, JobId, LogSnapshot, View};
 use std::collections::BTreeMap;
 
 use crate::host::Blob;
@@ -23,8 +23,8 @@ pub(crate) struct Disk {
     pub has_seat: bool,
     /// The length of that coordinator's log, if the disk has gone back and nothing shows it.
     pub old_log: Option<View>,
-    /// The agent's copy of the ledger.
-    pub history: Option<Annals>,
+    /// The agent's copy of the cluster log.
+    pub history: Option<LogSnapshot>,
 }
 
 impl Disk {

@@ -1,4 +1,4 @@
-//! A deterministic simulator that drives the real protocol through a fake clock, network, ledger, disks and ranks.
+//! A deterministic simulator that drives the real protocol through a fake clock, network, cluster log, disks and ranks.
 //!
 //! A seed gives a [`Scenario`]: machines, jobs and faults. [`run`] plays it, and the checkers in `check` watch. The same
 //! seed and commit give the same run.

@@ -19,7 +19,7 @@ struct Arguments {
     /// Draws only power cuts to a rank's machine and both of its holders, with other faults around them.
     #[arg(long, global = true, conflicts_with = "chatty")]
     blackout: bool,
-    /// Draws only runs in which the ledger's store goes back, is emptied or is out, among other faults.
+    /// Draws only runs in which the cluster log's store goes back, is emptied or is out, among other faults.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout"])]
     stores: bool,
     /// Draws only longer runs in which slow machines lend ranks to spares.

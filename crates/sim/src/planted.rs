@@ -1,7 +1,7 @@
 //! Bugs to test the checkers with. Each is planted by tampering with frames or with the ranks, so the protocol's code has no trace of it.
 
-use holdfast_protocol::frame::{Frame, HostFrame, JobFrame, Packet, Reply, StreamFrame};
-use holdfast_protocol::pool::{Decree, JobDecree, Pool};
+use holdfast_protocol::cluster::{JobLogEntry, LogEntry, Pool};
+use holdfast_protocol::io::frame::{Frame, HostFrame, JobFrame, Packet, Reply, StreamFrame};
 use holdfast_protocol::{MachineId, Rank};
 
 use crate::host::Body;
@@ -25,13 +25,13 @@ pub enum Bug {
     NoRumours,
     /// They carry only those of their own machine.
     NoSecondHand,
-    /// Holders are not warned of rumours, so inquests go by their word alone.
+    /// Holders are not warned of piggybacks, so determinant recoveries go by their word alone.
     NoWarning,
-    /// Only the chair's own knowledge counts in a canvass.
+    /// Only the tree root's own knowledge counts in a piggyback collection.
     NoCanvassAnswers,
-    /// Nobody learns that outcomes have been left out of the rumours.
+    /// Nobody learns that outcomes have been left out of the piggybacks.
     NoUntold,
-    /// A rescue counts on the rumours that survivors have heard, but is not given them.
+    /// A disk recovery counts on the piggybacks that survivors have heard, but is not given them.
     NoHeard,
     /// A machine that syncs its determinants keeps quiet about them after a power cut.
     NoSyncedLogs,
@@ -51,9 +51,9 @@ pub enum Bug {
     NoResend,
     /// Another pool's packets pass for this one's.
     NoPoolFence,
-    /// A machine that has followed replaced coordinators comes back with their decrees.
+    /// A machine that has followed replaced coordinators comes back with their log entries.
     NoStartOver,
-    /// A survey's digest is taken to fit the asker's decrees.
+    /// A survey's digest is taken to fit the asker's log entries.
     NoDigest,
     /// Dead links are not relayed.
     NoRelays,
@@ -90,15 +90,17 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
             let frame = JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number, done: true } };
             echo = Some(Packet { era: packet.era, view: packet.view, frame: Frame::Job(*job, frame) });
         }
-        (Bug::NoOutcomeGate, JobFrame::OutcomesHeld(_)) | (Bug::NoRumours, JobFrame::Rumours(_)) => {
+        (Bug::NoOutcomeGate, JobFrame::OutcomesHeld(_)) | (Bug::NoRumours, JobFrame::Piggybacks(_)) => {
             return (None, None);
         }
-        (Bug::NoSecondHand, JobFrame::Rumours(rumours)) => rumours.retain(|rumour| rumour.origin == from),
+        (Bug::NoSecondHand, JobFrame::Piggybacks(piggybacks)) => {
+            piggybacks.retain(|piggyback| piggyback.origin == from)
+        }
         (Bug::NoUntold, JobFrame::Untold(_)) => return (None, None),
         // A rank that reads by offset from a socket would hide the duplicates, or trip over them.
         (Bug::NoDuplicateSuppression, JobFrame::Stream { frame: StreamFrame::Connect(_), .. }) => return (None, None),
         (Bug::NoWarning, JobFrame::Outcomes { warning, .. }) => *warning = false,
-        (Bug::NoCanvassAnswers, JobFrame::Canvassed { rumours, .. }) => rumours.clear(),
+        (Bug::NoCanvassAnswers, JobFrame::PiggybacksCollected { piggybacks, .. }) => piggybacks.clear(),
         (
             Bug::NoDuplicateSuppression,
             JobFrame::Stream { stream, frame: StreamFrame::Resume { from, checksums, .. }, .. },
@@ -110,18 +112,19 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
     (Some(packet), echo)
 }
 
-/// Tampers with a decree on its way into the ledger.
-pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
-    if let (Some(Bug::NoStallReports), Decree::Job(_, JobDecree::Stalled { stall, .. })) = (bug, &mut *decree) {
+/// Tampers with a log entry on its way into the cluster log.
+pub(crate) fn on_append(bug: Option<Bug>, log_entry: &mut LogEntry) {
+    if let (Some(Bug::NoStallReports), LogEntry::Job(_, JobLogEntry::Stalled { stall, .. })) = (bug, &mut *log_entry) {
         *stall = None;
     }
-    if let (Some(Bug::NoStallReports), Decree::Job(_, JobDecree::Launcher { changes, .. })) = (bug, &mut *decree) {
+    if let (Some(Bug::NoStallReports), LogEntry::Job(_, JobLogEntry::Launcher { changes, .. })) = (bug, &mut *log_entry)
+    {
         *changes = u32::MAX;
     }
-    if let (Some(Bug::NoHeard), Decree::Job(_, JobDecree::Inventory { account, .. })) = (bug, &mut *decree) {
+    if let (Some(Bug::NoHeard), LogEntry::Job(_, JobLogEntry::Inventory { account, .. })) = (bug, &mut *log_entry) {
         account.heard.clear();
     }
-    if let Decree::Job(_, JobDecree::Inventory { account, .. }) = decree {
+    if let LogEntry::Job(_, JobLogEntry::Inventory { account, .. }) = log_entry {
         match bug {
             // It says that they are old, since a rank without a log would count as one that never started.
             Some(Bug::NoSyncedLogs) => account.synced_logs.iter_mut().for_each(|log| log.settled = 0),
@@ -129,10 +132,10 @@ pub(crate) fn on_append(bug: Option<Bug>, decree: &mut Decree) {
             _ => {}
         }
     }
-    if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Relied(stamp))) = (bug, &mut *decree) {
+    if let (Some(Bug::OldDiskPasses), LogEntry::Job(_, JobLogEntry::Relied(stamp))) = (bug, &mut *log_entry) {
         *stamp = 0;
     }
-    if let (Some(Bug::OldDiskPasses), Decree::Job(_, JobDecree::Inventory { claims, .. })) = (bug, decree) {
+    if let (Some(Bug::OldDiskPasses), LogEntry::Job(_, JobLogEntry::Inventory { claims, .. })) = (bug, log_entry) {
         for claim in claims {
             (claim.checkpoint, claim.relied_on) = (claim.checkpoint.map(|(_, journal)| (u64::MAX, journal)), 0);
         }

@@ -3,7 +3,7 @@
 //! In each round a rank computes, may read the clock, sends to its neighbours, receives from them by name, by wildcard
 //! or by polling, and may print or ask the launcher for a file.
 
-use holdfast_protocol::envelope::Envelope;
+use holdfast_protocol::types::envelope::Envelope;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
 use std::collections::BTreeMap;
 

@@ -2,7 +2,7 @@
 
 use fastrand::Rng;
 use holdfast_protocol::Millis;
-use holdfast_protocol::pool::Protect;
+use holdfast_protocol::cluster::Protect;
 
 use crate::program::Program;
 use crate::scenario::*;
@@ -20,10 +20,10 @@ const CUES: [&str; 17] = [
     "outcomes are sent",
     "a rumour is sent",
     "a canvass is answered",
-    "decree Canvassed",
+    "decree PiggybacksCollected",
     "a rank exits",
     "decree Lost",
-    "decree Testify",
+    "decree ReportReplica",
     "decree Commit",
     "decree Secured",
     "decree Moved",
@@ -60,7 +60,7 @@ impl Scenario {
         }
         let delays = Delays {
             link: pick(rng, &[1, 2, 5, 30]),
-            ledger: pick(rng, &[3, 10, 100]),
+            cluster_log: pick(rng, &[3, 10, 100]),
             disk: pick(rng, &[1, 10, 150]),
             transfer: pick(rng, &[5, 50, 600]),
         };
@@ -148,7 +148,7 @@ impl Scenario {
             self.faults.push((When::At(during(rng)), Fault::Fork(pick(rng, &[100, 400, 3_000]))));
         }
         if machines > 2 && rng.u32(..32) == 0 {
-            self.faults.push((When::At(during(rng)), Fault::ForgottenDecrees(rng.u64(500..6_000))));
+            self.faults.push((When::At(during(rng)), Fault::ForgottenLogEntries(rng.u64(500..6_000))));
         }
         if !self.faults.iter().any(|(_, fault)| is_fork(fault)) && rng.u32(..12) == 0 {
             self.strike_store(rng);
@@ -188,14 +188,14 @@ impl Scenario {
         self.store = Some(store);
         for _ in 0..pick(rng, &[1, 1, 2]) {
             let at = job.at + 1_000 + rng.u64(..job.program.pace * u64::from(job.program.rounds));
-            self.faults.push((When::At(at), ledger_fault(rng, store)));
+            self.faults.push((When::At(at), cluster_log_fault(rng, store)));
         }
     }
 }
 
 /// These found their own eras, and so do not go with a store.
 fn is_fork(fault: &Fault) -> bool {
-    matches!(fault, Fault::Fork(_) | Fault::ForgottenDecrees(_))
+    matches!(fault, Fault::Fork(_) | Fault::ForgottenLogEntries(_))
 }
 
 impl Scenario {
@@ -220,7 +220,7 @@ impl Scenario {
 }
 
 impl Scenario {
-    /// Ranks that record in every round and talk fast, so that rumours are always on their way; and several faults within
+    /// Ranks that record in every round and talk fast, so that piggybacks are always on their way; and several faults within
     /// moments of each other, among neighbours.
     pub fn chatty(seed: u64) -> Scenario {
         let rng = &mut Rng::with_seed(seed ^ 0xc4a7_7e25);
@@ -252,7 +252,7 @@ impl Scenario {
                 14 => Fault::Drain(one),
                 _ => Fault::Restart(one, DiskFate::Same, lasting),
             };
-            let cues = ["decree Lost", "a canvass is answered", "decree Canvassed", "a rank is handed over"];
+            let cues = ["decree Lost", "a canvass is answered", "decree PiggybacksCollected", "a rank is handed over"];
             let when = match turn > 0 && rng.u32(..4) == 0 {
                 true => When::After { mark: pick(rng, &cues), count: rng.u64(1..3), delay: pick(rng, &[0, 0, 3, 30]) },
                 false => When::At(at + pick(rng, &[0, 0, 0, 10, 30, 100])),
@@ -294,7 +294,7 @@ impl Scenario {
         }
         scenario.faults.push((When::At(at), cut(rng)));
         for _ in 0..rng.usize(..3) {
-            let cues = ["decree Rescue", "decree Inventory", "decree Recollect", "ranks are rescued from disks"];
+            let cues = ["decree DiskRecovery", "decree Inventory", "decree Recollect", "ranks are rescued from disks"];
             let when = match rng.bool() {
                 true => When::At(at - rng.u64(..1_500)),
                 false => When::After { mark: pick(rng, &cues), count: 1, delay: pick(rng, &[0, 3, 30, 300]) },
@@ -379,8 +379,8 @@ fn long_fault(rng: &mut Rng) -> Fault {
     }
 }
 
-/// Strikes the ledger's store, or all who know the way to it.
-fn ledger_fault(rng: &mut Rng, store: Store) -> Fault {
+/// Strikes the cluster log's store, or all who know the way to it.
+fn cluster_log_fault(rng: &mut Rng, store: Store) -> Fault {
     let lasting = pick(rng, &[100, 100, 1_000, 4_000]);
     match rng.u32(..if store == Store::Site { 14 } else { 8 }) {
         0..=4 => {

@@ -1,8 +1,8 @@
 //! What a run consists of: machines, jobs and faults.
 
 use holdfast_protocol::Millis;
-use holdfast_protocol::pool::Protect;
-pub use holdfast_protocol::seating::Store;
+use holdfast_protocol::cluster::Protect;
+pub use holdfast_protocol::machine::coordinator_lifecycle::Store;
 
 use crate::planted::Bug;
 use crate::program::Program;
@@ -32,9 +32,9 @@ pub struct Scenario {
     pub small_disks: bool,
     /// The user limits the wait for copies, as in one seed of three.
     pub limits_wait: bool,
-    /// If set, agents remember only so many decrees, and those that ask around may be given annals.
-    pub decrees_kept: Option<usize>,
-    /// If set, agents keep the ledger on their disks, and decide as real ones do when to restart, found or rebuild the
+    /// If set, agents remember only so many log entries, and those that ask around may be given annals.
+    pub log_entries_kept: Option<usize>,
+    /// If set, agents keep the cluster log on their disks, and decide as real ones do when to restart, found or rebuild the
     /// coordinators, whose log is kept there. Otherwise a seat votes whenever it is on, and a rebuilding loses nothing.
     pub store: Option<Store>,
     pub delays: Delays,
@@ -46,7 +46,7 @@ pub struct Scenario {
     /// Jobs have archives, and one that stops is restarted from there, up to three times.
     pub archived: bool,
     pub faults: Vec<(When, Fault)>,
-    /// No fault begins after this. From then on an operator sees to it that the pool has machines and a ledger.
+    /// No fault begins after this. From then on an operator sees to it that the pool has machines and a cluster log.
     pub calm_at: Millis,
     /// By when every job must be over.
     pub deadline: Millis,
@@ -58,7 +58,7 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug)]
 pub struct Delays {
     pub link: Millis,
-    pub ledger: Millis,
+    pub cluster_log: Millis,
     pub disk: Millis,
     pub transfer: Millis,
 }
@@ -168,9 +168,9 @@ pub enum Fault {
     Meddle(Target, Millis),
     /// Most seats are cut off and go on by themselves. The coordinators are rebuilt, and this much later the cut heals.
     Fork(Millis),
-    /// One seat has decrees that the others have gone on without, as from old disks, and is heard only this much later.
-    ForgottenDecrees(Millis),
-    /// Every machine loses power, and the ledger's store goes back some seconds, with so many in a hundred of the seats'
+    /// One seat has log entries that the others have gone on without, as from old disks, and is heard only this much later.
+    ForgottenLogEntries(Millis),
+    /// Every machine loses power, and the cluster log's store goes back some seconds, with so many in a hundred of the seats'
     /// disks and of the others. This and the next three need a [`Scenario::store`].
     ColdStart {
         old_seats: u32,
@@ -278,9 +278,9 @@ impl Scenario {
             sync_determinants: false,
             small_disks: false,
             limits_wait: seed % 3 == 1,
-            decrees_kept: None,
+            log_entries_kept: None,
             store: None,
-            delays: Delays { link: 2, ledger: 10, disk: 10, transfer: 50 },
+            delays: Delays { link: 2, cluster_log: 10, disk: 10, transfer: 50 },
             rates: None,
             flakiness: 0,
             jobs: vec![job],
@@ -331,7 +331,7 @@ impl Scenario {
         let (mut rng, waves) = (fastrand::Rng::with_seed(seed), losses.div_ceil(together));
         let plain = Scenario::plain(seed, machines, machines as u32 * 8);
         let mut scenario = Scenario { zones: 3, machines: machines + together as usize, ..plain };
-        scenario.decrees_kept = Some(holdfast_protocol::DECREES_KEPT);
+        scenario.log_entries_kept = Some(holdfast_protocol::LOG_ENTRIES_KEPT);
         let start = 6_000;
         scenario.calm_at = start + (waves + 1) * gap;
         scenario.deadline = 4 * scenario.calm_at + 100_000;

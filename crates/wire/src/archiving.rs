@@ -6,8 +6,8 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-use holdfast_protocol::archive::Assignment;
-use holdfast_protocol::manifest::Holding;
+use holdfast_protocol::launcher::archive::Assignment;
+use holdfast_protocol::types::manifest::Holding;
 use holdfast_protocol::{Generation, JobId, Rank};
 use serde::{Deserialize, Serialize};
 

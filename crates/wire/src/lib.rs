@@ -9,7 +9,7 @@ mod staging;
 mod transport;
 
 pub use archiving::{ArchiveTerms, CheckOrder, Object, Place, StoreSettings, UploadOrder, UploadReport};
-pub use holdfast_protocol::survey::Survey;
+pub use holdfast_protocol::membership::survey::Survey;
 pub use program::{App, Program};
 pub use request::{Error, NO_MAJORITY, Request, Response, Vitals, request, survey};
 pub use scout::Scout;

@@ -1,8 +1,8 @@
 //! Questions to whichever agent is at an address.
 
 use holdfast_net::{AskError, ask};
-use holdfast_protocol::pool::Decree;
-use holdfast_protocol::survey::Survey;
+use holdfast_protocol::cluster::LogEntry;
+use holdfast_protocol::membership::survey::Survey;
 use holdfast_protocol::{JobId, View};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use crate::{CheckOrder, Staging, UploadOrder, UploadReport, decode, encode};
 /// What a command, or an agent outside the pool, may ask.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// What the agent knows of the ledger.
+    /// What the agent knows of the cluster log.
     Survey {
         /// The answer begins a little before this index.
         from: View,
@@ -26,7 +26,7 @@ pub enum Request {
     /// Never vote again among the present coordinators, unless in touch with a majority of them.
     Retire,
     /// Put this to the coordinators, once. Survey to see whether it took effect.
-    Propose(Decree),
+    Propose(LogEntry),
     /// How the machine is doing.
     Vitals,
     /// Store or serve a piece of a staged program.
@@ -118,7 +118,7 @@ pub fn request(address: &str, secret: &[u8], request: &Request, timeout: Duratio
     }
 }
 
-/// Asks one agent for the decrees from index `from` on.
+/// Asks one agent for the log entries from index `from` on.
 pub fn survey(address: &str, secret: &[u8], from: View, timeout: Duration) -> Result<Survey, Error> {
     match request(address, secret, &Request::Survey { from }, timeout)? {
         Response::Survey(survey) => Ok(survey),

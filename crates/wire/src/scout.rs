@@ -1,7 +1,7 @@
 //! Finding the pool when gossip does not come: before joining, after being given up, or behind a cut.
 
 use holdfast_protocol::View;
-use holdfast_protocol::pool::Pool;
+use holdfast_protocol::cluster::Pool;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -45,7 +45,7 @@ impl Scout {
         }
     }
 
-    /// Asks the next address for the decrees from `from` on, unless one was asked a moment ago.
+    /// Asks the next address for the log entries from `from` on, unless one was asked a moment ago.
     pub fn search(&mut self, pool: &Pool, from: View) {
         if Instant::now() < self.next || self.out.load(Relaxed) >= AT_ONCE {
             return;

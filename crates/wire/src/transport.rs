@@ -2,8 +2,8 @@
 
 use holdfast_net::{BulkStream, Bytes, LinkEvent, Links, RequestId};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::frame::Packet;
-use holdfast_protocol::rope::Rope;
+use holdfast_protocol::io::frame::Packet;
+use holdfast_protocol::types::rope::Rope;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Instant;
 
@@ -41,7 +41,7 @@ pub enum Incoming {
     Refused(MachineId),
     /// The link to it goes through a relay.
     Relayed(MachineId),
-    /// A connection that wants a parcel from the depot.
+    /// A connection that wants a parcel from the blob store.
     Bulk(BulkStream),
     /// A connection for two ranks, with the id of their invitation.
     Direct(u64, std::net::TcpStream),
@@ -174,8 +174,8 @@ fn assemble(partial: &mut HashMap<MachineId, Partial>, peer: MachineId, mut fram
 
 #[cfg(test)]
 mod tests {
-    use holdfast_protocol::frame::{Frame, JobFrame};
-    use holdfast_protocol::journal::{Journal, Piece};
+    use holdfast_protocol::io::frame::{Frame, JobFrame};
+    use holdfast_protocol::types::determinant_log::{Journal, Piece};
     use holdfast_protocol::{Epoch, JobId, Rank};
 
     use super::*;

@@ -1,8 +1,8 @@
 //! Making direct connections, and handing them to ranks.
 
-use holdfast_protocol::frame::{Digest, Invitation};
-use holdfast_protocol::host::Connections;
-use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::cluster::MachineSpec;
+use holdfast_protocol::io::frame::{Digest, Invitation};
+use holdfast_protocol::io::host::Connections;
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
 use holdfast_shm::{Mail, SharedConnection};
 use mio::unix::SourceFd;

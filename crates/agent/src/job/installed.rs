@@ -2,9 +2,9 @@
 //! (journal/r12-replay-unchecked-on-disk.md). The rank's own first machine is usually gone by then.
 
 use holdfast_net::RequestId;
-use holdfast_protocol::pool::Pool;
+use holdfast_protocol::cluster::Pool;
 use holdfast_protocol::{Epoch, MachineId, Rank};
-use holdfast_shm::BerthId;
+use holdfast_shm::ProcessSlotId;
 use holdfast_wire::{Request, Response, request};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
@@ -40,10 +40,10 @@ impl Installed {
 
 impl Job {
     /// A process of `rank` is about to start, which has `run_before` or not.
-    pub(super) fn prepare_comparisons(&mut self, rank: Rank, berth: BerthId, run_before: bool) {
+    pub(super) fn prepare_comparisons(&mut self, rank: Rank, process_slot: ProcessSlotId, run_before: bool) {
         self.installed.awaited.remove(&rank);
         self.installed.began_here.extend((!run_before).then_some(rank));
-        let comparison = &made(&self.arena).berth(berth).comparison;
+        let comparison = &made(&self.arena).process_slot(process_slot).comparison;
         comparison.take();
         comparison.is_needed.store(!self.installed.began_here.contains(&rank), SeqCst);
     }
@@ -111,7 +111,7 @@ impl Job {
                 continue;
             };
             self.installed.agreed.extend(agrees.then_some(path));
-            made(&self.arena).berth(process.berth).comparison.answer(agrees);
+            made(&self.arena).process_slot(process.process_slot).comparison.answer(agrees);
         }
     }
 

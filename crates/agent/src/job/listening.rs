@@ -1,7 +1,7 @@
 //! What ranks note and print.
 
-use holdfast_protocol::host::Report;
-use holdfast_protocol::manifest::Snapshot;
+use holdfast_protocol::io::host::Report;
+use holdfast_protocol::types::manifest::Snapshot;
 use holdfast_protocol::{Lane, Rank, Stream};
 use holdfast_shm::{Note, Port};
 use std::os::fd::OwnedFd;

@@ -14,11 +14,11 @@ mod waiting;
 pub(crate) use process::ProcessToken;
 pub(crate) use storage::{name as parcel_name, parse_parcel};
 
-use holdfast_protocol::host::Report;
-use holdfast_protocol::manifest::Parcel;
-use holdfast_protocol::pool::{JobSpec, Protect};
+use holdfast_protocol::cluster::{JobSpec, Protect};
+use holdfast_protocol::io::host::Report;
+use holdfast_protocol::types::manifest::Parcel;
 use holdfast_protocol::{JobId, Rank, Stream};
-use holdfast_shm::{Arena, BerthId, Cursor, Doorbell, Spinning, Stash, TapeId};
+use holdfast_shm::{Arena, Cursor, Doorbell, ProcessSlotId, Spinning, Stash, TapeId};
 use holdfast_wire::decode;
 use rustc_hash::FxHashMap;
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
@@ -59,11 +59,11 @@ pub(crate) struct Job {
     installed: installed::Installed,
     /// Tapes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
-    /// The heads of tapes, and the berths, that a killed process may touch until it is gone.
+    /// The heads of tapes, and the process slots, that a killed process may touch until it is gone.
     graveyard: Vec<Cursor>,
-    vacated: Vec<BerthId>,
-    free_berths: Vec<BerthId>,
-    berths: u32,
+    vacated: Vec<ProcessSlotId>,
+    free_process_slots: Vec<ProcessSlotId>,
+    process_slots: u32,
     /// Processes that have been asked for and not reported yet.
     spawning: usize,
     fetches: BTreeMap<Rank, Fetch>,
@@ -95,8 +95,8 @@ impl Job {
             abandoned: HashMap::new(),
             graveyard: Vec::new(),
             vacated: Vec::new(),
-            free_berths: Vec::new(),
-            berths: 0,
+            free_process_slots: Vec::new(),
+            process_slots: 0,
             spawning: 0,
             fetches: BTreeMap::new(),
             published: BTreeSet::new(),
@@ -120,7 +120,7 @@ impl Job {
 
     fn make_arena(&mut self) -> io::Result<Arc<Arena>> {
         if self.arena.is_none() {
-            let spill = self.services.janitor.spill_file()?;
+            let spill = self.services.cleanup_thread.spill_file()?;
             let arena = Arena::create(self.log_budget(), spill, self.services.doorbell.try_clone()?)?;
             self.arena = Some(Arc::new(arena));
         }
@@ -184,7 +184,7 @@ impl Job {
     /// Whether some rank sleeps.
     pub fn has_sleeper(&self) -> bool {
         let Some(arena) = &self.arena else { return false };
-        self.processes.values().any(|process| arena.berth(process.berth).is_asleep())
+        self.processes.values().any(|process| arena.process_slot(process.process_slot).is_asleep())
     }
 
     /// Whether ranks share the cores, and each core has one that is awake.
@@ -196,7 +196,8 @@ impl Job {
     /// For how long others have had the cores of spinning ranks, since this was last asked.
     pub fn take_displacement(&self) -> Duration {
         let Some(arena) = &self.arena else { return Duration::ZERO };
-        let micros = self.processes.values().map(|process| arena.berth(process.berth).displaced.swap(0, Relaxed));
+        let micros =
+            self.processes.values().map(|process| arena.process_slot(process.process_slot).displaced.swap(0, Relaxed));
         Duration::from_micros(micros.map(u64::from).sum())
     }
 
@@ -223,23 +224,23 @@ impl Job {
     /// Whether this core is that of a rank which waits for a message.
     pub fn only_waits_on(&self, core: u32) -> bool {
         let Some(arena) = &self.arena else { return false };
-        let mut berths = self.processes.values().map(|process| arena.berth(process.berth));
-        berths.any(|berth| berth.core.load(Relaxed) == core && berth.spins_in_vain(arena))
+        let mut process_slots = self.processes.values().map(|process| arena.process_slot(process.process_slot));
+        process_slots.any(|process_slot| process_slot.core.load(Relaxed) == core && process_slot.spins_in_vain(arena))
     }
 
     /// Frees memory that is no longer used.
     pub fn tidy(&mut self) {
         self.tidy_spill();
         let Some(arena) = &self.arena else { return };
-        self.waiting.sample(self.processes.values().map(|process| arena.berth(process.berth)));
+        self.waiting.sample(self.processes.values().map(|process| arena.process_slot(process.process_slot)));
         let is_transferring = !self.published.is_empty() || !self.storing.is_empty() || !self.fetches.is_empty();
-        arena.set_load(self.services.cores, self.berths, is_transferring);
+        arena.set_load(self.services.cores, self.process_slots, is_transferring);
         self.stash.release(arena);
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
         self.processes.values_mut().for_each(|process| process.trim(arena));
         if self.spawning == 0 && self.services.dying.borrow().is_empty() {
             self.graveyard.drain(..).for_each(|head| head.free(arena));
-            self.free_berths.append(&mut self.vacated);
+            self.free_process_slots.append(&mut self.vacated);
         }
     }
 }
@@ -250,6 +251,6 @@ impl Drop for Job {
         std::mem::take(&mut self.processes).into_values().for_each(|process| _ = process.kill(&self.services));
         self.drop_transfers();
         let memory = (self.arena.take(), std::mem::take(&mut self.fetches));
-        self.services.janitor.see_to(|| drop(memory));
+        self.services.cleanup_thread.see_to(|| drop(memory));
     }
 }

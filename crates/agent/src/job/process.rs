@@ -1,12 +1,12 @@
 //! One rank's process: its own tapes, its pipes, and how it ends.
 
 use holdfast_image_format::kernel::RESTORE_FAILED;
-use holdfast_protocol::host::Exit;
-use holdfast_protocol::manifest::Parcel;
-use holdfast_protocol::pool::Crash;
+use holdfast_protocol::cluster::Crash;
+use holdfast_protocol::io::host::Exit;
+use holdfast_protocol::types::manifest::Parcel;
 use holdfast_protocol::{JobId, Lane, Offset, Rank};
 use holdfast_shm::tree::Tree;
-use holdfast_shm::{Arena, BerthId, Cursor, Mail, Note, Port};
+use holdfast_shm::{Arena, Cursor, Mail, Note, Port, ProcessSlotId};
 use mio::Token;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
@@ -84,7 +84,7 @@ pub(super) struct Process {
     pub asker: Option<std::sync::mpsc::Sender<bool>>,
     /// That of its start.
     pub serial: u64,
-    pub berth: BerthId,
+    pub process_slot: ProcessSlotId,
     pub mail: Channel,
     pub notes: Channel,
     pub journal: Cursor,
@@ -135,7 +135,7 @@ impl Process {
     pub fn post(&mut self, arena: &Arena, mail: &Mail) {
         if matches!(self.state, State::Spawning(_) | State::Alive { .. }) {
             self.mail.cursor.post(arena, mail);
-            self.berth.wake(arena);
+            self.process_slot.wake(arena);
         }
     }
 
@@ -150,7 +150,7 @@ impl Process {
     pub fn run_ahead(&mut self, arena: &Arena) -> bool {
         let Some(pid) = self.running_as().and_then(|pid| Pid::from_raw(pid as i32)) else { return false };
         self.usual_niceness = self.usual_niceness.or(getpriority_process(Some(pid)).ok());
-        arena.berth(self.berth).set_own_niceness(self.usual_niceness);
+        arena.process_slot(self.process_slot).set_own_niceness(self.usual_niceness);
         let is_ahead =
             self.usual_niceness.is_some_and(|usual| setpriority_process(Some(pid), usual - PRECEDENCE).is_ok());
         (!is_ahead).then(|| self.fall_back(arena));
@@ -161,7 +161,7 @@ impl Process {
         let pid = self.usual_niceness.and_then(|_| Pid::from_raw(self.running_as()? as i32));
         if let Some((pid, niceness)) = pid.zip(self.usual_niceness.take()) {
             let _ = setpriority_process(Some(pid), niceness);
-            arena.berth(self.berth).set_own_niceness(None);
+            arena.process_slot(self.process_slot).set_own_niceness(None);
         }
     }
 
@@ -251,7 +251,7 @@ impl Process {
             services.dying.borrow_mut().push(Dying::kill(child));
         }
         let (scratch, snapshot) = (self.scratch, (self.snapshot, self.mapping));
-        services.janitor.see_to(|| drop((std::fs::remove_dir_all(scratch), snapshot)));
+        services.cleanup_thread.see_to(|| drop((std::fs::remove_dir_all(scratch), snapshot)));
         let shared = self.connections.values().filter_map(|connection| connection.shared);
         shared.flat_map(|it| it.heads()).chain([self.mail.head, self.notes.head, self.journal, self.replay]).collect()
     }

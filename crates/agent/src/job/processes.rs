@@ -1,10 +1,10 @@
 //! Starting ranks and ending them.
 
-use holdfast_protocol::host::{Exit, Gauges, LogLimits, Processes, Report, Space, Start};
-use holdfast_protocol::manifest::Snapshot;
-use holdfast_protocol::pool::Crash;
+use holdfast_protocol::cluster::Crash;
+use holdfast_protocol::io::host::{Exit, Gauges, LogLimits, Processes, Report, Space, Start};
+use holdfast_protocol::types::manifest::Snapshot;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
-use holdfast_shm::{Arena, BerthId, Cursor, Demands, Mail, Port, Ticket, collect_outcomes};
+use holdfast_shm::{Arena, Cursor, Demands, Mail, Port, ProcessSlotId, Ticket, collect_outcomes};
 use holdfast_wire::encode;
 use mio::Interest;
 use mio::unix::SourceFd;
@@ -51,22 +51,23 @@ impl Job {
         self.services.registry.register(&mut SourceFd(&descriptor.as_raw_fd()), token, Interest::READABLE)
     }
 
-    fn take_berth(&mut self, arena: &Arena, start: &Start) -> io::Result<BerthId> {
-        if self.free_berths.is_empty() && self.berths < Arena::BERTHS {
-            self.berths += 1;
-            self.free_berths.push(BerthId(self.berths));
+    fn take_process_slot(&mut self, arena: &Arena, start: &Start) -> io::Result<ProcessSlotId> {
+        if self.free_process_slots.is_empty() && self.process_slots < Arena::PROCESS_SLOTS {
+            self.process_slots += 1;
+            self.free_process_slots.push(ProcessSlotId(self.process_slots));
         }
-        let berth = self.free_berths.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
-        arena.berth(berth).reset(start.replays);
-        self.prepare_comparisons(start.rank, berth, start.replays);
-        Ok(berth)
+        let process_slot =
+            self.free_process_slots.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
+        arena.process_slot(process_slot).reset(start.replays);
+        self.prepare_comparisons(start.rank, process_slot, start.replays);
+        Ok(process_slot)
     }
 
     fn ticket(&self, start: &Start, process: &Process, runnable: &Runnable) -> Ticket {
         Ticket {
             rank: start.rank.0,
             size: self.size,
-            berth: process.berth,
+            process_slot: process.process_slot,
             mail: process.mail.head,
             notes: process.notes.head,
             journal: self.protected.then_some(process.journal),
@@ -89,7 +90,7 @@ impl Job {
             state: if start.manifest.exited { State::Exited(None) } else { State::Spawning(serial) },
             asker: None,
             serial,
-            berth: self.take_berth(&arena, start)?,
+            process_slot: self.take_process_slot(&arena, start)?,
             mail: Channel::new(&arena),
             notes: Channel::new(&arena),
             journal: Cursor::new_tape(&arena, 0),
@@ -129,7 +130,7 @@ impl Job {
                 rank: rank.0,
                 size: self.size,
                 runnable,
-                berth: process.berth,
+                process_slot: process.process_slot,
                 scratch: ticket.scratch,
                 inherited,
                 output: [stdout?, stderr?],
@@ -186,11 +187,11 @@ impl Job {
     pub fn handle_ready(&mut self, ProcessToken { rank, .. }: ProcessToken) {
         let Some(process) = self.processes.get_mut(&rank) else { return };
         if process.stop_watching_sockets(&self.services.registry) {
-            process.berth.wake(made(&self.arena));
+            process.process_slot.wake(made(&self.arena));
         }
         process.has_output = true;
-        let Some(berth) = process.has_ended().then_some(process.berth) else { return };
-        made(&self.arena).berth(berth).pid.store(0, SeqCst);
+        let Some(process_slot) = process.has_ended().then_some(process.process_slot) else { return };
+        made(&self.arena).process_slot(process_slot).pid.store(0, SeqCst);
         self.read_notes(rank);
         let Some(ended) = self.processes.get_mut(&rank).and_then(|it| it.reap(self.id, &self.services)) else { return };
         while self.read_output(rank) {}
@@ -244,7 +245,7 @@ impl Job {
     }
 
     fn demands_of(&self, rank: Rank) -> Option<&Demands> {
-        self.processes.get(&rank).map(|process| &made(&self.arena).berth(process.berth).demands)
+        self.processes.get(&rank).map(|process| &made(&self.arena).process_slot(process.process_slot).demands)
     }
 }
 
@@ -271,8 +272,8 @@ impl Processes for Job {
         if let Some(image) = process.image.filter(|_| self.rolls_back && !matches!(process.state, State::Crashed)) {
             self.left_images.extend(process.snapshot.0.try_clone().map(|file| (image, file.into())));
         }
-        made(&self.arena).berth(process.berth).pid.store(0, SeqCst);
-        self.vacated.push(process.berth);
+        made(&self.arena).process_slot(process.process_slot).pid.store(0, SeqCst);
+        self.vacated.push(process.process_slot);
         self.graveyard.extend(process.kill(&self.services));
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
         self.reports
@@ -316,13 +317,13 @@ impl Processes for Job {
 
     fn has_replayed(&self, rank: Rank) -> bool {
         let running = self.processes.get(&rank).filter(|process| !matches!(process.state, State::Exited(_)));
-        running.is_none_or(|process| !made(&self.arena).berth(process.berth).is_replaying.load(SeqCst))
+        running.is_none_or(|process| !made(&self.arena).process_slot(process.process_slot).is_replaying.load(SeqCst))
     }
 
     fn end_replay(&mut self, rank: Rank) {
         let Some(process) = self.processes.get(&rank) else { return };
-        made(&self.arena).berth(process.berth).keeps_to_turn.store(false, SeqCst);
-        process.berth.wake(made(&self.arena));
+        made(&self.arena).process_slot(process.process_slot).keeps_to_turn.store(false, SeqCst);
+        process.process_slot.wake(made(&self.arena));
     }
 
     fn demands(&self, rank: Rank) -> u32 {
@@ -363,11 +364,11 @@ impl Processes for Job {
         let mut bytes = Vec::new();
         for (rank, process) in &mut self.processes {
             bytes.clear();
-            let berth = arena.berth(process.berth);
-            let mut polled = collect_outcomes(arena, berth, &mut process.journal, round, &mut bytes);
+            let process_slot = arena.process_slot(process.process_slot);
+            let mut polled = collect_outcomes(arena, process_slot, &mut process.journal, round, &mut bytes);
             // The launcher may be away during a replay, and then cannot say how far that must come.
             if std::mem::take(&mut process.has_printed) {
-                polled = polled.max(berth.waits.before_round(round));
+                polled = polled.max(process_slot.waits.before_round(round));
             }
             DETERMINANTS.fetch_add(polled.saturating_sub(process.determinants), SeqCst);
             process.determinants = process.determinants.max(polled);
@@ -380,7 +381,7 @@ impl Processes for Job {
 
     fn warm(&mut self, bytes: u64) {
         if let Ok(arena) = self.make_arena() {
-            self.services.janitor.see_to(move || arena.warm(bytes));
+            self.services.cleanup_thread.see_to(move || arena.warm(bytes));
         }
     }
 
@@ -402,8 +403,9 @@ impl Processes for Job {
 
     fn is_saturated(&self) -> bool {
         let (Some(arena), cores) = (&self.arena, self.services.cores as usize) else { return false };
-        let berths = self.processes.values().map(|process| arena.berth(process.berth));
-        let working = berths.filter(|it| it.pid.load(SeqCst) != 0 && !it.is_asleep() && !it.is_polling.load(SeqCst));
+        let process_slots = self.processes.values().map(|process| arena.process_slot(process.process_slot));
+        let working =
+            process_slots.filter(|it| it.pid.load(SeqCst) != 0 && !it.is_asleep() && !it.is_polling.load(SeqCst));
         self.processes.len() > cores && working.count() >= cores
     }
 

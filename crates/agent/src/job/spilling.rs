@@ -1,7 +1,7 @@
 //! Keeps a job's logs within their limits: writes their older blocks to disk, and holds the ranks back meanwhile.
 
-use holdfast_protocol::host::{COMPUTING_AFTER, LogLimits, Report, Space};
-use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::io::host::{COMPUTING_AFTER, LogLimits, Report, Space};
+use holdfast_protocol::types::manifest::Parcel;
 use holdfast_protocol::{Lane, Offset, Rank, Stream};
 use holdfast_shm::{Arena, Cursor, Extent, SEGMENT, SEGMENT_BLOCKS, Segment, TapeId};
 use std::cmp::Reverse;
@@ -94,7 +94,7 @@ impl Job {
         let is_full = in_memory >= budget && arena.used() >= self.limits().in_all;
         arena.allow(allowed, is_full);
         if was_full && !is_full {
-            self.processes.values().for_each(|process| process.berth.wake(arena));
+            self.processes.values().for_each(|process| process.process_slot.wake(arena));
         }
     }
 
@@ -224,7 +224,7 @@ impl Job {
     pub(super) fn tidy_spill(&mut self) {
         let Some(arena) = self.arena.as_ref().map(Arc::clone) else { return };
         for process in self.processes.values_mut() {
-            if arena.berth(process.berth).has_waited.swap(false, Relaxed) {
+            if arena.process_slot(process.process_slot).has_waited.swap(false, Relaxed) {
                 process.waited_at = Instant::now();
             }
             // Its pipes may have been left unread, and will not say so again.
@@ -243,7 +243,7 @@ impl Job {
         }
         self.make_room();
         if arena.has_excess() && arena.in_memory() + BATCH.min(self.log_budget() / 2) < self.log_budget() {
-            self.services.janitor.see_to(move || arena.release_excess());
+            self.services.cleanup_thread.see_to(move || arena.release_excess());
         }
     }
 
@@ -264,7 +264,7 @@ impl Job {
     }
 
     pub(super) fn measure_space(&self) -> Space {
-        let (usage, arena) = (self.services.depot.usage(), self.arena.as_ref());
+        let (usage, arena) = (self.services.blob_store.usage(), self.arena.as_ref());
         let running = self.processes.iter().filter(|(_, process)| !matches!(process.state, State::Exited(_)));
         let computing = running.filter(|(_, it)| it.waited_at.elapsed() > Duration::from_millis(COMPUTING_AFTER));
         let computing: BTreeSet<Rank> = computing.map(|(rank, _)| *rank).collect();

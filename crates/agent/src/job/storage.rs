@@ -1,10 +1,10 @@
-//! A job's parcels in the depot, and its records on disk.
+//! A job's parcels in the blob store, and its records on disk.
 
 use holdfast_archive::{Archive, Unpacked, settings_in, through_outages};
 use holdfast_net::{Base, Checksum, Mapping, Origin, Place, PullError, Pulled, Source};
-use holdfast_protocol::host::{Record, Report, Storage, TransferError};
-use holdfast_protocol::manifest::{Manifest, Parcel, Seed};
-use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::cluster::MachineSpec;
+use holdfast_protocol::io::host::{Record, Report, Storage, TransferError};
+use holdfast_protocol::types::manifest::{Manifest, Parcel, Seed};
 use holdfast_protocol::{Epoch, JobId, Offset, Rank, Stream};
 use holdfast_shm::{Arena, Cursor};
 use rustix::fs::{MemfdFlags, memfd_create};
@@ -131,7 +131,7 @@ impl Job {
 
     fn publish(&mut self, parcel: Parcel, source: Source) {
         self.published.insert(parcel);
-        self.services.depot.publish(&name(self.id, parcel), source);
+        self.services.blob_store.publish(&name(self.id, parcel), source);
     }
 
     pub fn handle_pulled(&mut self, parcel: Parcel, Pulled { name, into, result }: Pulled) {
@@ -197,7 +197,7 @@ impl Job {
     /// How much of the spill file those may be unpacked into.
     fn disk_for_arrivals(&self) -> u64 {
         let (Some(length), Some(arena)) = (self.long_arrivals(), &self.arena) else { return 0 };
-        (arena.on_disk() + length).min(arena.spill_length() + self.services.depot.usage().free)
+        (arena.on_disk() + length).min(arena.spill_length() + self.services.blob_store.usage().free)
     }
 
     /// If `owed` may lie on the disk, it comes with a fresh checksum and the value that this must reach.
@@ -263,9 +263,9 @@ impl Job {
 
     pub(super) fn drop_transfers(&mut self) {
         let fetching = self.fetches.values().flat_map(Fetch::parcels);
-        fetching.for_each(|parcel| self.services.depot.cancel(&name(self.id, parcel)));
-        self.storing.iter().for_each(|parcel| self.services.depot.remove(&name(self.id, *parcel)));
-        self.published.iter().for_each(|parcel| self.services.depot.withdraw(&name(self.id, *parcel)));
+        fetching.for_each(|parcel| self.services.blob_store.cancel(&name(self.id, parcel)));
+        self.storing.iter().for_each(|parcel| self.services.blob_store.remove(&name(self.id, *parcel)));
+        self.published.iter().for_each(|parcel| self.services.blob_store.withdraw(&name(self.id, *parcel)));
     }
 }
 
@@ -301,21 +301,21 @@ impl Storage for Job {
     fn withdraw(&mut self, parcel: Parcel) {
         self.published.remove(&parcel);
         self.spilling.lent.remove(&parcel);
-        self.services.depot.withdraw(&name(self.id, parcel));
+        self.services.blob_store.withdraw(&name(self.id, parcel));
     }
 
     fn store(&mut self, parcel: Parcel, from: &MachineSpec) {
         self.storing.insert(parcel);
-        self.services.depot.pull(&name(self.id, parcel), self.origin(from), Place::Disk, false);
+        self.services.blob_store.pull(&name(self.id, parcel), self.origin(from), Place::Disk, false);
     }
 
     fn press(&mut self, parcel: Parcel) {
-        self.services.depot.press(&name(self.id, parcel));
+        self.services.blob_store.press(&name(self.id, parcel));
     }
 
     fn remove(&mut self, parcel: Parcel) {
         self.storing.remove(&parcel);
-        self.services.depot.remove(&name(self.id, parcel));
+        self.services.blob_store.remove(&name(self.id, parcel));
     }
 
     fn fetch(&mut self, rank: Rank, manifest: &Manifest, from: &MachineSpec, urgent: bool) {
@@ -326,37 +326,37 @@ impl Storage for Job {
         let mut missing_image = manifest.image.filter(|_| image.is_none());
         self.fetches.insert(rank, Fetch { serial, manifest: manifest.clone(), image, earlier, ..Fetch::default() });
         if let Some((base, image)) = base.and_then(|base| Some((base, missing_image.take()?))) {
-            self.services.depot.pull_over(&name(self.id, image), self.origin(from), base);
+            self.services.blob_store.pull_over(&name(self.id, image), self.origin(from), base);
         }
         if let Some(image) = missing_image {
-            self.services.depot.pull(&name(self.id, image), self.origin(from), Place::Memory, urgent);
+            self.services.blob_store.pull(&name(self.id, image), self.origin(from), Place::Memory, urgent);
         }
         let for_log = if self.long_arrivals().is_some() { Place::Scratch } else { Place::Memory };
         match manifest.owed {
-            Some(owed) => self.services.depot.pull(&name(self.id, owed), self.origin(from), for_log, urgent),
+            Some(owed) => self.services.blob_store.pull(&name(self.id, owed), self.origin(from), for_log, urgent),
             None => self.begin_unpacking(rank, None, None),
         }
     }
 
     fn favours_bases(&self) -> bool {
-        self.services.depot.favours_bases()
+        self.services.blob_store.favours_bases()
     }
 
     fn fetch_base(&mut self, image: Parcel, from: &MachineSpec) {
         self.fetches.get_mut(&image.rank).expect("a fetch has just begun").awaited_base = Some(image);
-        self.services.depot.pull(&name(self.id, image), self.origin(from), Place::Base, true);
+        self.services.blob_store.pull(&name(self.id, image), self.origin(from), Place::Base, true);
     }
 
     fn make_way_for_migration(&mut self) {
-        self.services.depot.make_way_for_migration();
+        self.services.blob_store.make_way_for_migration();
     }
 
     fn give_way(&mut self) {
-        self.services.depot.give_way();
+        self.services.blob_store.give_way();
     }
 
     fn hasten(&mut self, haste: bool) {
-        self.services.depot.hasten(haste);
+        self.services.blob_store.hasten(haste);
     }
 
     fn fetch_seed(&mut self, rank: Rank) {
@@ -379,19 +379,19 @@ impl Storage for Job {
         let Some(fetch) = self.fetches.remove(&rank) else { return };
         // Cancelling would also end a pull of the same parcel to disk.
         let unwanted = fetch.parcels().filter(|parcel| !self.storing.contains(parcel));
-        unwanted.for_each(|parcel| self.services.depot.cancel(&name(self.id, parcel)));
+        unwanted.for_each(|parcel| self.services.blob_store.cancel(&name(self.id, parcel)));
         self.graveyard.extend(fetch.into_parts().1.into_iter().map(|(_, log)| log.head));
         self.reports.retain(|report| !matches!(report, Report::Fetched(of, _) if *of == rank));
     }
 
     fn persist(&mut self, records: Vec<Record>, replace: bool, ticket: u64) {
-        let (scribe, file, bytes) = (&self.services.scribe, records_file(self.id), Unwritten(records));
+        let (disk_writer, file, bytes) = (&self.services.disk_writer, records_file(self.id), Unwritten(records));
         if replace {
-            scribe.write_atomically(file, bytes)
+            disk_writer.write_atomically(file, bytes)
         } else {
-            scribe.append(file, bytes)
+            disk_writer.append(file, bytes)
         }
         self.services.syncing.borrow_mut().push_back(self.id);
-        scribe.sync(ticket);
+        disk_writer.sync(ticket);
     }
 }

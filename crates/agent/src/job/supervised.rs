@@ -1,7 +1,7 @@
 //! Carries out what the supervisors of ranks' processes ask for.
 
 use holdfast_protocol::Rank;
-use holdfast_protocol::host::Report;
+use holdfast_protocol::io::host::Report;
 use rustix::process::Signal;
 
 use super::Job;

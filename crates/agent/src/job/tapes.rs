@@ -1,7 +1,7 @@
 //! Logs and inboxes, as tapes in the job's shared memory.
 
 use bytes::Bytes;
-use holdfast_protocol::host::Tapes;
+use holdfast_protocol::io::host::Tapes;
 use holdfast_protocol::{Offset, Stream};
 use holdfast_shm::{Arena, Cursor, Mail, Port};
 use std::ops::Range;
@@ -46,7 +46,7 @@ impl Job {
             self.abandoned.insert(head.tape, (stream.to, head));
         }
         let (arena, reader) = (made(&self.arena), self.processes.get_mut(&stream.to).expect("an inbox has a reader"));
-        cursor.tape.set_reader(arena, reader.berth, cursor.offset);
+        cursor.tape.set_reader(arena, reader.process_slot, cursor.offset);
         reader.post(arena, &Mail::Source(Port { peer: stream.from.0, lane: stream.lane }, cursor));
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! This release lacks format 1's rules for jobs, so of a job's entries only those that tell of its end are read.
 
-use holdfast_protocol::pool::{Decree, Ending, JobDecree, JobSpec, MachineSpec, Pool};
-use holdfast_protocol::{Annals, DiskId, Era, JobId, Lineage, MachineId, View};
+use holdfast_protocol::cluster::{Ending, JobLogEntry, JobSpec, LogEntry, MachineSpec, Pool};
+use holdfast_protocol::{ClusterHistory, DiskId, Era, JobId, LogSnapshot, MachineId, View};
 use holdfast_wire::{decode, encode};
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -51,72 +51,76 @@ fn machine(spec: old::MachineSpec) -> Arc<MachineSpec> {
 impl Conversion {
     pub fn add(&mut self, entry: old::Entry) {
         match entry {
-            old::Entry::Annals(annals) => self.begin(annals),
-            old::Entry::Decree(decree) => {
-                self.convert(decree).inspect(|decree| _ = self.pool.apply(decree));
+            old::Entry::LogSnapshot(log_snapshot) => self.begin(log_snapshot),
+            old::Entry::LogEntry(log_entry) => {
+                self.convert(log_entry).inspect(|log_entry| _ = self.pool.apply(log_entry));
                 self.length += 1;
             }
         }
     }
 
-    fn begin(&mut self, annals: old::Annals) {
-        *self = Conversion { length: annals.view, foundings: annals.foundings, ..Conversion::default() };
-        for (id, spec, flags) in annals.live {
-            self.pool.apply(&Decree::Join(machine(spec)));
+    fn begin(&mut self, log_snapshot: old::LogSnapshot) {
+        *self = Conversion { length: log_snapshot.view, foundings: log_snapshot.foundings, ..Conversion::default() };
+        for (id, spec, flags) in log_snapshot.live {
+            self.pool.apply(&LogEntry::Join(machine(spec)));
             if let Some(member) = self.pool.members.live.get_mut(&MachineId(id)) {
                 [member.draining, member.disk_full, member.seated, member.resigned] = flags;
             }
         }
-        self.pool.members.seats = annals.seats.into_iter().map(MachineId).collect();
-        for (id, old::Job { spec, losses, ending, .. }) in annals.jobs {
+        self.pool.members.seats = log_snapshot.seats.into_iter().map(MachineId).collect();
+        for (id, old::Job { spec, losses, ending, .. }) in log_snapshot.jobs {
             self.jobs.insert(id, OldJob { spec, losses, ending, mishap: None });
         }
     }
 
     /// Notes what the entry says of jobs, and returns what it says of machines.
-    fn convert(&mut self, decree: old::Decree) -> Option<Decree> {
-        Some(match decree {
-            old::Decree::Found(era, founder) => {
+    fn convert(&mut self, log_entry: old::LogEntry) -> Option<LogEntry> {
+        Some(match log_entry {
+            old::LogEntry::Found(era, founder) => {
                 self.foundings.push((self.length, era));
                 let founder = machine(founder);
-                self.pool.apply(&Decree::Join(founder.clone()));
+                self.pool.apply(&LogEntry::Join(founder.clone()));
                 self.pool.members.seats = Vec::from_iter(Some(founder.id).filter(|id| self.pool.members.is_live(*id)));
-                Decree::Seated(founder.id)
+                LogEntry::Seated(founder.id)
             }
-            old::Decree::Join(spec) => Decree::Join(machine(spec)),
-            old::Decree::Seated(id) => Decree::Seated(MachineId(id)),
-            old::Decree::Resign(id) => Decree::Resign(MachineId(id)),
-            old::Decree::Drain(id) => Decree::Drain(MachineId(id)),
-            old::Decree::DiskFull(id, is_full) => Decree::DiskFull(MachineId(id), is_full),
-            old::Decree::Lost(id) | old::Decree::Left(id) => Decree::Lost(MachineId(id)),
-            old::Decree::Submit(spec) => {
+            old::LogEntry::Join(spec) => LogEntry::Join(machine(spec)),
+            old::LogEntry::Seated(id) => LogEntry::Seated(MachineId(id)),
+            old::LogEntry::Resign(id) => LogEntry::Resign(MachineId(id)),
+            old::LogEntry::Drain(id) => LogEntry::Drain(MachineId(id)),
+            old::LogEntry::DiskFull(id, is_full) => LogEntry::DiskFull(MachineId(id), is_full),
+            old::LogEntry::Lost(id) | old::LogEntry::Left(id) => LogEntry::Lost(MachineId(id)),
+            old::LogEntry::Submit(spec) => {
                 if self.jobs.values().all(|job| job.spec.submitter != spec.submitter) && spec.size <= 1 << 20 {
                     let id = self.jobs.last_key_value().map_or(1, |(last, _)| last + 1);
                     self.jobs.insert(id, OldJob { spec, losses: 0, ending: None, mishap: None });
                 }
                 return None;
             }
-            old::Decree::Job(id, decree) => {
-                self.jobs.get_mut(&id)?.note(decree);
+            old::LogEntry::Job(id, log_entry) => {
+                self.jobs.get_mut(&id)?.note(log_entry);
                 return None;
             }
         })
     }
 
     /// In these every job has ended, and there are no recent entries.
-    pub fn into_annals(self) -> Annals {
+    pub fn into_log_snapshot(self) -> LogSnapshot {
         let Conversion { mut pool, length, foundings, jobs } = self;
         pool.view = length;
         pool.jobs = jobs.into_iter().filter_map(|(id, job)| Some((JobId(id), job.ended()?))).collect();
         let foundings = foundings.into_iter().map(|(index, [pool, number, lot])| (index, Era { pool, number, lot }));
-        Annals { pool: pool.into(), lineage: Lineage::migrated(length, foundings.collect()), recent: Vec::new() }
+        LogSnapshot {
+            pool: pool.into(),
+            cluster_history: ClusterHistory::migrated(length, foundings.collect()),
+            recent: Vec::new(),
+        }
     }
 }
 
 impl OldJob {
-    fn note(&mut self, decree: old::JobDecree) {
-        use old::JobDecree::{Commit, Crashed, End, GiveUp, ReplayFailed, Unfit};
-        match decree {
+    fn note(&mut self, log_entry: old::JobLogEntry) {
+        use old::JobLogEntry::{Commit, Crashed, End, GiveUp, ReplayFailed, Unfit};
+        match log_entry {
             End(ending) => _ = self.ending.get_or_insert(ending),
             Commit(_) => self.mishap = None,
             Crashed { rank, signal, description, .. } => {
@@ -128,15 +132,15 @@ impl OldJob {
         }
     }
 
-    fn ended(self) -> Option<holdfast_protocol::pool::Job> {
+    fn ended(self) -> Option<holdfast_protocol::cluster::Job> {
         let program = decode(&self.spec.program).map(holdfast_wire::format_1::Program::into_summary);
         let program = program.map(|program| encode(&program).into()).unwrap_or_default();
         let spec =
             JobSpec { submitter: MachineId(self.spec.submitter), size: self.spec.size, program, ..Default::default() };
         let ((code, reason), mut alone) =
             (self.ending.or(self.mishap).unwrap_or((1, Some(UNRECORDED.into()))), Pool::default());
-        alone.apply(&Decree::Submit(spec.into()));
-        alone.apply(&Decree::Job(JobId(1), JobDecree::End(Ending { code, reason })));
+        alone.apply(&LogEntry::Submit(spec.into()));
+        alone.apply(&LogEntry::Job(JobId(1), JobLogEntry::End(Ending { code, reason })));
         let (_, mut job) = alone.jobs.pop_first()?;
         job.losses = self.losses;
         Some(job)

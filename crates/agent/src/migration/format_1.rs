@@ -11,25 +11,27 @@ use serde::Deserialize;
 type N = u64;
 type Pairs = Vec<(N, N)>;
 type Mark = [N; 4];
-type Rumour = ([N; 4], Vec<u8>, N);
+type Piggyback = ([N; 4], Vec<u8>, N);
 type Journal = (N, Vec<Vec<u8>>, Vec<Mark>);
 type Slacks = (Vec<(u8, N)>, N, N);
-type Testimony = (N, Vec<N>, bool, N);
+type ReplicaReport = (N, Vec<N>, bool, N);
 type LogEnd = (Mark, bool);
-type Deposit = ([N; 3], Option<Journal>, Option<Mark>);
+type UnsyncedTail = ([N; 3], Option<Journal>, Option<Mark>);
 type Claim = (N, Option<(N, N)>, N, Mark, N, N);
-type Account = (N, N, Pairs, Vec<[N; 3]>, Pairs, Pairs, N, Vec<Rumour>, Pairs, N);
-type Inquest = (Vec<N>, Vec<(N, Testimony)>, Vec<(N, N, LogEnd)>);
-type Deposits = (Vec<([N; 3], Deposit)>, Vec<(N, Vec<(N, N, Journal)>)>);
-type Revival = (N, Vec<(N, Vec<Claim>)>, Vec<N>, Vec<N>, Pairs);
-type Recollection = (Vec<[N; 4]>, bool, Vec<(N, Rumour)>, N);
-type Rescue = (Revival, Vec<N>, Vec<(N, Account)>, Recollection, Vec<[N; 3]>, bool, bool);
+type Account = (N, N, Pairs, Vec<[N; 3]>, Pairs, Pairs, N, Vec<Piggyback>, Pairs, N);
+type DeterminantRecovery = (Vec<N>, Vec<(N, ReplicaReport)>, Vec<(N, N, LogEnd)>);
+type UnsyncedTails = (Vec<([N; 3], UnsyncedTail)>, Vec<(N, Vec<(N, N, Journal)>)>);
+type GlobalRollback = (N, Vec<(N, Vec<Claim>)>, Vec<N>, Vec<N>, Pairs);
+type CollectedPiggybacks = (Vec<[N; 4]>, bool, Vec<(N, Piggyback)>, N);
+type DiskRecovery = (GlobalRollback, Vec<N>, Vec<(N, Account)>, CollectedPiggybacks, Vec<[N; 3]>, bool, bool);
 type Copies = (Vec<(N, bool, bool)>, Vec<N>, Vec<N>, Pairs);
 type Restore = (Option<Option<(N, N)>>, Option<Mark>, Option<N>, bool, Option<N>, bool, bool);
 type Post = (N, Place, N, Option<N>, Copies, [N; 4], Restore, (N, u8, u8), Vec<(N, bool)>);
 type Troubles = (Vec<N>, [Vec<(N, String)>; 2], Option<(N, Stall)>);
-type Determinants = (Vec<(N, Inquest)>, Option<N>, Vec<(N, Rumour)>, Option<N>, Vec<N>, Option<N>, N, Deposits);
-type Recovery = (Option<Rescue>, Option<Revival>, Option<(Vec<N>, N, N)>, Option<Failure>, Option<Halt>, Pairs, Pairs);
+type Determinants =
+    (Vec<(N, DeterminantRecovery)>, Option<N>, Vec<(N, Piggyback)>, Option<N>, Vec<N>, Option<N>, N, UnsyncedTails);
+type Recovery =
+    (Option<DiskRecovery>, Option<GlobalRollback>, Option<(Vec<N>, N, N)>, Option<Failure>, Option<Halt>, Pairs, Pairs);
 type Departed = (Vec<(N, MachineSpec)>, Pairs, Pairs);
 
 /// A code and a reason.
@@ -39,12 +41,12 @@ pub type Era = [u32; 3];
 
 #[derive(Deserialize)]
 pub enum Entry {
-    Annals(Annals),
-    Decree(Decree),
+    LogSnapshot(LogSnapshot),
+    LogEntry(LogEntry),
 }
 
 #[derive(Deserialize)]
-pub struct Annals {
+pub struct LogSnapshot {
     pub view: N,
     digest: N,
     /// With whether each is draining, has a full disk, has a vote, and has resigned.
@@ -54,7 +56,7 @@ pub struct Annals {
     pub jobs: Vec<(u32, Job)>,
     length_and_digest: (N, N),
     pub foundings: Vec<(N, Era)>,
-    recent: Vec<Decree>,
+    recent: Vec<LogEntry>,
 }
 
 #[derive(Deserialize)]
@@ -90,7 +92,7 @@ pub struct Job {
 }
 
 #[derive(Deserialize)]
-pub enum Decree {
+pub enum LogEntry {
     Found(Era, MachineSpec),
     Join(MachineSpec),
     Seated(N),
@@ -100,18 +102,18 @@ pub enum Decree {
     Lost(N),
     Left(N),
     Submit(JobSpec),
-    Job(u32, JobDecree),
+    Job(u32, JobLogEntry),
 }
 
 #[derive(Deserialize)]
-pub enum JobDecree {
+pub enum JobLogEntry {
     Attach(N, N),
     Launcher(N, LauncherState),
-    Testify(N, N, Testimony, Vec<Rumour>, Vec<(N, LogEnd)>),
+    ReportReplica(N, N, ReplicaReport, Vec<Piggyback>, Vec<(N, LogEnd)>),
     LastCheckpoint(N, N, N),
     OwnCopies(N, Pairs),
-    Deposit(N, Vec<Deposit>),
-    Canvassed(N, Vec<Rumour>),
+    UnsyncedTail(N, Vec<UnsyncedTail>),
+    PiggybacksCollected(N, Vec<Piggyback>),
     Stable(N, N),
     Crashed { rank: N, epoch: N, signal: i32, is_from_outside: bool, progress: N, description: String, depends: N },
     Moved(Pairs, N, N),
@@ -123,14 +125,14 @@ pub enum JobDecree {
     Fit(N),
     Commit([N; 5]),
     Rebalance(N, Slacks, bool),
-    Rescue(N),
+    DiskRecovery(N),
     Revive(N),
     Halt(N),
     Verified(N),
     ReplayFailed(N, Failure),
     GoBack(N),
     Inventory(N, N, Vec<Claim>, Box<Account>),
-    Recollect(N, N, Rumour, N),
+    Recollect(N, N, Piggyback, N),
     Relied(N),
     GiveUp(N),
     Counted(N),
@@ -174,7 +176,7 @@ enum Place {
     Waiting,
     On(N),
     Lost(N),
-    Stranded,
+    Unavailable,
 }
 
 #[derive(Deserialize)]

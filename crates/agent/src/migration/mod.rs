@@ -8,8 +8,8 @@ mod conversion;
 mod format_1;
 
 use holdfast_format::{FORMAT, Unreadable, split};
-use holdfast_protocol::pool::{Decree, MachineSpec};
-use holdfast_protocol::{Annals, Machine, MachineId, Millis};
+use holdfast_protocol::cluster::{LogEntry, MachineSpec};
+use holdfast_protocol::{LogSnapshot, Machine, MachineId, Millis};
 use holdfast_wire::{Survey, decode};
 use std::collections::BTreeSet;
 use std::fs;
@@ -29,7 +29,7 @@ fn format_of(file: &Path) -> Option<u8> {
 }
 
 /// The converted history of a folder of format 1. Changes nothing, and fails if this release must leave the folder alone.
-pub(crate) fn inspect(folder: &Path) -> Result<Option<Annals>, Error> {
+pub(crate) fn inspect(folder: &Path) -> Result<Option<LogSnapshot>, Error> {
     let records = fs::read_dir(folder.join("records")).into_iter().flatten().flatten().map(|entry| entry.path());
     let (history, mut old) = (folder.join(HISTORY), Vec::new());
     for file in records.chain([history.clone()]) {
@@ -53,22 +53,22 @@ pub(crate) fn inspect(folder: &Path) -> Result<Option<Annals>, Error> {
     let mut with_files = old.iter().filter_map(|file| file.file_name()?.to_str()?.parse().ok()).chain(staged);
     match with_files.find(|id| conversion.jobs.get(id).is_none_or(|job| job.ending.is_none())) {
         Some(job) => Err(Error::DataDirHasOldJob(folder.into(), job)),
-        None => Ok(has_history.then(|| conversion.into_annals())),
+        None => Ok(has_history.then(|| conversion.into_log_snapshot())),
     }
 }
 
 /// Whether all that `machine` knows is a converted history. Any other ends with some entries.
 pub(crate) fn is_pending(machine: &Machine) -> bool {
-    machine.pool().view > 0 && machine.excerpt(0).0 == machine.lineage().length()
+    machine.pool().view > 0 && machine.excerpt(0).0 == machine.cluster_history().length()
 }
 
 /// Puts a founder one forgotten entry ahead, so that machines with as long a history take its state in place of their own.
 pub(crate) fn get_ahead(machine: &mut Machine) {
     if is_pending(machine) {
-        let mut annals = machine.annals();
-        annals.push(Decree::Lost(MachineId::default()));
-        annals.recent.clear();
-        machine.load_annals(annals);
+        let mut log_snapshot = machine.log_snapshot();
+        log_snapshot.push(LogEntry::Lost(MachineId::default()));
+        log_snapshot.recent.clear();
+        machine.load_log_snapshot(log_snapshot);
     }
 }
 
@@ -85,7 +85,7 @@ impl Migration {
     }
 
     pub fn handle_survey(&mut self, machine: &Machine, address: &str, survey: &Survey) {
-        let (ours, theirs) = (machine.lineage(), &survey.lineage);
+        let (ours, theirs) = (machine.cluster_history(), &survey.cluster_history);
         let knows_no_more = (theirs.era(), theirs.length()) <= (ours.era(), ours.length());
         if is_pending(machine) && theirs.era().pool == ours.era().pool && knows_no_more {
             self.upgraded.extend([address.into(), survey.respondent.name.clone()]);

@@ -3,7 +3,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::JobId;
-use holdfast_protocol::pool::{JobSpec, LauncherState, Pool, Protect};
+use holdfast_protocol::cluster::{JobSpec, LauncherState, Pool, Protect};
 use holdfast_sandbox::{Access, Grants, Policy};
 use holdfast_wire::{Place, Program};
 
@@ -86,7 +86,7 @@ impl Attach {
         legacy.named_archives = (!is_recorded).then(|| Vec::from_iter(self.archive));
         let task = Task::Attach { job: id, legacy, go_back: self.go_back };
         let policy = policy.context("the pool has gone back on the job's end; try again")?;
-        let ended = Launch { contact, annals: sight.annals(), task, policy, output, progress }.run()?;
+        let ended = Launch { contact, log_snapshot: sight.log_snapshot(), task, policy, output, progress }.run()?;
         AutoRestart {
             pool: &addresses,
             machines: None,

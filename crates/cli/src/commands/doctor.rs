@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, FromArgMatches};
 use holdfast_agent::{Installation, Loader};
 use holdfast_platform::Processor;
-use holdfast_protocol::pool::{Member, Pool};
+use holdfast_protocol::cluster::{Member, Pool};
 use holdfast_sandbox::{Access, Grants, Policy, Support};
 use holdfast_wire::Program;
 use indicatif::HumanBytes;

@@ -2,7 +2,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::{Decree, Pool};
+use holdfast_protocol::cluster::{LogEntry, Pool};
 
 use crate::console::say;
 use crate::contact::{PoolOptions, Sight};
@@ -72,9 +72,9 @@ impl Drain {
 }
 
 fn start_draining(sight: &mut Sight, machine: MachineId) -> Result<()> {
-    sight.enact(Decree::Drain(machine), |pool| pool.members.live.get(&machine).is_none_or(|it| it.draining))
+    sight.enact(LogEntry::Drain(machine), |pool| pool.members.live.get(&machine).is_none_or(|it| it.draining))
 }
 
 fn was_lost(sight: &Sight, machine: MachineId) -> bool {
-    !sight.history.contains(&Decree::Left(machine))
+    !sight.history.contains(&LogEntry::Left(machine))
 }

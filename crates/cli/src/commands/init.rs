@@ -1,8 +1,8 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use holdfast_protocol::pool::Pool;
-use holdfast_protocol::survey::{Answer, choose_founder};
+use holdfast_protocol::cluster::Pool;
+use holdfast_protocol::membership::survey::{Answer, choose_founder};
 use holdfast_wire::{Request, request};
 
 use crate::console::say;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use holdfast_protocol::JobId;
-use holdfast_protocol::pool::{Decree, JobDecree};
+use holdfast_protocol::cluster::{JobLogEntry, LogEntry};
 use signal_hook::consts::SIGTERM;
 
 use crate::console::{print, say};
@@ -67,7 +67,7 @@ impl Chosen {
     pub fn cancel(self) -> Result<()> {
         let (mut sight, jobs) = self.find()?;
         for &id in &jobs {
-            sight.enact(Decree::Job(id, JobDecree::End(cancellation(SIGTERM, "`holdfast cancel`"))), |pool| {
+            sight.enact(LogEntry::Job(id, JobLogEntry::End(cancellation(SIGTERM, "`holdfast cancel`"))), |pool| {
                 pool.has_ended(id)
             })?;
         }
@@ -82,11 +82,11 @@ impl Chosen {
     pub fn set_suspended(self, suspended: bool) -> Result<()> {
         let (mut sight, jobs) = self.find()?;
         for id in jobs {
-            // The agent that answered may be behind, so only a decree of this command's own shows how things stand.
+            // The agent that answered may be behind, so only a log entry of this command's own shows how things stand.
             while !sight.pool.has_ended(id) {
                 let (switches, was_so) =
                     (sight.pool.jobs[&id].switches, sight.pool.jobs[&id].is_suspended() == suspended);
-                sight.enact(Decree::Job(id, JobDecree::Switch { switches, suspended }), |pool| {
+                sight.enact(LogEntry::Job(id, JobLogEntry::Switch { switches, suspended }), |pool| {
                     pool.has_ended(id) || pool.jobs[&id].switches > switches
                 })?;
                 if sight.pool.jobs.get(&id).is_some_and(|job| job.switches == switches + 1 + u32::from(was_so)) {

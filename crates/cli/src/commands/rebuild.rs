@@ -2,9 +2,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::Members;
-use holdfast_protocol::resumption::{Respondent, could_resume, declaration, silent_for_rebuilding};
-use holdfast_protocol::survey::{Answer, choose_rebuilder};
+use holdfast_protocol::cluster::Members;
+use holdfast_protocol::membership::resumption::{Respondent, could_resume, declaration, silent_for_rebuilding};
+use holdfast_protocol::membership::survey::{Answer, choose_rebuilder};
 use holdfast_wire::{Request, request, survey};
 
 use super::init::is_seated;
@@ -72,7 +72,7 @@ fn respondents(answers: &[Answer]) -> impl Iterator<Item = &Respondent> + Clone 
 }
 
 fn is_of(known: &Sight, (_, survey): &Answer) -> bool {
-    survey.lineage.era().pool == known.lineage.era().pool
+    survey.cluster_history.era().pool == known.cluster_history.era().pool
 }
 
 fn best_of(answers: &[Answer]) -> Result<&Answer> {
@@ -95,7 +95,9 @@ fn survey_everyone(mut everyone: Contact) -> Result<(Sight, Vec<Answer>)> {
         let answers = everyone.survey_all_from(known.pool.view).filter_map(|(address, it)| Some((address, it.ok()?)));
         let (ours, strangers): (Vec<_>, Vec<_>) = answers.partition(|answer| is_of(&known, answer));
         let (address, best) = best_of(&ours)?;
-        if (best.lineage.era().number, best.lineage.length()) <= (known.lineage.era().number, known.pool.view) {
+        if (best.cluster_history.era().number, best.cluster_history.length())
+            <= (known.cluster_history.era().number, known.pool.view)
+        {
             return Ok((known, ours.into_iter().chain(strangers).collect()));
         }
         known = everyone.sight(address.clone(), survey(address, &everyone.secret, 0, TIMEOUT)?);
@@ -136,7 +138,7 @@ fn begin_era(present: &Contact, members: &Members) -> Result<()> {
     let mut answers = survey_again(present)?;
     // Another rebuilding would not miss a founder that has never joined.
     let is_member = |(_, it): &Answer| members.live.values().any(|member| member.spec.disk == it.respondent.disk);
-    let knowledge = |(_, it): &Answer| (it.in_touch, it.lineage.era().number, it.lineage.length());
+    let knowledge = |(_, it): &Answer| (it.in_touch, it.cluster_history.era().number, it.cluster_history.length());
     let of_members = answers.iter().filter(|it| is_member(it)).map(knowledge).max();
     answers.retain(|it| is_member(it) || Some(knowledge(it)) > of_members);
     let (founder, _) = best_of(&answers)?;
@@ -146,7 +148,7 @@ fn begin_era(present: &Contact, members: &Members) -> Result<()> {
     let mut sight = present.sight(founder.clone(), survey(founder, &present.secret, 0, TIMEOUT)?);
     let seated = sight.wait(REBUILDING_TIME, is_seated)?;
     ensure!(seated, "not all new coordinators have started; look at the log of the agent at {founder}");
-    let (number, seats) = (sight.lineage.era().number, count(sight.pool.members.seats.len(), "coordinator"));
+    let (number, seats) = (sight.cluster_history.era().number, count(sight.pool.members.seats.len(), "coordinator"));
     say(format!("the pool is in era {number}, with {seats}"));
     Ok(())
 }

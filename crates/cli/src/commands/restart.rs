@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
 use holdfast_files::{COMMANDS_FOLDER, end_recorded_commands};
 use holdfast_launcher::{Legacy, Task, UndoFolder, records};
-use holdfast_protocol::pool::JobSpec;
+use holdfast_protocol::cluster::JobSpec;
 use holdfast_protocol::{Lane, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::{CheckOrder, Object, Place, Program, Request, request};
@@ -158,7 +158,7 @@ impl Restart {
             (records.policy(&grants, &self.token)?, Output::spooled(records, true)?)
         };
         let task = Task::Restart(spec, legacy);
-        Ok((local, Launch { contact, annals: sight.annals(), task, policy, output, progress }))
+        Ok((local, Launch { contact, log_snapshot: sight.log_snapshot(), task, policy, output, progress }))
     }
 
     fn check_rollback(&self, folder: &UndoFolder, set: u64, legacy: &Legacy, policy: &Policy) -> Result<()> {

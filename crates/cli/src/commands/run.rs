@@ -6,7 +6,7 @@ use anyhow::Result;
 use holdfast_launcher::Task;
 use holdfast_platform::Processor;
 use holdfast_protocol::MachineId;
-use holdfast_protocol::pool::Pool;
+use holdfast_protocol::cluster::Pool;
 
 use crate::archiving::ArchiveOptions;
 use crate::auto_restart::AutoRestart;
@@ -125,7 +125,8 @@ impl Run {
         let folder = JobFolder::create(&spec, &grants, self.sync_files)?;
         let policy = folder.policy(&grants, &self.token)?;
         let output = Output::spooled(folder, !self.detach)?;
-        let launch = Launch { contact, annals: sight.annals(), task: Task::Submit(spec), policy, output, progress };
+        let launch =
+            Launch { contact, log_snapshot: sight.log_snapshot(), task: Task::Submit(spec), policy, output, progress };
         auto_restart.follow(launch.run()?).map(exit_code)
     }
 

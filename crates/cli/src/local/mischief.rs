@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use holdfast_launcher::event::{Event, Record};
-use holdfast_protocol::pool::{Job, Members};
+use holdfast_protocol::cluster::{Job, Members};
 
 use super::pool::{Disk, LocalPool};
 use super::wiring::Damage;

@@ -11,9 +11,9 @@ use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use holdfast_coordinators::{Backend, EmbeddedStore, Event, Ledger, Seat};
-use holdfast_protocol::Annals;
-use holdfast_protocol::pool::{Decree, Job, Members, Pool, SEATS};
+use holdfast_coordinators::{Backend, ClusterLog, EmbeddedStore, Event, Seat};
+use holdfast_protocol::LogSnapshot;
+use holdfast_protocol::cluster::{Job, LogEntry, Members, Pool, SEATS};
 use holdfast_shm::tree;
 use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
@@ -60,11 +60,11 @@ pub struct LocalPool {
     /// Each leads a process group, out of the reach of Ctrl-C.
     agents: BTreeMap<String, (Child, Shape)>,
     /// Deletes the folder once this process and all agents have closed `lifeline`, which even SIGKILL does.
-    janitor: Child,
+    cleanup: Child,
     lifeline: Option<PipeWriter>,
     store: Option<EmbeddedStore>,
     /// The store's log as far as [`LocalPool::may_have_job`] has read it.
-    followed: Option<((Ledger, Receiver<Decree>), Annals)>,
+    followed: Option<((ClusterLog, Receiver<LogEntry>), LogSnapshot)>,
     /// A pool that has this runs etcd in place of the store, which no cut would reach.
     pub wiring: Option<Wiring>,
     started: usize,
@@ -97,17 +97,17 @@ impl LocalPool {
         let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
         let inherited = groups_with_own_children();
         let (end_of_life, lifeline) = pipe()?;
-        let mut janitor = holdfast_sandbox::without_loader_settings(Command::new("/bin/sh"));
-        janitor.args(["-c", r#"read -r _; rm -rf -- "$0""#]).arg(folder.path()).env("PATH", "/usr/bin:/bin");
-        let janitor =
-            janitor.stdin(end_of_life).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0).spawn()?;
+        let mut cleanup = holdfast_sandbox::without_loader_settings(Command::new("/bin/sh"));
+        cleanup.args(["-c", r#"read -r _; rm -rf -- "$0""#]).arg(folder.path()).env("PATH", "/usr/bin:/bin");
+        let cleanup =
+            cleanup.stdin(end_of_life).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0).spawn()?;
         let mut random = [0; 16];
         rustix::rand::getrandom(&mut random, rustix::rand::GetRandomFlags::empty())?;
         let mut pool = LocalPool {
             folder: folder.keep(),
             secret: format!("{:032x}", u128::from_le_bytes(random)).into(),
             agents: BTreeMap::new(),
-            janitor,
+            cleanup,
             lifeline: Some(lifeline),
             store: None,
             followed: None,
@@ -278,25 +278,25 @@ impl LocalPool {
         self.power_off(name).inspect(|_| _ = fs::remove_dir_all(self.folder.join(name)))
     }
 
-    /// Waits until every machine has joined. Returns how to reach them, and the ledger so far.
-    pub fn assemble(&mut self) -> Result<(Contact, Annals)> {
+    /// Waits until every machine has joined. Returns how to reach them, and the cluster log so far.
+    pub fn assemble(&mut self) -> Result<(Contact, LogSnapshot)> {
         if self.wiring.is_some() {
             return self.found();
         }
-        let (_ledger, decrees) = self.follow_ledger();
-        let (mut annals, deadline) = (Annals::default(), Instant::now() + STARTING_TIME);
+        let (_cluster_log, log_entries) = self.follow_cluster_log();
+        let (mut log_snapshot, deadline) = (LogSnapshot::default(), Instant::now() + STARTING_TIME);
         let is_whole = |Pool { members, .. }: &Pool, machines| {
             members.live.len() >= machines && members.live.values().any(|member| member.seated)
         };
-        while !is_whole(&annals.pool, self.agents.len()) {
-            if let Ok(decree) = decrees.recv_timeout(Duration::from_millis(50)) {
-                annals.push(decree);
+        while !is_whole(&log_snapshot.pool, self.agents.len()) {
+            if let Ok(log_entry) = log_entries.recv_timeout(Duration::from_millis(50)) {
+                log_snapshot.push(log_entry);
                 continue;
             }
             self.check_start(deadline)?;
         }
-        let addresses = annals.pool.members.live.values().map(|member| member.spec.address.clone()).collect();
-        Ok((Contact { addresses, secret: self.secret.clone() }, annals))
+        let addresses = log_snapshot.pool.members.live.values().map(|member| member.spec.address.clone()).collect();
+        Ok((Contact { addresses, secret: self.secret.clone() }, log_snapshot))
     }
 
     fn check_start(&mut self, deadline: Instant) -> Result<()> {
@@ -316,7 +316,7 @@ impl LocalPool {
         Some(Contact { addresses, secret: self.secret.clone() })
     }
 
-    fn found(&mut self) -> Result<(Contact, Annals)> {
+    fn found(&mut self) -> Result<(Contact, LogSnapshot)> {
         let (contact, deadline) = (self.wired_contact().expect("it has wiring"), Instant::now() + STARTING_TIME);
         let mut founded = false;
         while !(founded && self.is_whole()) {
@@ -324,7 +324,7 @@ impl LocalPool {
             self.check_start(deadline)?;
             std::thread::sleep(Duration::from_millis(50));
         }
-        Ok((contact.clone(), contact.look()?.annals()))
+        Ok((contact.clone(), contact.look()?.log_snapshot()))
     }
 
     /// The machines that hold a seat in etcd, once all machines are in the pool and all seats are taken.
@@ -346,23 +346,23 @@ impl LocalPool {
         if let Some(contact) = self.wired_contact() {
             return contact.look().map_or(true, |sight| holds(&sight.pool));
         }
-        let followed = self.followed.take().unwrap_or_else(|| (self.follow_ledger(), Annals::default()));
-        let ((_, decrees), annals) = self.followed.insert(followed);
-        decrees.try_iter().for_each(|decree| annals.push(decree));
-        holds(&annals.pool)
+        let followed = self.followed.take().unwrap_or_else(|| (self.follow_cluster_log(), LogSnapshot::default()));
+        let ((_, log_entries), log_snapshot) = self.followed.insert(followed);
+        log_entries.try_iter().for_each(|log_entry| log_snapshot.push(log_entry));
+        holds(&log_snapshot.pool)
     }
 
-    /// The agents choose their own ports, and only the ledger says which.
-    fn follow_ledger(&self) -> (Ledger, Receiver<Decree>) {
-        let (sender, decrees) = channel();
+    /// The agents choose their own ports, and only the cluster log says which.
+    fn follow_cluster_log(&self) -> (ClusterLog, Receiver<LogEntry>) {
+        let (sender, log_entries) = channel();
         let on_event = move |event| {
             if let Event::Entry { bytes, .. } = event {
                 sender.send(holdfast_format::from_stored(&bytes).expect("our own agents wrote it")).ok();
             }
         };
-        let ledger = Ledger::start(Backend::Embedded { socket: self.socket() }, Box::new(on_event));
-        ledger.set_roster(0, vec![Seat { id: 0, host: String::new(), port: 0 }]);
-        (ledger, decrees)
+        let cluster_log = ClusterLog::start(Backend::Embedded { socket: self.socket() }, Box::new(on_event));
+        cluster_log.set_roster(0, vec![Seat { id: 0, host: String::new(), port: 0 }]);
+        (cluster_log, log_entries)
     }
 }
 
@@ -392,10 +392,10 @@ impl Drop for LocalPool {
     fn drop(&mut self) {
         end_groups(&self.agents.values().map(|(agent, _)| Pid::from_child(agent)).collect::<Vec<_>>());
         let mut ranks = groups_of_children(process::getpid());
-        ranks.retain(|group| *group != Pid::from_child(&self.janitor) && !self.spared.contains(group));
+        ranks.retain(|group| *group != Pid::from_child(&self.cleanup) && !self.spared.contains(group));
         ranks.retain(|group| !self.inherited.contains(group));
         end_groups(&ranks);
         (self.followed, self.store, self.lifeline) = (None, None, None);
-        self.janitor.wait().ok();
+        self.cleanup.wait().ok();
     }
 }

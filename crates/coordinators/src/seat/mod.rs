@@ -10,7 +10,7 @@ mod log_lines;
 mod mending;
 mod plan;
 mod process;
-mod steward;
+mod reconciler;
 mod tempo;
 mod wal;
 
@@ -31,7 +31,7 @@ use credentials::Credentials;
 use mending::{Mending, has_room, is_full};
 use process::{Boot, Etcd, Exit};
 pub(crate) use process::{Settings, has_data, wipe};
-use steward::Steward;
+use reconciler::Reconciler;
 use tempo::Tempo;
 pub use wal::Wal;
 
@@ -226,7 +226,7 @@ impl Keeper<'_> {
     async fn tend(&self) -> Infallible {
         let local = Address::local(self.settings.listen);
         let mut orders = self.worker.orders.clone();
-        let mut steward = Steward::new();
+        let mut reconciler = Reconciler::new();
         let mut began = Instant::now();
         loop {
             let Orders { me, roster, .. } = orders.borrow().clone();
@@ -238,7 +238,7 @@ impl Keeper<'_> {
                     if self.note(&survey) {
                         began = Instant::now();
                     }
-                    let outcome = steward.tend(&self.cluster, &survey, me, roster).await;
+                    let outcome = reconciler.tend(&self.cluster, &survey, me, roster).await;
                     outcome.inspect_err(|failure| tracing::debug!(%failure, "the seats did not change")).unwrap_or(true)
                 }
                 None => true,

@@ -7,7 +7,7 @@ use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_protocol::resumption::LogEnd;
+use holdfast_protocol::membership::resumption::LogEnd;
 use prost::Message;
 
 pub(super) const FOLDER: &str = "data/member/wal";

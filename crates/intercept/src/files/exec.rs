@@ -25,7 +25,7 @@ type Kept = (Vec<u8>, c_int, u64, Vec<c_int>);
 
 /// What goes on of [`Files`].
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Luggage {
+pub(crate) struct CallerState {
     /// That with which the rank first joined.
     pub(super) environment: Option<BTreeMap<Vec<u8>, Vec<u8>>>,
     pub(super) masks: Option<(u32, u32)>,
@@ -41,8 +41,8 @@ pub(crate) struct Luggage {
 }
 
 /// None unless an earlier process of the rank has left its place to this one.
-pub(crate) fn luggage() -> Option<Luggage> {
-    script::receive(holdfast_rank::luggage()?.strip_prefix(TAG)?).ok()
+pub(crate) fn caller_state() -> Option<CallerState> {
+    script::receive(holdfast_rank::caller_state()?.strip_prefix(TAG)?).ok()
 }
 
 /// Whether the kernel would execute it. A search of `PATH` tries names in vain, and libc gives a file of no format to the shell.
@@ -56,8 +56,8 @@ fn is_executable(path: &CStr) -> bool {
 }
 
 impl Entered {
-    /// Closes all files, leaves the job, and gives the bequest.
-    pub(super) fn resign(&mut self, luggage: &Luggage) -> Vec<u8> {
+    /// Closes all files, leaves the job, and gives the exec state.
+    pub(super) fn resign(&mut self, caller_state: &CallerState) -> Vec<u8> {
         self.forget(0..=u32::MAX);
         self.release_all_closed();
         self.stop_following();
@@ -67,17 +67,17 @@ impl Entered {
         // The threads that wait for the files must find none.
         std::mem::forget(self.files.take());
         self.turn = None;
-        holdfast_rank::resign(Kind::Exec as u8, [TAG, &frame(luggage)].concat())
+        holdfast_rank::resign(Kind::Exec as u8, [TAG, &frame(caller_state)].concat())
     }
 }
 
 impl Files {
-    pub(super) fn pack(&self, kept: Vec<Kept>) -> Luggage {
+    pub(super) fn pack(&self, kept: Vec<Kept>) -> CallerState {
         let ahead = |it: &Rc<RefCell<Description>>| match &it.borrow().backing {
             Backing::Input(ahead) => Some(ahead.iter().copied().collect()),
             _ => None,
         };
-        Luggage {
+        CallerState {
             environment: Some(self.environment.0.clone()),
             masks: self.masks,
             folder: rustix::process::getcwd([]).ok().map(|here| (here.into_bytes(), self.folder.clone())),
@@ -173,8 +173,8 @@ pub(crate) unsafe fn again(mut arguments: Arguments) {
         Err(obstacle) => format!("it has {obstacle}. Have a shell script prepare what the program needs"),
         Ok(kept) => {
             arguments[0] = program.as_ptr() as usize;
-            let luggage = files.pack(kept);
-            holdfast_rank::leave_bequest(&files.resign(&luggage));
+            let caller_state = files.pack(kept);
+            holdfast_rank::leave_exec_state(&files.resign(&caller_state));
             holdfast_rank::keep_descriptors_on_exec();
             // SAFETY: the caller says so.
             unsafe { kernel::call(libc::SYS_execve, arguments) }.expect_err("it has returned").to_string()

@@ -18,14 +18,14 @@ impl Session {
             (self.tapes.published(stream), if lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr });
         printer.printed(rank, bytes.len(), Instant::now());
         self.publish(stream, bytes.len() as u64);
-        if let Some(archivist) = self.archivist.as_mut().filter(|_| lane == Lane::Stdout) {
-            archivist.echoes.printed(rank, start, bytes);
+        if let Some(archive_publisher) = self.archive_publisher.as_mut().filter(|_| lane == Lane::Stdout) {
+            archive_publisher.echoes.printed(rank, start, bytes);
         }
     }
 
     fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>, now: Instant) {
-        let sifted = match &mut self.archivist {
-            Some(archivist) => archivist.sift(stream, bytes),
+        let sifted = match &mut self.archive_publisher {
+            Some(archive_publisher) => archive_publisher.sift(stream, bytes),
             None => Ok((0, bytes)),
         };
         let (repeated, new) = match sifted {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::pool::Ending;
+use holdfast_protocol::cluster::Ending;
 use holdfast_protocol::{Lane, Stream};
 
 use super::Session;
@@ -18,7 +18,10 @@ impl Session {
         let published = |from, lane| self.tapes.published(Stream::to_launcher(from, lane));
         for (&rank, exit) in &self.exits.unpublished {
             let printed = exit.ends.iter().find(|(lane, _)| *lane == Lane::Stdout).map_or(0, |(_, end)| *end);
-            let rest = self.archivist.as_mut().and_then(|archivist| archivist.echoes.finish(rank.0, printed));
+            let rest = self
+                .archive_publisher
+                .as_mut()
+                .and_then(|archive_publisher| archive_publisher.echoes.finish(rank.0, printed));
             rest.into_iter().for_each(|rest| self.stdout.lines.push(rank.0, &rest));
             for &(lane, end) in &exit.ends {
                 let lines = match lane {

@@ -12,14 +12,14 @@ use std::time::{Duration, Instant};
 
 use holdfast_files::{FileService, Policy};
 use holdfast_net::Links;
-use holdfast_protocol::frame::Packet;
-use holdfast_protocol::host::Network;
-use holdfast_protocol::pool::{Decree, Ending, JobSpec};
-use holdfast_protocol::{Annals, JobId, Kinship, Lane, Launcher, MachineId, Millis, Offset, Rank, Stream};
+use holdfast_protocol::cluster::{Ending, JobSpec, LogEntry};
+use holdfast_protocol::io::frame::Packet;
+use holdfast_protocol::io::host::Network;
+use holdfast_protocol::{HistoryRelation, JobId, Lane, Launcher, LogSnapshot, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport};
 use mio::{Events, Poll, Token, Waker};
 
-use crate::archivist::Archivist;
+use crate::archive_publisher::ArchivePublisher;
 use crate::chronicle::Chronicle;
 use crate::diary::{Diary, DiaryPlace};
 use crate::event::{Event, Record};
@@ -65,8 +65,8 @@ pub struct Settings {
     pub addresses: Vec<String>,
     /// The pool's secret.
     pub secret: Vec<u8>,
-    /// The ledger, as one of the agents knew it.
-    pub annals: Annals,
+    /// The cluster log, as one of the agents knew it.
+    pub log_snapshot: LogSnapshot,
     /// The job.
     pub task: Task,
     /// What it may read and write here.
@@ -102,7 +102,7 @@ pub enum Parting {
     Failed(Option<JobId>, String),
     /// Another launcher has taken the job over.
     Superseded(JobId),
-    /// The coordinators have gone on without the last decrees that it knew, or nobody remembers those that it has missed.
+    /// The coordinators have gone on without the last log entries that it knew, or nobody remembers those that it has missed.
     Outdated,
     /// The output so far comes from another history of the job than the one that the pool has gone on from.
     Forked(JobId),
@@ -123,7 +123,7 @@ impl Network for Uplink {
         self.0.links.is_deaf(node.0)
     }
 
-    fn append(&mut self, _: Decree) {
+    fn append(&mut self, _: LogEntry) {
         unreachable!("a launcher holds no seat");
     }
 }
@@ -150,7 +150,7 @@ pub struct Session {
     /// Without it, no file request is carried out.
     writing: Option<Writing>,
     replies: ReplyQueue,
-    archivist: Option<Archivist>,
+    archive_publisher: Option<ArchivePublisher>,
     exits: Exits,
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
@@ -190,11 +190,11 @@ impl Session {
             Task::Restart(spec, legacy) => (Some(spec), None, legacy),
             Task::Attach { job, legacy, .. } => (None, Some(job), legacy),
         };
-        let known = spec.as_ref().or_else(|| Some(&*settings.annals.pool.jobs.get(&wanted?)?.spec));
+        let known = spec.as_ref().or_else(|| Some(&*settings.log_snapshot.pool.jobs.get(&wanted?)?.spec));
         let program = known.and_then(|spec| holdfast_wire::decode::<holdfast_wire::Program>(&spec.program));
         program.into_iter().try_for_each(|program| files.set_temporary_folders(program.temporary))?;
-        let start = |spec| Archivist::start(spec, (&mut files, &mut legacy), &settings.secret, remote.clone());
-        let archivist = known.map(start).transpose()?.flatten();
+        let start = |spec| ArchivePublisher::start(spec, (&mut files, &mut legacy), &settings.secret, remote.clone());
+        let archive_publisher = known.map(start).transpose()?.flatten();
         let (me, errand) = legacy.errand(spec, wanted);
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
         let open = |place| legacy.open_diary(place, &mut files);
@@ -203,10 +203,10 @@ impl Session {
             legacy.tapes.store.file = tempfile::tempfile().ok();
         }
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
-        let lineage = settings.annals.lineage.clone();
-        let lease = || Lease::start(me, settings.addresses, settings.secret, lineage, remote.clone());
+        let cluster_history = settings.log_snapshot.cluster_history.clone();
+        let lease = || Lease::start(me, settings.addresses, settings.secret, cluster_history, remote.clone());
         let lease = (!settings.owns_pool).then(lease);
-        let mut launcher = Launcher::new(me, errand, settings.annals, 0).with_checksums(legacy.checksums);
+        let mut launcher = Launcher::new(me, errand, settings.log_snapshot, 0).with_checksums(legacy.checksums);
         if consents {
             launcher.consent_to_go_back();
         }
@@ -229,7 +229,7 @@ impl Session {
             lease,
             writing: None,
             replies: ReplyQueue::default(),
-            archivist,
+            archive_publisher,
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
@@ -290,7 +290,7 @@ impl Session {
         }
         if let Parting::Ended(Ending { code, reason }) = &parting {
             let _guard = Guard::enter();
-            self.archivist.take().into_iter().for_each(|archivist| archivist.finish(*code));
+            self.archive_publisher.take().into_iter().for_each(|archive_publisher| archive_publisher.finish(*code));
             self.chronicle.note_time_spent();
             self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
         }
@@ -419,12 +419,15 @@ impl Session {
                 Mail::Survey(survey) => {
                     self.chronicle.handle_survey(&survey);
                     let is_too_far_behind = survey.from > self.launcher.pool().view && survey.pool.is_some();
-                    let kinship = self.launcher.handle_survey(&survey.lineage, survey.from, survey.decrees);
-                    self.outdated |= is_too_far_behind && kinship == Kinship::Agrees;
-                    self.outdated |=
-                        kinship == Kinship::Supersedes || kinship == Kinship::Contradicts && survey.serving;
+                    let history_relation =
+                        self.launcher.handle_survey(&survey.cluster_history, survey.from, survey.log_entries);
+                    self.outdated |= is_too_far_behind && history_relation == HistoryRelation::Agrees;
+                    self.outdated |= history_relation == HistoryRelation::Supersedes
+                        || history_relation == HistoryRelation::Contradicts && survey.serving;
                 }
-                Mail::ArchiveDue => self.archivist.iter_mut().for_each(|archivist| archivist.is_due = true),
+                Mail::ArchiveDue => {
+                    self.archive_publisher.iter_mut().for_each(|archive_publisher| archive_publisher.is_due = true)
+                }
                 Mail::Archived(generation) => self.chronicle.note(Event::Archived { generation }),
                 Mail::Warning(text) => self.chronicle.warn(text),
                 Mail::End(ending) => self.end(ending),
@@ -443,14 +446,14 @@ impl Session {
 
     fn follow_archive(&mut self) {
         let now = self.millis();
-        let Some(archivist) = &mut self.archivist else {
+        let Some(archive_publisher) = &mut self.archive_publisher else {
             let starts = crate::child_starts::hear_children(&mut self.launcher, &mut self.files, now);
             return starts.iter().for_each(|start| self.launcher.answer_child(start, now));
         };
-        let warnings = archivist.echoes.warnings.drain(..).chain(archivist.warnings.drain(..));
+        let warnings = archive_publisher.echoes.warnings.drain(..).chain(archive_publisher.warnings.drain(..));
         warnings.for_each(|text| self.chronicle.warn(text));
         if self.ending.is_none()
-            && let Err(error) = archivist.follow(&mut self.launcher, &mut self.files, &self.tapes, now)
+            && let Err(error) = archive_publisher.follow(&mut self.launcher, &mut self.files, &self.tapes, now)
         {
             self.chronicle.warn(format!("a generation was not archived: {error}"));
         }

@@ -1,7 +1,7 @@
 //! Serves the ranks' file requests, and lets no rank hear of one before the diary has it.
 
 use holdfast_files::Action;
-use holdfast_protocol::pool::Ending;
+use holdfast_protocol::cluster::Ending;
 use holdfast_protocol::{Lane, Rank, Stream};
 
 use super::Session;

@@ -57,7 +57,7 @@ pub enum LinkEvent {
     Relayed(u64),
     /// A connection for two ranks, from [`dial_direct`](crate::dial_direct) with this id.
     Direct(u64, std::net::TcpStream),
-    /// A connection that wants a parcel. Pass it to [`Depot::serve`](crate::Depot::serve).
+    /// A connection that wants a parcel. Pass it to [`BlobStore::serve`](crate::Blob store::serve).
     Bulk(BulkStream),
     /// What a client sent with [`ask`](crate::ask).
     Request(RequestId, Bytes),

@@ -1,6 +1,6 @@
 //! The crate through its public interface, over real sockets on loopback and real files.
 
-mod depot;
+mod blob_store;
 mod links;
 mod node;
 mod port;

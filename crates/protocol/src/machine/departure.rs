@@ -1,9 +1,9 @@
 //! What a machine does when it learns that it has left the pool, or been given up.
 
 use super::{Machine, Standing};
-use crate::event::{Event, RankEvent};
-use crate::host::Host;
-use crate::ids::*;
+use crate::io::event::{Event, RankEvent};
+use crate::io::host::Host;
+use crate::types::ids::*;
 
 impl Machine {
     pub(super) fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {

@@ -1,19 +1,19 @@
-//! What a machine does for its pool's jobs while it has no news of a majority (`keep/hints.rs`).
+//! What a machine does for its pool's jobs while it has no news of a majority (`replica/hints.rs`).
 
 use std::sync::Arc;
 
 use super::{Machine, Standing};
-use crate::frame::JobFrame;
-use crate::host::Host;
-use crate::ids::{JobId, Millis};
-use crate::keep::SILENCE;
-use crate::pool::MachineSpec;
+use crate::cluster::MachineSpec;
+use crate::io::frame::JobFrame;
+use crate::io::host::Host;
+use crate::replica::SILENCE;
+use crate::types::ids::{JobId, Millis};
 
 /// A machine that has only stood still gets its news within this time. A longer gap between ticks shows that it has.
 const WAKING: Millis = 1_000;
 
 impl Machine {
-    /// Takes note of a machine of this pool, if the ledger does not have it.
+    /// Takes note of a machine of this pool, if the cluster log does not have it.
     pub(crate) fn hear_of(&mut self, spec: Arc<MachineSpec>, now: Millis) {
         if self.node.pool.members.spec(spec.id).is_none() {
             self.node.outbox.unjoined.hear_of(spec, now);

@@ -4,21 +4,21 @@
 use std::collections::BTreeSet;
 
 use super::{Machine, Standing};
-use crate::context::Context;
-use crate::detector::overlay;
-use crate::frame::{Frame, JobFrame};
-use crate::host::Network;
-use crate::ids::*;
+use crate::cluster::{JobLogEntry, LogEntry, Member};
+use crate::io::frame::{Frame, JobFrame};
+use crate::io::host::Network;
 use crate::marks::mark;
-use crate::node::{Node, RECOUNT};
-use crate::pool::{Decree, JobDecree, Member};
+use crate::membership::context::Context;
+use crate::membership::detector::overlay;
+use crate::membership::node::{Node, RECOUNT};
+use crate::types::ids::*;
 
 /// A job is revived only when no machine has come or gone for this long, so that the best copies are there to choose.
 const REVIVE_AFTER: Millis = 3_000;
 /// In a job that waits for copies without limit, those that may not be enough get this long for better ones to return.
 const BETTER_COPIES_WITHIN: Millis = 45_000;
-/// A rescue that has neither succeeded nor failed this long after the wait for copies is given up.
-const RESCUE_WITHIN: Millis = 10_000;
+/// A disk recovery that has neither succeeded nor failed this long after the wait for copies is given up.
+const DISK_RECOVERY_WITHIN: Millis = 10_000;
 /// Most ranks run again sooner than this, also after a power cut, and their machines then see to their copies.
 const REPAIR_AFTER: Millis = 5_000;
 /// A disk that was full is tried again after the first of these, and twice as late each time that it is soon full again.
@@ -32,11 +32,11 @@ impl Machine {
         let shaken = std::mem::take(&mut self.shaken);
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
             if self.standing == Standing::Joining {
-                // A founder's seat serves before it has read the decree that makes it a member.
+                // A founder's seat serves before it has read the log entry that makes it a member.
                 let has_yet_to_read = self.node.serving && self.node.pool.view == 0 && !self.needs_no_founder;
-                let join = (!self.has_twin() && !has_yet_to_read).then(|| Decree::Join(self.spec.clone()));
+                let join = (!self.has_twin() && !has_yet_to_read).then(|| LogEntry::Join(self.spec.clone()));
                 self.node.outbox.proposals.extend(join);
-                // It has resumed the ledger, and vouches for nothing until the members that it will watch have answered.
+                // It has resumed the cluster log, and vouches for nothing until the members that it will watch have answered.
                 self.node.undecided_since = self.node.serving.then_some(0);
                 self.seat_was_sound_at = now;
             }
@@ -44,7 +44,7 @@ impl Machine {
         };
         if shaken {
             self.overlay = overlay(me, &self.node.pool.members);
-            self.herald.follow_members(&self.node);
+            self.broadcast_tree.follow_members(&self.node);
         }
         let mut needed = BTreeSet::new();
         for (id, share) in &self.shares {
@@ -71,14 +71,14 @@ impl Machine {
         let has_room = self.disk_full_since.zip(self.disk_retry).is_some_and(|(since, (_, wait))| now >= since + wait)
             && self.shares.values().all(|share| share.keep.can_write() && share.quota.has_room(now));
         let wishes = [
-            (*serving && has_seat && !member.seated, Decree::Seated(me)),
-            (self.draining && !member.draining, Decree::Drain(me)),
-            (member.draining && !self.voting && pool.is_idle(me), Decree::Left(me)),
-            (has_room, Decree::DiskFull(me, false)),
+            (*serving && has_seat && !member.seated, LogEntry::Seated(me)),
+            (self.draining && !member.draining, LogEntry::Drain(me)),
+            (member.draining && !self.voting && pool.is_idle(me), LogEntry::Left(me)),
+            (has_room, LogEntry::DiskFull(me, false)),
         ];
-        outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, decree)| decree));
+        outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, log_entry)| log_entry));
         self.review_seat(&member, now);
-        self.tend_stranded_jobs(now);
+        self.tend_unavailable_jobs(now);
         self.count_machines(now);
         self.order_repairs(now);
         self.report_stalls(now);
@@ -93,7 +93,7 @@ impl Machine {
             let since = before.get(&(id, rank)).copied().unwrap_or(now);
             self.unrepaired_since.insert((id, rank), since);
             if now >= since + REPAIR_AFTER {
-                outbox.proposals.push(Decree::Job(id, JobDecree::Repair));
+                outbox.proposals.push(LogEntry::Job(id, JobLogEntry::Repair));
             }
         }
     }
@@ -107,7 +107,7 @@ impl Machine {
         }
         let has_failed = now > self.seat_was_sound_at + if member.seated { RESIGN_AFTER.0 } else { RESIGN_AFTER.1 };
         if has_seat && (has_failed || member.disk_full) && members.successor().is_some() {
-            self.node.outbox.proposals.push(Decree::Resign(me));
+            self.node.outbox.proposals.push(LogEntry::Resign(me));
         }
     }
 
@@ -120,13 +120,13 @@ impl Machine {
             let since = before.get(&(id, short_in)).copied().unwrap_or(now);
             self.counting_since.insert((id, short_in), since);
             if now >= since + RECOUNT && undecided_since.is_none() {
-                outbox.proposals.push(Decree::Job(id, JobDecree::Counted { short_in }));
+                outbox.proposals.push(LogEntry::Job(id, JobLogEntry::Counted { short_in }));
             }
         }
     }
 
     /// Seats keep the time for jobs that wait for copies, since such a job may have no machine of its own left.
-    fn tend_stranded_jobs(&mut self, now: Millis) {
+    fn tend_unavailable_jobs(&mut self, now: Millis) {
         // A seat that has stood still, or whose clock has jumped, begins its wait again.
         let watching = self.node.trusts_seat(now);
         let Node { pool, outbox, .. } = &mut self.node;
@@ -134,11 +134,11 @@ impl Machine {
             self.membership_changed = (now, pool.members.live.len());
         }
         for (id, job) in pool.running() {
-            if !watching || job.stranded.is_empty() || pool.members.live.len() < job.spec.min_machines as usize {
-                self.stranded_since.remove(&id);
+            if !watching || job.unavailable.is_empty() || pool.members.live.len() < job.spec.min_machines as usize {
+                self.unavailable_since.remove(&id);
                 continue;
             }
-            let since = self.stranded_since.entry(id).or_insert(now);
+            let since = self.unavailable_since.entry(id).or_insert(now);
             // A halted job is never overdue, whichever machines come and go. Its wait begins again with the user's word.
             // Nor is one that has no limit, until every rank has a copy again.
             let limit = job.spec.wait_for_copies;
@@ -150,16 +150,16 @@ impl Machine {
             if is_open_ended {
                 *since = now.saturating_sub(REVIVE_AFTER).max(*since);
             }
-            // A rescue that waits for a disk may be overdue, but never stuck.
+            // A disk recovery that waits for a disk may be overdue, but never stuck.
             let wait = limit.unwrap_or(BETTER_COPIES_WITHIN);
-            if job.rescue_waits_for_disk() {
+            if job.disk_recovery_waits_for_disk() {
                 *since = now.saturating_sub(wait).max(*since);
             }
             let calm = now >= self.membership_changed.0.max(*since) + REVIVE_AFTER;
             let deadline = if is_open_ended { now + 1 } else { *since + wait };
             if calm || now >= deadline {
-                let remedy = job.remedy(&pool.members, now >= deadline, now >= deadline + RESCUE_WITHIN);
-                outbox.proposals.extend(remedy.map(|decree| Decree::Job(id, decree)));
+                let remedy = job.remedy(&pool.members, now >= deadline, now >= deadline + DISK_RECOVERY_WITHIN);
+                outbox.proposals.extend(remedy.map(|log_entry| LogEntry::Job(id, log_entry)));
             }
         }
     }

@@ -1,30 +1,31 @@
 //! The protocol of one agent.
 
-mod corruption;
-mod departure;
-mod handoff;
-mod membership;
-mod retention;
-mod stalls;
+pub mod coordinator_lifecycle;
+pub(crate) mod corruption;
+pub(crate) mod departure;
+pub(crate) mod handoff;
+pub(crate) mod membership;
+pub(crate) mod retention;
+pub(crate) mod stalls;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::annals::Annals;
-use crate::context::Context;
-use crate::detector::Detector;
-use crate::event::Event;
-use crate::frame::{Frame, JobFrame, Packet};
-use crate::herald::Herald;
-use crate::host::{Host, JobHost, Record, Report};
-use crate::ids::*;
-use crate::keep::Keep;
-use crate::lineage::{Kinship, Lineage};
-use crate::manifest::{Holding, Parcel};
+use crate::cluster::history::{ClusterHistory, HistoryRelation};
+use crate::cluster::log_snapshot::LogSnapshot;
+use crate::cluster::{Change, LogEntry, MachineSpec, Pool};
+use crate::io::event::Event;
+use crate::io::frame::{Frame, JobFrame, Packet};
+use crate::io::host::{Host, JobHost, Record, Report};
 use crate::marks::mark;
-use crate::node::Node;
-use crate::pool::{Change, Decree, MachineSpec, Pool};
-use crate::share::Share;
+use crate::membership::broadcast_tree::BroadcastTree;
+use crate::membership::context::Context;
+use crate::membership::detector::Detector;
+use crate::membership::node::Node;
+use crate::replica::ReplicaStore;
+use crate::shard::JobShard;
+use crate::types::ids::*;
+use crate::types::manifest::{Holding, Parcel};
 use stalls::Stalls;
 
 /// Where a machine stands with its pool.
@@ -47,24 +48,24 @@ pub struct Machine {
     node: Node,
     detector: Detector,
     stalls: Stalls,
-    shares: BTreeMap<JobId, Share>,
+    shares: BTreeMap<JobId, JobShard>,
     draining: bool,
     voting: bool,
-    /// Its ledger is embedded, and begins with whoever joins first.
+    /// Its cluster log is embedded, and begins with whoever joins first.
     needs_no_founder: bool,
     /// Processes that were ended when this machine learnt that it had been given up.
     fenced: Vec<(JobId, Event)>,
-    herald: Herald,
+    broadcast_tree: BroadcastTree,
     overlay: Vec<MachineId>,
-    /// A decree that was not minor has come since the membership was tended.
+    /// A log entry that was not minor has come since the membership was tended.
     shaken: bool,
     /// Annals have been taken, and not acted on.
     adopted: bool,
     next_tick: Millis,
     /// When the number of live machines last changed, and to what.
     membership_changed: (Millis, usize),
-    /// Since when each job has had stranded ranks.
-    stranded_since: BTreeMap<JobId, Millis>,
+    /// Since when each job has had unavailable ranks.
+    unavailable_since: BTreeMap<JobId, Millis>,
     /// Since when this seat has watched jobs have enough machines again, after the given view.
     counting_since: BTreeMap<(JobId, View), Millis>,
     /// Since when it has watched this rank of each job run nowhere, and lack a copy.
@@ -92,13 +93,13 @@ impl Machine {
             voting: false,
             needs_no_founder: false,
             fenced: Vec::new(),
-            herald: Herald::default(),
+            broadcast_tree: BroadcastTree::default(),
             overlay: Vec::new(),
             shaken: false,
             adopted: false,
             next_tick: now,
             membership_changed: (now, 0),
-            stranded_since: BTreeMap::new(),
+            unavailable_since: BTreeMap::new(),
             counting_since: BTreeMap::new(),
             unrepaired_since: BTreeMap::new(),
             seat_was_sound_at: now,
@@ -108,9 +109,9 @@ impl Machine {
         }
     }
 
-    /// Takes in what the disk has of a job. This comes before any decree.
+    /// Takes in what the disk has of a job. This comes before any log entry.
     pub fn load(&mut self, job: JobId, records: Vec<Record>, parcels: Vec<Parcel>) {
-        self.shares.insert(job, Share::with_keep(Keep::load(records, parcels)));
+        self.shares.insert(job, JobShard::with_keep(ReplicaStore::load(records, parcels)));
     }
 
     /// What it tells the pool of itself, under its present id.
@@ -120,7 +121,7 @@ impl Machine {
 
     /// For each of a job's ranks here: when it was last saved or else began here, and whether its replay is over.
     pub fn progress(&self, job: JobId) -> impl Iterator<Item = (Millis, bool)> {
-        self.shares.get(&job).into_iter().flat_map(Share::progress)
+        self.shares.get(&job).into_iter().flat_map(JobShard::progress)
     }
 
     /// As of the last [`Machine::poll`].
@@ -128,7 +129,7 @@ impl Machine {
         self.standing
     }
 
-    /// The fold of the decrees that it has applied.
+    /// The fold of the log entries that it has applied.
     pub fn pool(&self) -> &Pool {
         &self.node.pool
     }
@@ -138,9 +139,9 @@ impl Machine {
         self.shares.get(&id)?.keep.holding(self.node.pool.jobs.get(&id)?, rank)
     }
 
-    /// The ledger, as far as this machine has applied it.
-    pub fn annals(&self) -> Annals {
-        self.node.annals()
+    /// The cluster log, as far as this machine has applied it.
+    pub fn log_snapshot(&self) -> LogSnapshot {
+        self.node.log_snapshot()
     }
 
     /// Gives others up after about this much silence from now on.
@@ -148,27 +149,33 @@ impl Machine {
         self.detector.patience = patience;
     }
 
-    /// Remembers this many decrees instead of [`crate::DECREES_KEPT`].
+    /// Remembers this many log entries instead of [`crate::LOG_ENTRIES_KEPT`].
     pub fn keep_decrees(&mut self, count: usize) {
         self.node.kept = count;
     }
 
-    /// How many decrees it remembers at least.
-    pub fn decrees_kept(&self) -> usize {
+    /// How many log entries it remembers at least.
+    pub fn log_entries_kept(&self) -> usize {
         self.node.kept
     }
 
-    /// Gives the ledger to a machine that knows nothing of it yet.
-    pub fn load_annals(&mut self, annals: Annals) {
-        self.node.adopt(annals);
+    /// Gives the cluster log to a machine that knows nothing of it yet.
+    pub fn load_log_snapshot(&mut self, log_snapshot: LogSnapshot) {
+        self.node.adopt(log_snapshot);
         self.adopted = true;
     }
 
-    /// Takes annals that [`Annals::overtake`] this machine. If it has thereby missed decrees, it cannot tell what they
+    /// Takes annals that [`LogSnapshot::overtake`] this machine. If it has thereby missed log entries, it cannot tell what they
     /// did to its memory. It then goes on as if it had been restarted, under `id` and with no links, and says true.
-    pub fn handle_annals(&mut self, annals: Annals, id: MachineId, now: Millis, host: &mut dyn Host) -> bool {
-        let has_missed = self.node.lineage.length() > 0;
-        self.load_annals(annals);
+    pub fn handle_log_snapshot(
+        &mut self,
+        log_snapshot: LogSnapshot,
+        id: MachineId,
+        now: Millis,
+        host: &mut dyn Host,
+    ) -> bool {
+        let has_missed = self.node.cluster_history.length() > 0;
+        self.load_log_snapshot(log_snapshot);
         if has_missed {
             mark("a machine is too far behind for decrees");
             self.restart(id, now, host);
@@ -186,7 +193,7 @@ impl Machine {
         }
     }
 
-    /// Whether gossip does not reach this machine, so that the driver should ask any agent it knows for decrees.
+    /// Whether gossip does not reach this machine, so that the driver should ask any agent it knows for log entries.
     pub fn is_adrift(&self, now: Millis) -> bool {
         self.standing == Standing::Joining || self.node.is_adrift(now)
     }
@@ -205,7 +212,7 @@ impl Machine {
         self.detector.forget_all();
     }
 
-    /// Lets it join a ledger that is still empty, as an embedded one is at first.
+    /// Lets it join a cluster log that is still empty, as an embedded one is at first.
     pub fn expect_no_founder(&mut self) {
         self.needs_no_founder = true;
     }
@@ -215,24 +222,24 @@ impl Machine {
         self.draining = true;
     }
 
-    /// Puts a command's decree to the coordinators, once.
-    pub fn propose(&mut self, decree: Decree) {
-        self.node.outbox.proposals.push(decree);
+    /// Puts a command's log entry to the coordinators, once.
+    pub fn propose(&mut self, log_entry: LogEntry) {
+        self.node.outbox.proposals.push(log_entry);
     }
 
-    /// The decrees for a node that has `known` of them, as far as they are remembered, and the index of the first.
-    pub fn excerpt(&self, known: View) -> (View, &[Decree]) {
+    /// The log entries for a node that has `known` of them, as far as they are remembered, and the index of the first.
+    pub fn excerpt(&self, known: View) -> (View, &[LogEntry]) {
         self.node.excerpt(known)
     }
 
-    /// Of the decrees that it has applied, with which an excerpt ends.
-    pub fn applied_lineage(&self) -> Lineage {
-        self.node.applied_lineage()
+    /// Of the log entries that it has applied, with which an excerpt ends.
+    pub fn applied_cluster_history(&self) -> ClusterHistory {
+        self.node.applied_cluster_history()
     }
 
-    /// Of all decrees that have arrived, applied or not.
-    pub fn lineage(&self) -> &Lineage {
-        &self.node.lineage
+    /// Of all log entries that have arrived, applied or not.
+    pub fn cluster_history(&self) -> &ClusterHistory {
+        &self.node.cluster_history
     }
 
     /// Forgets the pool, ends its ranks and joins as a newcomer. For a machine that has followed coordinators who had
@@ -260,14 +267,19 @@ impl Machine {
         self.spec = Arc::new(MachineSpec { disk, ..MachineSpec::clone(&self.spec) });
     }
 
-    /// Decrees from another agent, which are taken only if they continue this machine's.
-    pub fn handle_survey(&mut self, lineage: &Lineage, from: View, decrees: Vec<Decree>) -> Kinship {
-        self.node.learn_from(lineage, from, decrees)
+    /// Log entries from another agent, which are taken only if they continue this machine's.
+    pub fn handle_survey(
+        &mut self,
+        cluster_history: &ClusterHistory,
+        from: View,
+        log_entries: Vec<LogEntry>,
+    ) -> HistoryRelation {
+        self.node.learn_from(cluster_history, from, log_entries)
     }
 
-    /// Decrees from the ledger, the first of which has index `from`.
-    pub fn handle_decrees(&mut self, from: View, decrees: Vec<Decree>) {
-        self.node.learn(from, decrees);
+    /// Log entries from the cluster log, the first of which has index `from`.
+    pub fn handle_log_entries(&mut self, from: View, log_entries: Vec<LogEntry>) {
+        self.node.learn(from, log_entries);
     }
 
     /// Whether this machine's seat is in touch with a majority.
@@ -305,13 +317,13 @@ impl Machine {
     /// A packet from another node. One from a machine that has departed is dropped.
     pub fn handle_packet(&mut self, from: MachineId, packet: Packet, now: Millis) {
         // A machine that keeps asking to join has not heard that it has, and may be deaf.
-        if !matches!(packet.frame, Frame::Propose(Decree::Join(_)) | Frame::Job(_, JobFrame::Stock { .. })) {
+        if !matches!(packet.frame, Frame::Propose(LogEntry::Join(_)) | Frame::Job(_, JobFrame::Stock { .. })) {
             self.detector.heard(&mut self.node, from);
         }
         match packet.frame {
             Frame::Ping { .. } => self.stalls.pinged_by(from),
             Frame::Pong { .. } => self.detector.answered(from),
-            Frame::Job(_, JobFrame::Stock(ref stock)) if self.node.lineage.admits(packet.era, packet.view) => {
+            Frame::Job(_, JobFrame::Stock(ref stock)) if self.node.cluster_history.admits(packet.era, packet.view) => {
                 stock.unjoined.iter().for_each(|spec| self.hear_of(spec.clone(), now))
             }
             _ => {}
@@ -340,7 +352,7 @@ impl Machine {
         id: JobId,
         now: Millis,
         host: &mut dyn Host,
-        act: impl FnOnce(&mut Share, &mut Context, &mut dyn JobHost),
+        act: impl FnOnce(&mut JobShard, &mut Context, &mut dyn JobHost),
     ) {
         if self.node.pool.jobs.get(&id).is_some_and(|job| job.ending.is_none()) {
             corruption::act_unless_corrupt(&mut self.node, id, self.shares.entry(id).or_default(), now, host, act);
@@ -351,7 +363,7 @@ impl Machine {
         &mut self,
         now: Millis,
         host: &mut dyn Host,
-        mut act: impl FnMut(&mut Share, &mut Context, &mut dyn JobHost),
+        mut act: impl FnMut(&mut JobShard, &mut Context, &mut dyn JobHost),
     ) {
         for (id, share) in &mut self.shares {
             corruption::act_unless_corrupt(&mut self.node, *id, share, now, host, &mut act);
@@ -386,7 +398,8 @@ impl Machine {
             self.node.flush(now, host);
             return self.next_tick;
         }
-        let next = self.herald.proclaim(&mut self.node, now).map_or(self.next_tick, |due| due.min(self.next_tick));
+        let next =
+            self.broadcast_tree.proclaim(&mut self.node, now).map_or(self.next_tick, |due| due.min(self.next_tick));
         self.shares
             .values_mut()
             .for_each(|share| share.stirred |= ticking || share.due().is_some_and(|due| due <= now));
@@ -404,39 +417,44 @@ impl Machine {
                 if std::mem::take(&mut share.stirred) {
                     let too_few = context.members.live.len() < context.job.spec.min_machines as usize;
                     let job = context.job;
-                    let held = job.is_suspended() || !job.stranded.is_empty() || job.short_in.is_some();
+                    let held = job.is_suspended() || !job.unavailable.is_empty() || job.short_in.is_some();
                     let held = held || job.awaits_launcher() || job.disk_limits.are_exceeded;
                     share.advance(context, host, no_majority || too_few || held || job.awaits_room(context.members));
                 }
                 share.carry(context, host);
             });
             if !self.node.flush(now, host) {
-                return self.shares.values().filter_map(Share::due).fold(next, Millis::min);
+                return self.shares.values().filter_map(JobShard::due).fold(next, Millis::min);
             }
         }
     }
 
-    /// Acts on one decree.
+    /// Acts on one log entry.
     fn follow(&mut self, changes: &[Change], now: Millis, host: &mut dyn Host) {
         self.shaken = true;
         for change in changes {
             match *change {
                 Change::Departed { machine, lost } if machine == self.spec.id => self.depart(lost, now, host),
                 Change::Departed { machine, .. } => host.forget(machine),
-                Change::InquestConcluded { job, lost, last } => {
+                Change::DeterminantRecoveryConcluded { job, lost, last } => {
                     self.shares.entry(job).and_modify(|share| {
-                        share.keep.conclude_inquest(&self.node.pool.jobs[&job], self.node.pool.view, lost, last)
+                        share.keep.conclude_determinant_recovery(
+                            &self.node.pool.jobs[&job],
+                            self.node.pool.view,
+                            lost,
+                            last,
+                        )
                     });
                 }
-                // A machine that replays the ledger from its start sees revivals that its disk is already past.
+                // A machine that replays the cluster log from its start sees global rollbacks that its disk is already past.
                 Change::Revived { job, below } if self.standing == Standing::Member => {
                     self.shares.entry(job).and_modify(|share| {
                         let Pool { jobs, view, .. } = &*self.node.pool;
-                        share.keep.conclude_revival(&jobs[&job], *view, below)
+                        share.keep.conclude_global_rollback(&jobs[&job], *view, below)
                     });
                 }
-                Change::Recalled { job, ref rumour } if self.standing == Standing::Member => {
-                    self.with_share(job, now, host, |share, context, _| share.keep.recall(context, rumour));
+                Change::Recalled { job, ref piggyback } if self.standing == Standing::Member => {
+                    self.with_share(job, now, host, |share, context, _| share.keep.recall(context, piggyback));
                 }
                 Change::Revived { .. } | Change::Recalled { .. } | Change::Minor { .. } => {}
             }

@@ -5,7 +5,7 @@
 //! its stamps mean something else there, but may be all that is left of another history. That is set aside for the operator.
 
 use super::{Machine, Standing};
-use crate::host::Host;
+use crate::io::host::Host;
 
 impl Machine {
     /// Sorts out what the disk has, when the machine has just joined and so knows all that the log has to say of it.
@@ -47,11 +47,11 @@ impl Machine {
 
 #[cfg(test)]
 mod tests {
-    use crate::frame::Packet;
-    use crate::host::{Host, JobHost, Network, Record};
-    use crate::ids::*;
-    use crate::manifest::Parcel;
-    use crate::pool::{Decree, Ending, JobDecree, JobSpec, MachineSpec, Pool};
+    use crate::cluster::{Ending, JobLogEntry, JobSpec, LogEntry, MachineSpec, Pool};
+    use crate::io::frame::Packet;
+    use crate::io::host::{Host, JobHost, Network, Record};
+    use crate::types::ids::*;
+    use crate::types::manifest::Parcel;
     use crate::{Machine, Provenance};
 
     /// What was done to the disk.
@@ -64,7 +64,7 @@ mod tests {
         fn is_deaf(&self, _: MachineId) -> bool {
             false
         }
-        fn append(&mut self, _: Decree) {}
+        fn append(&mut self, _: LogEntry) {}
     }
 
     impl Host for Disk {
@@ -92,18 +92,18 @@ mod tests {
     }
 
     /// Three machines, a job of this submitter, and the loss of the first machine and of `also_lost`.
-    fn history(submitter: u64, also_lost: u64) -> Vec<Decree> {
+    fn history(submitter: u64, also_lost: u64) -> Vec<LogEntry> {
         let job = JobSpec { submitter: MachineId(submitter), size: 3, min_machines: 1, ..JobSpec::default() };
-        let joins = (1..=3).map(|id| Decree::Join(spec(id, id).into()));
+        let joins = (1..=3).map(|id| LogEntry::Join(spec(id, id).into()));
         joins
-            .chain([Decree::Submit(job.into()), Decree::Lost(MachineId(also_lost)), Decree::Lost(MachineId(1))])
+            .chain([LogEntry::Submit(job.into()), LogEntry::Lost(MachineId(also_lost)), LogEntry::Lost(MachineId(1))])
             .collect()
     }
 
     /// What becomes of a copy from `history(7, 2)`, with or without its records, in a pool with this `log`.
-    fn fate(log: Vec<Decree>, disk: u64, has_records: bool) -> Vec<&'static str> {
+    fn fate(log: Vec<LogEntry>, disk: u64, has_records: bool) -> Vec<&'static str> {
         let mut own = Pool::default();
-        history(7, 2).iter().for_each(|decree| _ = own.apply(decree));
+        history(7, 2).iter().for_each(|log_entry| _ = own.apply(log_entry));
         let (rank, provenance) = (Rank(0), Provenance::of(&own.jobs[&JobId(1)]));
         let record = Record {
             line: 0,
@@ -121,7 +121,7 @@ mod tests {
         let (mut machine, mut host) = (Machine::new(spec(9, disk), 1_000, 0), Disk::default());
         let parcel = Parcel { rank, epoch: Epoch(0), serial: 1 };
         machine.load(JobId(1), Vec::from_iter(has_records.then_some(record)), vec![parcel]);
-        machine.handle_decrees(0, log);
+        machine.handle_log_entries(0, log);
         machine.poll(0, &mut host);
         machine.review_copies(&mut host);
         machine.delete_ended_jobs(&mut host);
@@ -130,7 +130,7 @@ mod tests {
 
     #[test]
     fn a_copy_is_deleted_only_when_its_own_job_has_ended() {
-        let end = Decree::Job(JobId(1), JobDecree::End(Ending { code: 0, reason: None }));
+        let end = LogEntry::Job(JobId(1), JobLogEntry::End(Ending { code: 0, reason: None }));
         let ended = |submitter| [history(submitter, 2), vec![end.clone()]].concat();
         assert!(fate(history(7, 2), 1, true).is_empty());
         assert_eq!(fate(ended(7), 1, true), ["deleted"]);

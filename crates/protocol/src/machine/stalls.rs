@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use super::Machine;
-use crate::event::Event;
-use crate::frame::{Frame, JobFrame};
-use crate::ids::*;
+use crate::cluster::{Job, JobLogEntry, LauncherState, LogEntry, Members, Protect, Stall};
+use crate::io::event::Event;
+use crate::io::frame::{Frame, JobFrame};
 use crate::marks::mark;
-use crate::pool::{Decree, Job, JobDecree, LauncherState, Members, Protect, Stall};
-use crate::share::Share;
+use crate::shard::JobShard;
+use crate::types::ids::*;
 
 /// A wait is reported once it has lasted this long. A failed machine is given up sooner, and a dead link is relayed.
 const STALLED_AFTER: Millis = 8_000;
@@ -67,16 +67,16 @@ impl Waits {
     /// What the ranks here wait for, and last what shows whether the job's runtime gets on at all.
     fn of_ranks(
         &mut self,
-        share: &Share,
+        share: &JobShard,
         job: &Job,
         (me, members): (MachineId, &Members),
         elapsed: Millis,
     ) -> [Option<(Millis, Stall)>; 6] {
         let (reads, stopped, restore) = (share.reads_archive(job), share.quota.stopped, share.failing_restore());
         let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder));
-        let is_chair = job.roster.first() == Some(&me) && job.spec.protect != Protect::None;
+        let is_tree_root = job.roster.first() == Some(&me) && job.spec.protect != Protect::None;
         let (call, awaited) = share.last_call();
-        let call = (is_chair && job.pause(members).is_none()).then_some(call);
+        let call = (is_tree_root && job.pause(members).is_none()).then_some(call);
         let unanswered = prolong(&mut self.roll_call, call, elapsed).saturating_sub(CAUSE_WITHIN);
         [
             Some((prolong(&mut self.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
@@ -91,7 +91,7 @@ impl Waits {
 }
 
 impl Machine {
-    /// Its seat waits for room on the disk. The ledger may be unable to record that, so the launchers are told directly.
+    /// Its seat waits for room on the disk. The cluster log may be unable to record that, so the launchers are told directly.
     pub fn handle_seat_without_room(&mut self) {
         for (id, job) in self.node.pool.running() {
             let full = JobFrame::Event(Event::DiskFull(self.spec.id));
@@ -122,24 +122,25 @@ impl Machine {
             let is_root = job.roster.first() == Some(&me);
             let silence = prolong(&mut waits.silence, job.launcher_changes, if is_root { elapsed } else { 0 });
             if is_root && silence >= SILENT_AFTER && job.launcher_state == LauncherState::Heard {
-                let silent = JobDecree::Launcher { changes: job.launcher_changes, state: LauncherState::Silent };
-                self.node.outbox.proposals.push(Decree::Job(id, silent));
+                let silent = JobLogEntry::Launcher { changes: job.launcher_changes, state: LauncherState::Silent };
+                self.node.outbox.proposals.push(LogEntry::Job(id, silent));
             }
             // A recovery also needs the disks of machines that have no part yet, and which the launcher does not ping.
-            let is_asked = || job.inventory_of(me).is_some() || !job.summonses(me, &self.node.pool.members).is_empty();
+            let is_asked =
+                || job.inventory_of(me).is_some() || !job.reports_due(me, &self.node.pool.members).is_empty();
             let counts = |stall| has_part || stall == Stall::Disk && is_asked();
             let longest =
                 waited.into_iter().flatten().find(|&(waited, stall)| waited >= STALLED_AFTER && counts(stall));
             let stall = longest.map(|(_, stall)| stall);
             // All may have the same to report, so each waits for its turn.
-            let turn = || job.turn_at_ledger() * (me.0 >> 56) / 256;
+            let turn = || job.turn_at_cluster_log() * (me.0 >> 56) / 256;
             let is_news = match job.stall {
                 Some((by, reported)) if by == me => stall != Some(reported),
                 _ => job.takes_stall(me, stall) && longest.is_some_and(|(waited, _)| waited >= STALLED_AFTER + turn()),
             };
             if is_news {
                 mark("a machine reports a stall, or its end");
-                self.node.outbox.proposals.push(Decree::Job(id, JobDecree::Stalled { by: me, stall }));
+                self.node.outbox.proposals.push(LogEntry::Job(id, JobLogEntry::Stalled { by: me, stall }));
             }
         }
     }

@@ -3,7 +3,7 @@
 //! A node must refuse it as soon as it knows all that the replacement's machine knew when it started it.
 
 use bytes::Bytes;
-use holdfast_protocol::frame::{JobFrame, Reply};
+use holdfast_protocol::io::frame::{JobFrame, Reply};
 use holdfast_protocol::{Epoch, JobId, Rank, Stream, View};
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;

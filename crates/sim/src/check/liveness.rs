@@ -1,8 +1,8 @@
 //! Promise 7, at its end: once faults stop, every job ends; and it fails only if it is unprotected, could never run, or has a rank that
 //! has lost all of its copies, which one loss cannot do in a pool of three, and its user has stopped waiting for one.
-//! A replay may differ only after a rescue from a synced log that has lost its last writes, and that ends no job.
+//! A replay may differ only after a disk recovery from a synced log that has lost its last writes, and that ends no job.
 
-use holdfast_protocol::pool::{Decree, JobDecree, Protect, ReplayFailure};
+use holdfast_protocol::cluster::{JobLogEntry, LogEntry, Protect, ReplayFailure};
 use holdfast_protocol::{JobId, Millis};
 use rustc_hash::FxHashSet;
 
@@ -32,14 +32,16 @@ impl Liveness {
             Sight::Survey { overdue: true, .. } => return Err("a job has not ended, long after the last fault".into()),
             Sight::RevivedFromHarmedDisks(job) => _ = self.unsound.insert(job),
             Sight::RevivedFromShortLog(job) => _ = self.short_logs.insert(job),
-            Sight::Decreed { decree: Decree::Job(job, JobDecree::ReplayFailed { failure, .. }), .. } => match failure {
-                ReplayFailure::Differs(_) if self.short_logs.contains(job) => {}
-                ReplayFailure::Outdated(_) if self.unsound.contains(job) => _ = self.outdated.insert(*job),
-                _ => return Err(format!("a replay of job {job} fails without a cause: {failure:?}")),
-            },
+            Sight::Decreed { log_entry: LogEntry::Job(job, JobLogEntry::ReplayFailed { failure, .. }), .. } => {
+                match failure {
+                    ReplayFailure::Differs(_) if self.short_logs.contains(job) => {}
+                    ReplayFailure::Outdated(_) if self.unsound.contains(job) => _ = self.outdated.insert(*job),
+                    _ => return Err(format!("a replay of job {job} fails without a cause: {failure:?}")),
+                }
+            }
             Sight::Ran { job, .. } => _ = self.started.insert(job),
             Sight::Killed { job, .. } => _ = self.killed.insert(job),
-            Sight::Died(_) | Sight::Decreed { decree: Decree::Lost(_), .. } => self.any_machine_gone = true,
+            Sight::Died(_) | Sight::Decreed { log_entry: LogEntry::Lost(_), .. } => self.any_machine_gone = true,
             Sight::Ended {
                 job,
                 plan,

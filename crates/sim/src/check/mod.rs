@@ -12,10 +12,10 @@ mod saved;
 mod told;
 
 use bytes::Bytes;
-use holdfast_protocol::event::Event;
-use holdfast_protocol::frame::JobFrame;
-use holdfast_protocol::manifest::{Manifest, Parcel};
-use holdfast_protocol::pool::{Decree, Ending};
+use holdfast_protocol::cluster::{Ending, LogEntry};
+use holdfast_protocol::io::event::Event;
+use holdfast_protocol::io::frame::JobFrame;
+use holdfast_protocol::types::manifest::{Manifest, Parcel};
 use holdfast_protocol::{DiskId, Epoch, JobId, MachineId, Millis, Offset, Rank, Stream, View};
 use rustc_hash::FxHashMap;
 
@@ -57,7 +57,7 @@ pub struct Violation {
     pub what: String,
 }
 
-/// Something that the world has seen. A `view` is how many decrees a node had applied.
+/// Something that the world has seen. A `view` is how many log entries a node had applied.
 pub(crate) enum Sight<'a> {
     /// The machine's view lay between `views`.
     Started {
@@ -171,19 +171,19 @@ pub(crate) enum Sight<'a> {
     Consented(JobId),
     Decreed {
         view: View,
-        decree: &'a Decree,
+        log_entry: &'a LogEntry,
     },
     Died(MachineId),
     /// The site's disk is now an old or an empty one.
     Reverted(SiteId),
     /// Of some rank, only copies on old or damaged disks were left.
     RevivedFromHarmedDisks(JobId),
-    /// A rescue has trusted a synced log that may have lost writes since the last roll call.
+    /// A disk recovery has trusted a synced log that may have lost writes since the last roll call.
     RevivedFromShortLog(JobId),
     Conditions {
         majority: bool,
         machines: usize,
-        /// How many the ledger takes to be alive.
+        /// How many the cluster log takes to be alive.
         counted: usize,
     },
     Ended {

@@ -1,7 +1,7 @@
 //! Promise 5: below its minimum of machines, or without a majority of coordinators, a job pauses and says so.
 
-use holdfast_protocol::event::Event;
-use holdfast_protocol::pool::{Decree, JobDecree};
+use holdfast_protocol::cluster::{JobLogEntry, LogEntry};
+use holdfast_protocol::io::event::Event;
 use holdfast_protocol::{JobId, MachineId, Millis};
 use std::collections::BTreeMap;
 
@@ -46,7 +46,7 @@ impl Pause {
         }
         match *sight {
             Sight::Conditions { majority, machines, counted } => {
-                // Only a majority can find out how many machines are left, if the ledger does not say so already.
+                // Only a majority can find out how many machines are left, if the cluster log does not say so already.
                 if majority && !self.majority {
                     for job in self.jobs.values_mut().filter(|job| counted >= job.min_machines) {
                         job.since = job.since.map(|since| since.max((now + RECOUNT).saturating_sub(WITHIN)));
@@ -54,7 +54,7 @@ impl Pause {
                 }
                 (self.majority, self.machines) = (majority, machines);
             }
-            Sight::Decreed { decree: Decree::Submit(spec), .. }
+            Sight::Decreed { log_entry: LogEntry::Submit(spec), .. }
                 if self.jobs.values().all(|job| job.submitter != spec.submitter) =>
             {
                 let (submitter, min_machines) = (spec.submitter, spec.min_machines as usize);
@@ -70,7 +70,7 @@ impl Pause {
                 };
                 self.jobs.insert(JobId(self.jobs.len() as u32 + 1), job);
             }
-            Sight::Decreed { decree: &Decree::Job(job, JobDecree::Switch { switches, .. }), .. } => {
+            Sight::Decreed { log_entry: &LogEntry::Job(job, JobLogEntry::Switch { switches, .. }), .. } => {
                 if let Some(job) = self.jobs.get_mut(&job).filter(|job| switches == job.switches) {
                     job.switches += 1;
                     // A loss just before the user resumes it takes as long to notice as any other.

@@ -1,6 +1,6 @@
 //! Promise 6: a machine that returns with an old or empty disk catches up before it answers.
 
-use holdfast_protocol::frame::{JobFrame, Reply};
+use holdfast_protocol::io::frame::{JobFrame, Reply};
 use rustc_hash::FxHashSet;
 
 use super::saved::Saved;
@@ -18,10 +18,10 @@ impl Returned {
             Sight::Said {
                 job,
                 site,
-                frame: &JobFrame::ToHost { rank, epoch, frame: Reply::Estate(Some(ref estate)) },
+                frame: &JobFrame::ToHost { rank, epoch, frame: Reply::StoredReplica(Some(ref stored_replica)) },
                 ..
             } if self.reverted.contains(&site) => {
-                let (offered, floor) = (saved.progress_of(job, rank, &estate.0), saved.floor(job, rank, epoch));
+                let (offered, floor) = (saved.progress_of(job, rank, &stored_replica.0), saved.floor(job, rank, epoch));
                 if offered < floor {
                     return Err(format!("site {site} offers rank {rank} at {offered}, but it was saved at {floor}"));
                 }

@@ -1,11 +1,11 @@
 //! Promise 3: *saved* means durable on two other machines; no rank goes back past that, and no survivor goes back
 //! unless the user has said so.
 
-use holdfast_protocol::event::{Event, RankEvent};
-use holdfast_protocol::frame::{HostFrame, JobFrame};
-use holdfast_protocol::journal::Piece;
-use holdfast_protocol::manifest::{Manifest, Parcel};
-use holdfast_protocol::pool::{Decree, JobDecree, Protect};
+use holdfast_protocol::cluster::{JobLogEntry, LogEntry, Protect};
+use holdfast_protocol::io::event::{Event, RankEvent};
+use holdfast_protocol::io::frame::{HostFrame, JobFrame};
+use holdfast_protocol::types::determinant_log::Piece;
+use holdfast_protocol::types::manifest::{Manifest, Parcel};
 use holdfast_protocol::{CheckpointId, DiskId, Epoch, JobId, MachineId, Rank, View};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -123,25 +123,26 @@ impl Saved {
                 self.recorded.extend(pieces.iter().any(has_any).then_some(job));
             }
             // A machine that is its ranks' only holder sends their outcomes nowhere else.
-            Sight::Said { job, frame: JobFrame::Rumours(rumours), .. } => {
-                self.recorded.extend(rumours.iter().any(|rumour| rumour.entries().next().is_some()).then_some(job));
+            Sight::Said { job, frame: JobFrame::Piggybacks(piggybacks), .. } => {
+                self.recorded
+                    .extend(piggybacks.iter().any(|piggyback| piggyback.entries().next().is_some()).then_some(job));
             }
-            Sight::Died(machine) | Sight::Decreed { decree: &Decree::Lost(machine), .. } => {
+            Sight::Died(machine) | Sight::Decreed { log_entry: &LogEntry::Lost(machine), .. } => {
                 self.any_died |= matches!(sight, Sight::Died(_)) && self.joined.contains(&machine);
                 self.gone.insert(machine);
             }
-            Sight::Decreed { view, decree: Decree::Job(job, JobDecree::Revive { .. }) } => {
+            Sight::Decreed { view, log_entry: LogEntry::Job(job, JobLogEntry::Revive { .. }) } => {
                 _ = self.revived.insert(*job, view)
             }
             Sight::Consented(job) => _ = self.consents.insert(job, Consent::Once),
             // A newcomer at a machine's address declares it lost.
-            Sight::Decreed { decree: Decree::Join(spec) | Decree::Found { founder: spec, .. }, .. }
+            Sight::Decreed { log_entry: LogEntry::Join(spec) | LogEntry::Found { founder: spec, .. }, .. }
                 if self.joined.insert(spec.id) =>
             {
                 self.disks.insert(spec.id, spec.disk);
                 self.gone.extend(self.addresses.insert(spec.address.clone(), spec.id));
             }
-            Sight::Decreed { decree: Decree::Submit(spec), .. } if !self.submitters.contains(&spec.submitter) => {
+            Sight::Decreed { log_entry: LogEntry::Submit(spec), .. } if !self.submitters.contains(&spec.submitter) => {
                 self.submitters.push(spec.submitter);
                 let job = JobId(self.submitters.len() as u32);
                 self.global.extend((spec.protect == Protect::Global).then_some(job));

@@ -1,7 +1,7 @@
 //! Promise 3 as a user sees it: the events explain every `restored`. The rank's process was killed, or the machine that it
 //! was last said to be on was said to be lost, or the launcher warned that every rank goes back.
 
-use holdfast_protocol::event::{Event, RankEvent};
+use holdfast_protocol::io::event::{Event, RankEvent};
 use holdfast_protocol::{Epoch, JobId, MachineId, Rank};
 use rustc_hash::{FxHashMap, FxHashSet};
 

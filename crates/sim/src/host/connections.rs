@@ -1,9 +1,9 @@
 //! Direct connections, as a rank and its agent keep them. Records on them may be lost, doubled and reordered.
 
-use holdfast_protocol::checksum::{crc, segment_end};
-use holdfast_protocol::frame::{Digest, Invitation};
-use holdfast_protocol::host::{Connections, Report};
-use holdfast_protocol::pool::MachineSpec;
+use holdfast_protocol::cluster::MachineSpec;
+use holdfast_protocol::io::frame::{Digest, Invitation};
+use holdfast_protocol::io::host::{Connections, Report};
+use holdfast_protocol::types::checksum::{crc, segment_end};
 use holdfast_protocol::{Epoch, MachineId, Offset, Stream};
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -8,9 +8,9 @@ mod wing;
 
 pub(crate) use wing::{Blob, Chore, Wing};
 
-use holdfast_protocol::frame::Packet;
-use holdfast_protocol::host::{Host, JobHost, Network};
-use holdfast_protocol::pool::{Change, Decree, JobSpec, Pool};
+use holdfast_protocol::cluster::{Change, JobSpec, LogEntry, Pool};
+use holdfast_protocol::io::frame::Packet;
+use holdfast_protocol::io::host::{Host, JobHost, Network};
 use holdfast_protocol::{JobId, MachineId, View};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ use crate::program::Program;
 pub(crate) enum Request {
     Send { to: MachineId, can_dial: bool, packet: Packet },
     Forget(MachineId),
-    Append(Decree),
+    Append(LogEntry),
     EndJob(JobId),
 }
 
@@ -71,8 +71,8 @@ impl Network for Body {
         node.0.is_multiple_of(2)
     }
 
-    fn append(&mut self, decree: Decree) {
-        self.requests.push(Request::Append(decree));
+    fn append(&mut self, log_entry: LogEntry) {
+        self.requests.push(Request::Append(log_entry));
     }
 
     fn folded(&self, view: View) -> Option<(Arc<Pool>, Vec<Change>)> {

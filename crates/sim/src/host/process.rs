@@ -1,6 +1,6 @@
 //! A rank's process: the toy program on a runtime that records and replays as the real one does.
 
-use holdfast_protocol::host::Report;
+use holdfast_protocol::io::host::Report;
 use holdfast_protocol::{Epoch, Lane, Offset, Rank, Stream};
 use std::collections::VecDeque;
 

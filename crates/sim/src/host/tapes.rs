@@ -1,7 +1,7 @@
 //! Logs and inboxes. Any use of a byte that is not there stops the run.
 
 use bytes::Bytes;
-use holdfast_protocol::host::{Report, Tapes};
+use holdfast_protocol::io::host::{Report, Tapes};
 use holdfast_protocol::{Offset, Rank, Stream};
 use std::collections::BTreeMap;
 use std::ops::Range;

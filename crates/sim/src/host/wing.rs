@@ -1,9 +1,9 @@
 //! One job's part of one machine's memory.
 
 use bytes::Bytes;
-use holdfast_protocol::host::{Gauges, LogLimits, Processes, Record, Report, Space, Start, Storage, Tapes};
-use holdfast_protocol::manifest::{Manifest, Parcel, Seed, Snapshot};
-use holdfast_protocol::pool::{MachineSpec, Protect};
+use holdfast_protocol::cluster::{MachineSpec, Protect};
+use holdfast_protocol::io::host::{Gauges, LogLimits, Processes, Record, Report, Space, Start, Storage, Tapes};
+use holdfast_protocol::types::manifest::{Manifest, Parcel, Seed, Snapshot};
 use holdfast_protocol::{Epoch, MachineId, Offset, Rank, Stream};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

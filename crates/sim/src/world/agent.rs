@@ -1,8 +1,8 @@
 //! The duties of whoever drives the protocol: polling, scouting, rejoining and reporting.
 
-use holdfast_protocol::host::Report;
-use holdfast_protocol::pool::MachineSpec;
-use holdfast_protocol::{Annals, Machine, MachineId, Millis, Standing, View};
+use holdfast_protocol::cluster::MachineSpec;
+use holdfast_protocol::io::host::Report;
+use holdfast_protocol::{LogSnapshot, Machine, MachineId, Millis, Standing, View};
 
 use super::{Local, Node, Role, SiteId, World};
 use crate::check::Sight;
@@ -40,7 +40,7 @@ impl World<'_> {
             processor: Default::default(),
         };
         let mut machine = Machine::new(spec, scenario.patience, self.clock(site));
-        scenario.decrees_kept.into_iter().for_each(|count| machine.keep_decrees(count));
+        scenario.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         for (job, folder) in &self.sites[site].disk.folders {
             machine.load(*job, folder.records.clone(), folder.parcels.keys().copied().collect());
         }
@@ -51,7 +51,7 @@ impl World<'_> {
             log_disk: scenario.log_disk,
             unfit: scenario.unfit == Some(site - self.machines().start),
             bug: scenario.bug,
-            folds: self.ledger.folds.clone(),
+            folds: self.cluster_log.folds.clone(),
             ..Body::default()
         };
         self.sites[site].node =
@@ -67,7 +67,7 @@ impl World<'_> {
 
     /// Ends a node's life. Of the writes that it had not seen through, some may have reached the disk.
     pub(super) fn halt(&mut self, site: SiteId) {
-        // The copy of the ledger is written at once, unless it has just been.
+        // The copy of the cluster log is written at once, unless it has just been.
         if self.sites[site].office.take().is_some() && self.rng.u32(..8) > 0 {
             self.store_history(site);
         }
@@ -87,7 +87,7 @@ impl World<'_> {
     pub(super) fn bury(&mut self, site: SiteId, id: MachineId) {
         self.sites[site].life += 1;
         self.sites[site].paused_until = 0;
-        self.ledger.silenced.entry(id).or_insert(self.now);
+        self.cluster_log.silenced.entry(id).or_insert(self.now);
         self.see(Sight::Died(id));
         self.sever(id);
         self.reconnect();
@@ -142,7 +142,7 @@ impl World<'_> {
         }
         match standing {
             Some(Standing::Evicted) => self.rejoin(site),
-            Some(Standing::Left) if !self.ledger.voters.contains(&site) => {
+            Some(Standing::Left) if !self.cluster_log.voters.contains(&site) => {
                 self.trace(site, || "LEAVES".into());
                 (self.sites[site].harmed, self.sites[site].harmed_at) = (true, self.now);
                 self.halt(site);
@@ -166,12 +166,13 @@ impl World<'_> {
         }
     }
 
-    pub(super) fn hand_in_annals(&mut self, site: SiteId, annals: Annals) {
+    pub(super) fn hand_in_log_snapshot(&mut self, site: SiteId, log_snapshot: LogSnapshot) {
         let (id, now) = (self.new_id(site), self.clock(site));
         let Node { role: Role::Agent(machine), body, id: own, .. } = self.node(site) else { return };
-        if annals.overtake(machine.lineage()) && machine.handle_annals(annals, id, now, body) {
+        if log_snapshot.overtake(machine.cluster_history()) && machine.handle_log_snapshot(log_snapshot, id, now, body)
+        {
             let old = std::mem::replace(own, id);
-            self.ledger.silenced.entry(old).or_insert(self.now);
+            self.cluster_log.silenced.entry(old).or_insert(self.now);
             self.see(Sight::Died(old));
             self.sever(old);
             self.trace(site, || format!("LEAPS as {id}"));
@@ -203,7 +204,7 @@ impl World<'_> {
             match request {
                 Request::Send { to, can_dial, packet } => self.send(site, to, can_dial, packet),
                 Request::Forget(peer) => self.forget(id, peer),
-                Request::Append(decree) => self.append(site, decree),
+                Request::Append(log_entry) => self.append(site, log_entry),
                 Request::EndJob(job) => _ = self.sites[site].disk.folders.remove(&job),
             }
         }

@@ -2,9 +2,9 @@
 //!
 //! Who uploads, which sets count, and what ranks start from is decided by the protocol's own code.
 
-use holdfast_protocol::archive::{Assignment, Cut, Uploads};
-use holdfast_protocol::host::Report;
-use holdfast_protocol::manifest::{Holding, Parcel};
+use holdfast_protocol::io::host::Report;
+use holdfast_protocol::launcher::archive::{Assignment, Cut, Uploads};
+use holdfast_protocol::types::manifest::{Holding, Parcel};
 use holdfast_protocol::{Epoch, Generation, JobId, MachineId, Millis, Rank};
 use std::collections::BTreeMap;
 
@@ -174,8 +174,8 @@ impl World<'_> {
 
     /// Gives a rank's machine what the archive has of it.
     pub(super) fn unarchived(&mut self, site: SiteId, job: JobId, rank: Rank, token: u64) {
-        let number = self.ledger.pool.jobs[&job].spec.program[1] as usize;
-        let archive = &self.archives[&self.ledger.pool.jobs[&job].spec.program[0].into()];
+        let number = self.cluster_log.pool.jobs[&job].spec.program[1] as usize;
+        let archive = &self.archives[&self.cluster_log.pool.jobs[&job].spec.program[0].into()];
         if self.now < archive.down_until {
             self.schedule_at(site, archive.down_until - self.now, Local::Unarchived { job, rank, token });
             return self.mark(site, "the store is down during a restart");

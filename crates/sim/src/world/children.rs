@@ -25,7 +25,7 @@ impl World<'_> {
         }
     }
 
-    fn note_heard(&mut self, job: JobId, rank: Rank, request: &holdfast_protocol::frame::ChildRequest) {
+    fn note_heard(&mut self, job: JobId, rank: Rank, request: &holdfast_protocol::io::frame::ChildRequest) {
         let wings = self.sites.iter_mut().filter_map(|site| site.node.as_mut()?.body.wings.get_mut(&job));
         for process in wings.filter_map(|wing| wing.processes.get_mut(&rank)).filter(|it| it.epoch == request.epoch) {
             process.child.iter_mut().for_each(|(bytes, is_heard)| *is_heard |= *bytes == request.bytes);

@@ -1,6 +1,6 @@
-//! The whole pool loses power, and its ledger comes back as it was some seconds before, with nothing to show for it.
+//! The whole pool loses power, and its cluster log comes back as it was some seconds before, with nothing to show for it.
 
-use holdfast_protocol::seating::{Store, audit};
+use holdfast_protocol::machine::coordinator_lifecycle::{Store, audit};
 use holdfast_protocol::{Millis, View};
 
 use super::{SiteId, World};
@@ -11,14 +11,14 @@ use crate::scenario::DiskFate;
 /// A machine that has been on and within everybody's reach for this long is no late witness.
 const HEARD_WITHIN: Millis = 2_000;
 
-/// Whether the store may have lost the end of the ledger.
+/// Whether the store may have lost the end of the cluster log.
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum Doubt {
     #[default]
     None,
     /// That depends on which seats restart first.
     OldSeats,
-    /// It has only so many decrees.
+    /// It has only so many log entries.
     Short(View),
     /// A seat has noticed, and has stored its verdict.
     Behind,
@@ -26,18 +26,18 @@ pub(super) enum Doubt {
 
 impl World<'_> {
     pub(super) fn cold_start(&mut self, old_seats: u32, old_others: u32, lasting: Millis) {
-        if self.ledger.doubt != Doubt::None {
+        if self.cluster_log.doubt != Doubt::None {
             return;
         }
-        let (age, era) = (self.rng.usize(..3), self.ledger.era);
+        let (age, era) = (self.rng.usize(..3), self.cluster_log.era);
         let mut backed_up = None;
         for site in self.running_machines() {
-            let share = if self.ledger.voters.contains(&site) { old_seats } else { old_others };
+            let share = if self.cluster_log.voters.contains(&site) { old_seats } else { old_others };
             let (delay, is_old) = (lasting + self.up_to(lasting), self.rng.u32(..100) < share);
             self.restart(site, DiskFate::Same, delay);
             let place = &mut self.sites[site];
             let Some(old) = place.backups.get(age).or(place.backups.last()) else { continue };
-            let log = old.history.as_ref().filter(|it| it.lineage.era() == era).map(|it| it.pool.view);
+            let log = old.history.as_ref().filter(|it| it.cluster_history.era() == era).map(|it| it.pool.view);
             backed_up = backed_up.max(log);
             if is_old && log.is_some() {
                 (place.disk, place.harmed) = (Disk { id: place.disk.id, old_log: log, ..old.clone() }, true);
@@ -45,7 +45,7 @@ impl World<'_> {
                 self.see(Sight::Reverted(site));
             }
         }
-        self.ledger.doubt = match self.scenario.store {
+        self.cluster_log.doubt = match self.scenario.store {
             Some(Store::Site) => backed_up.map_or(Doubt::None, Doubt::Short),
             _ => Doubt::OldSeats,
         };
@@ -53,8 +53,8 @@ impl World<'_> {
 
     /// Whether these seats, which could serve, do so. They all read the log before any appends to it.
     pub(super) fn passes_audit(&mut self, seats: &[SiteId]) -> bool {
-        let whole = self.ledger.decrees.len() as View;
-        let length = match self.ledger.doubt {
+        let whole = self.cluster_log.log_entries.len() as View;
+        let length = match self.cluster_log.doubt {
             Doubt::None => return true,
             Doubt::Behind => return false,
             Doubt::Short(length) => length,
@@ -62,7 +62,7 @@ impl World<'_> {
                 // Any seat may be elected whose log is as long as those of a majority.
                 let mut logs: Vec<_> = seats.iter().map(|it| self.sites[*it].disk.old_log.unwrap_or(whole)).collect();
                 logs.sort();
-                let elected = logs[self.rng.usize(self.ledger.voters.len() / 2..logs.len())];
+                let elected = logs[self.rng.usize(self.cluster_log.voters.len() / 2..logs.len())];
                 self.check_election(seats, elected);
                 elected
             }
@@ -70,7 +70,7 @@ impl World<'_> {
         let objects = seats.iter().any(|seat| audit(length, self.office(*seat).0.known).is_err());
         self.take_marks(seats[0]);
         self.trace(seats[0], || format!("AUDIT of {length} decrees, of {whole}, by {seats:?}; objection: {objects}"));
-        self.ledger.doubt = if objects { Doubt::Behind } else { Doubt::None };
+        self.cluster_log.doubt = if objects { Doubt::Behind } else { Doubt::None };
         self.sites.iter_mut().for_each(|site| site.disk.old_log = None);
         match (objects, length < whole) {
             (true, false) => self.violate(Promise::Liveness, "a whole ledger is refused".into()),
@@ -88,7 +88,7 @@ impl World<'_> {
         };
         let is_outvoted =
             |voter: &&SiteId| self.log_of(**voter) > Some(elected) && electors.iter().all(|it| is_known(**voter, it));
-        if let Some(voter) = self.ledger.voters.iter().find(is_outvoted) {
+        if let Some(voter) = self.cluster_log.voters.iter().find(is_outvoted) {
             self.violate(
                 Promise::Returned,
                 format!("old disks elect a log of {elected} decrees, though seat {voter} has more"),

@@ -1,28 +1,28 @@
 //! A job may be lost only with every copy of some rank. What the protocol calls a holder does not decide that.
 
-use holdfast_protocol::event::{Event, RankEvent};
-use holdfast_protocol::frame::JobFrame;
-use holdfast_protocol::pool::{Decree, JobDecree, Pool};
+use holdfast_protocol::cluster::{JobLogEntry, LogEntry, Pool};
+use holdfast_protocol::io::event::{Event, RankEvent};
+use holdfast_protocol::io::frame::JobFrame;
 use holdfast_protocol::{JobId, MachineId, Rank};
 
 use super::World;
-use super::ledger::Ledger;
+use super::cluster_log::ClusterLog;
 use crate::check::Sight;
 
 impl World<'_> {
     pub(super) fn follow_saves(&mut self, sight: &Sight) {
         if let Sight::Said { job, frame: JobFrame::Event(Event::Rank { rank, what, machine, .. }), .. } = *sight
             && let RankEvent::Saved { holders, .. } = what
-            && self.ledger.pool.members.is_live(*machine)
+            && self.cluster_log.pool.members.is_live(*machine)
         {
-            self.ledger.saved_on.insert((job, *rank), holders.clone());
+            self.cluster_log.saved_on.insert((job, *rank), holders.clone());
         }
     }
 
-    /// After a decree has been applied.
-    pub(super) fn follow_repairs(&mut self, decree: &Decree) {
-        let Decree::Job(id, JobDecree::Secured(ranks)) = decree else { return };
-        let Ledger { pool, saved_on, .. } = &mut self.ledger;
+    /// After a log entry has been applied.
+    pub(super) fn follow_repairs(&mut self, log_entry: &LogEntry) {
+        let LogEntry::Job(id, JobLogEntry::Secured(ranks)) = log_entry else { return };
+        let ClusterLog { pool, saved_on, .. } = &mut self.cluster_log;
         for (rank, post) in ranks.iter().filter_map(|(rank, ..)| Some((*rank, pool.jobs.get(id)?.post(*rank)?))) {
             let is_kept = |machine: &MachineId| !post.is_secure() || post.wanted_holders().any(|it| it == *machine);
             saved_on.entry((*id, rank)).or_default().retain(is_kept);
@@ -32,8 +32,8 @@ impl World<'_> {
     /// Whether the pool has a disk that has come to no harm, that took a rank's last saved checkpoint, and whose machine
     /// was not given up while the rank ran on.
     pub(super) fn has_current_copy(&self, job: JobId, rank: Rank) -> bool {
-        let Ledger { given_up, silenced, overflowed, hosts, saved_on, .. } = &self.ledger;
-        let Pool { jobs, members, .. } = &self.ledger.pool;
+        let ClusterLog { given_up, silenced, overflowed, hosts, saved_on, .. } = &self.cluster_log;
+        let Pool { jobs, members, .. } = &self.cluster_log.pool;
         let is_sound = |holder: &MachineId| {
             let site = &self.sites[self.directory[holder]];
             !site.harmed && site.node.as_ref().is_some_and(|it| members.is_live(it.id)) && !overflowed.contains(holder)

@@ -1,7 +1,7 @@
 //! Making things go wrong, and the operator who tidies up afterwards.
 
-use holdfast_protocol::journal::Piece;
-use holdfast_protocol::pool::{Decree, Job, JobDecree};
+use holdfast_protocol::cluster::{Job, JobLogEntry, LogEntry};
+use holdfast_protocol::types::determinant_log::Piece;
 use holdfast_protocol::{DiskId, Millis, Rank};
 
 use super::{Cut, Event, Outcome, SiteId, Usage, World};
@@ -9,7 +9,7 @@ use crate::check::Sight;
 use crate::disk::Disk;
 use crate::host::Blob;
 use crate::scenario::{DiskFate, Fault, Target};
-use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::types::manifest::Parcel;
 
 /// How many surveys old an old disk may be.
 const BACKUPS: usize = 4;
@@ -19,7 +19,7 @@ const LONG_RUN_FROM: usize = 500;
 impl World<'_> {
     fn aim(&self, target: Target, marked: SiteId) -> Option<SiteId> {
         let post = |rank: u32| {
-            let (_, job) = self.ledger.pool.running().next()?;
+            let (_, job) = self.cluster_log.pool.running().next()?;
             Some((job, Rank(rank % job.spec.size)))
         };
         let site = match target {
@@ -44,7 +44,7 @@ impl World<'_> {
     }
 
     fn is_dispensable(&self, site: SiteId) -> bool {
-        let (Some(node), Some((_, job))) = (&self.sites[site].node, self.ledger.pool.running().next()) else {
+        let (Some(node), Some((_, job))) = (&self.sites[site].node, self.cluster_log.pool.running().next()) else {
             return false;
         };
         let has_other_copy = |rank: &Rank| {
@@ -80,7 +80,7 @@ impl World<'_> {
         let site = sites.first().copied().unwrap_or_default();
         match fault {
             Fault::KillRank(rank) => {
-                let running: Vec<_> = self.ledger.pool.running().map(|(id, job)| (id, job.spec.size)).collect();
+                let running: Vec<_> = self.cluster_log.pool.running().map(|(id, job)| (id, job.spec.size)).collect();
                 self.rng.choice(running).into_iter().for_each(|(job, size)| self.kill(job, Rank(rank % size)));
             }
             Fault::Destroy(_) => {
@@ -92,7 +92,7 @@ impl World<'_> {
             Fault::Restart(_, fate, lasting) => self.restart(site, fate, lasting),
             Fault::PowerCut(lasting) => self.cut_power(lasting),
             Fault::PauseSeats(lasting) => {
-                let voters = self.ledger.voters.clone();
+                let voters = self.cluster_log.voters.clone();
                 voters.iter().skip(voters.len().saturating_sub(1) / 2).for_each(|voter| self.pause(*voter, lasting));
             }
             Fault::Pause(_, lasting) => self.pause(site, lasting),
@@ -101,7 +101,7 @@ impl World<'_> {
             Fault::Meddle(_, lasting) => self.admit_meddler(site, lasting),
             Fault::Stranger(lasting) => self.admit_stranger(lasting),
             Fault::Fork(lasting) => self.fork(lasting),
-            Fault::ForgottenDecrees(lasting) => self.forget_decrees(lasting),
+            Fault::ForgottenLogEntries(lasting) => self.forget_log_entries(lasting),
             Fault::ColdStart { old_seats, old_others, lasting } => self.cold_start(old_seats, old_others, lasting),
             Fault::EmptyPool { only_seats, lasting } => self.empty_pool(only_seats, lasting),
             Fault::DestroySeats => self.destroy_seats(),
@@ -169,11 +169,12 @@ impl World<'_> {
 
     /// Asks, once, for the jobs to be suspended or resumed.
     pub(super) fn switch_jobs(&mut self, suspend: bool) {
-        let others = self.ledger.pool.running().filter(|(_, job)| job.is_suspended() != suspend);
-        let switch =
-            |(id, job): (_, &Job)| Decree::Job(id, JobDecree::Switch { switches: job.switches, suspended: suspend });
-        for decree in others.map(switch).collect::<Vec<_>>() {
-            self.append(self.machines().start, decree);
+        let others = self.cluster_log.pool.running().filter(|(_, job)| job.is_suspended() != suspend);
+        let switch = |(id, job): (_, &Job)| {
+            LogEntry::Job(id, JobLogEntry::Switch { switches: job.switches, suspended: suspend })
+        };
+        for log_entry in others.map(switch).collect::<Vec<_>>() {
+            self.append(self.machines().start, log_entry);
         }
     }
 
@@ -247,11 +248,11 @@ impl World<'_> {
         self.outcome.usage.push(usage);
         self.wake_standbys();
         if self.scenario.machines < LONG_RUN_FROM {
-            self.machines().for_each(|site| self.check_decrees(site));
+            self.machines().for_each(|site| self.check_log_entries(site));
         }
         if self.scenario.machines >= LONG_RUN_FROM {
             let (seconds, Outcome { destroyed, events, .. }) = (self.now / 1_000, &self.outcome);
-            eprintln!("{seconds} s: {destroyed} destroyed, {} decrees, {events} events", self.ledger.pool.view);
+            eprintln!("{seconds} s: {destroyed} destroyed, {} decrees, {events} events", self.cluster_log.pool.view);
         }
         self.ask_after_jobs();
         self.retry_links();
@@ -264,7 +265,7 @@ impl World<'_> {
             self.switch_jobs(false);
             self.add_machine_if_need_be();
             self.repair_links_if_need_be();
-            self.rebuild_ledger_if_need_be();
+            self.rebuild_cluster_log_if_need_be();
             (0..self.scenario.jobs.len()).for_each(|site| self.stop_waiting_if_need_be(site));
         }
     }
@@ -276,7 +277,7 @@ impl World<'_> {
     }
 
     fn add_machine_if_need_be(&mut self) {
-        let members = &self.ledger.pool.members;
+        let members = &self.cluster_log.pool.members;
         let roomy = self.machines().filter(|site| !self.has_left(*site) && self.cramped_memory(*site).is_none());
         let staying = roomy.filter_map(|site| self.sites[site].node.as_ref());
         let is_going = |id| members.has_departed(id) || members.live.get(&id).is_some_and(|member| member.draining);

@@ -1,7 +1,7 @@
 //! A job may not halt, or take survivors back, if the lost ranks' machines and holders have come back with their disks.
 //! The exceptions are those of docs/promises.md, and no others.
 
-use holdfast_protocol::pool::{Decree, Job, JobDecree, Place, Pool, Post, Protect};
+use holdfast_protocol::cluster::{Job, JobLogEntry, LogEntry, Place, Pool, Post, Protect};
 use holdfast_protocol::{Epoch, Generation, JobId, MachineId, Millis, Rank, Stamp, View};
 use rustc_hash::FxHashMap;
 
@@ -32,15 +32,17 @@ impl Epochs {
 }
 
 impl World<'_> {
-    /// Judges a decree before it is applied.
-    pub(super) fn check_halt(&mut self, decree: &Decree) {
-        if let Decree::Job(id, JobDecree::SyncDeterminants) = *decree {
+    /// Judges a log entry before it is applied.
+    pub(super) fn check_halt(&mut self, log_entry: &LogEntry) {
+        if let LogEntry::Job(id, JobLogEntry::SyncDeterminants) = *log_entry {
             self.epochs.entry(id).or_default().syncs = true;
         }
-        let Decree::Job(id, JobDecree::Halt { layout } | JobDecree::Revive { layout }) = *decree else { return };
-        let Some(job) = self.ledger.pool.jobs.get(&id).filter(|job| job.layout == layout) else { return };
+        let LogEntry::Job(id, JobLogEntry::Halt { layout } | JobLogEntry::Revive { layout }) = *log_entry else {
+            return;
+        };
+        let Some(job) = self.cluster_log.pool.jobs.get(&id).filter(|job| job.layout == layout) else { return };
         let has_survivors = job.posts.iter().any(|post| matches!(post.place, Place::On(_)));
-        if job.spec.protect != Protect::Log || job.stranded.is_empty() || !has_survivors {
+        if job.spec.protect != Protect::Log || job.unavailable.is_empty() || !has_survivors {
             return;
         }
         // Whether that had a cause is judged when it happens.
@@ -49,7 +51,7 @@ impl World<'_> {
         }
         let host = |rank, post: &Post| match post.place {
             Place::Lost(host) => Some(host),
-            _ => self.ledger.hosts.get(&(id, rank)).copied(),
+            _ => self.cluster_log.hosts.get(&(id, rank)).copied(),
         };
         let is_whole = |(rank, post): (Rank, &Post)| {
             post.holders
@@ -59,7 +61,7 @@ impl World<'_> {
                 .all(|it| self.is_back_whole(id, it))
         };
         if job.posts.unplaced().all(is_whole) {
-            let what = format!("job {id} halts, though the machines and holders of {:?} are back", job.stranded);
+            let what = format!("job {id} halts, though the machines and holders of {:?} are back", job.unavailable);
             return self.violate(Promise::Saved, what);
         }
         self.mark(0, "a job halts since a disk is gone, old or full");
@@ -70,7 +72,7 @@ impl World<'_> {
         let (at, epochs) = (self.directory[&machine], &self.epochs[&job]);
         let excused_until = epochs.full_until.get(&at).copied().unwrap_or(0);
         let troubled_at = self.sites[at].harmed_at.max(self.sites[at].full_until).max(excused_until);
-        troubled_at <= epochs.committed_at[0] && self.ledger.pool.members.heir_to_disk(machine).is_some()
+        troubled_at <= epochs.committed_at[0] && self.cluster_log.pool.members.heir_to_disk(machine).is_some()
     }
 
     /// How far the log is settled that a machine's disk has of a process which ran there.
@@ -82,13 +84,13 @@ impl World<'_> {
             .map(|record| record.settled)
     }
 
-    /// After a decree has been applied.
-    pub(super) fn follow_epochs(&mut self, decree: &Decree) {
-        let Pool { view, ref members, .. } = self.ledger.pool;
-        for (id, job) in self.ledger.pool.running() {
+    /// After a log entry has been applied.
+    pub(super) fn follow_epochs(&mut self, log_entry: &LogEntry) {
+        let Pool { view, ref members, .. } = self.cluster_log.pool;
+        for (id, job) in self.cluster_log.pool.running() {
             let epochs = self.epochs.entry(id).or_default();
             epochs.follow(job, view);
-            if let Decree::Job(of, JobDecree::Commit { generation, .. }) = *decree
+            if let LogEntry::Job(of, JobLogEntry::Commit { generation, .. }) = *log_entry
                 && (of, generation) == (id, job.generation)
                 && std::mem::replace(&mut epochs.generation, generation) != generation
             {
@@ -96,48 +98,48 @@ impl World<'_> {
                 let full = members.live.iter().filter(|(_, member)| member.disk_full);
                 epochs.full_until.extend(full.map(|(machine, _)| (self.directory[machine], self.now + 1)));
             }
-            if let Decree::DiskFull(machine, _) = decree {
+            if let LogEntry::DiskFull(machine, _) = log_entry {
                 epochs.full_until.insert(self.directory[machine], self.now);
             }
         }
     }
 
-    /// The jobs of which a rescue may now trust a disk that has gone back by less than a roll call, which nothing shows.
-    pub(super) fn may_trust_short_logs(&self, decree: &Decree) -> Vec<JobId> {
+    /// The jobs of which a disk recovery may now trust a disk that has gone back by less than a roll call, which nothing shows.
+    pub(super) fn may_trust_short_logs(&self, log_entry: &LogEntry) -> Vec<JobId> {
         let is_short = |id: JobId, job: &Job| {
             let Some(epochs) = self.epochs.get(&id).filter(|it| it.syncs || job.spec.sync_determinants) else {
                 return false;
             };
-            job.stranded.iter().any(|rank| {
+            job.unavailable.iter().any(|rank| {
                 let post = &job.posts[rank.0 as usize];
                 let host = if let Place::Lost(host) = post.place {
                     Some(host)
                 } else {
-                    self.ledger.hosts.get(&(id, *rank)).copied()
+                    self.cluster_log.hosts.get(&(id, *rank)).copied()
                 };
                 let is_harmed = |host: &MachineId| self.sites[self.directory[host]].harmed;
                 let Some(host) =
-                    host.filter(is_harmed).filter(|it| self.ledger.pool.members.heir_to_disk(*it).is_some())
+                    host.filter(is_harmed).filter(|it| self.cluster_log.pool.members.heir_to_disk(*it).is_some())
                 else {
                     return false;
                 };
                 let began = epochs.began.get(rank).map_or(0, |(_, view)| view << 32);
-                self.synced_log(host, id, *rank, post.epoch).unwrap_or(began) >= self.known_relied_on(id, decree)
+                self.synced_log(host, id, *rank, post.epoch).unwrap_or(began) >= self.known_relied_on(id, log_entry)
             })
         };
         // Within one copyset the numbers of the writes show it.
-        if self.ledger.given_up.len() <= 3 {
+        if self.cluster_log.given_up.len() <= 3 {
             return Vec::new();
         }
-        self.ledger.pool.running().filter(|(id, job)| is_short(*id, job)).map(|(id, _)| id).collect()
+        self.cluster_log.pool.running().filter(|(id, job)| is_short(*id, job)).map(|(id, _)| id).collect()
     }
 
-    /// The most that any machine has said in the job's last rescue to have been relied on.
-    fn known_relied_on(&self, job: JobId, next: &Decree) -> Stamp {
-        let decrees = std::iter::once(next).chain(self.ledger.decrees.iter().rev());
-        let inventories = decrees.filter_map(|decree| match decree {
-            Decree::Job(of, JobDecree::Inventory { revival, claims, account, .. }) if *of == job => {
-                Some((*revival, claims.iter().map(|claim| claim.relied_on).fold(account.relied_on, Stamp::max)))
+    /// The most that any machine has said in the job's last disk recovery to have been relied on.
+    fn known_relied_on(&self, job: JobId, next: &LogEntry) -> Stamp {
+        let log_entries = std::iter::once(next).chain(self.cluster_log.log_entries.iter().rev());
+        let inventories = log_entries.filter_map(|log_entry| match log_entry {
+            LogEntry::Job(of, JobLogEntry::Inventory { global_rollback, claims, account, .. }) if *of == job => {
+                Some((*global_rollback, claims.iter().map(|claim| claim.relied_on).fold(account.relied_on, Stamp::max)))
             }
             _ => None,
         });

@@ -1,9 +1,9 @@
 //! A launcher's driver: it publishes output, answers requests for files, and ends the job when all of it is in.
 
 use bytes::Bytes;
-use holdfast_protocol::archive::{Cut, Uploads};
-use holdfast_protocol::checksum::Checksums;
-use holdfast_protocol::pool::{Ending, Job, JobSpec};
+use holdfast_protocol::cluster::{Ending, Job, JobSpec};
+use holdfast_protocol::launcher::archive::{Cut, Uploads};
+use holdfast_protocol::types::checksum::Checksums;
 use holdfast_protocol::{Epoch, Errand, Generation, JobId, Lane, Launcher, Millis, Offset, Rank, Reliance, Stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -167,7 +167,7 @@ impl World<'_> {
             waited_since: None,
             pause: None,
         }));
-        let body = Body { folds: self.ledger.folds.clone(), ..Body::default() };
+        let body = Body { folds: self.cluster_log.folds.clone(), ..Body::default() };
         self.sites[site].node = Some(Node { id, role, body, poll_at: None, scout_at: 0 });
         self.trace(site, || format!("LAUNCHES as {id}"));
         self.schedule_at(site, 0, Local::Publish);
@@ -211,12 +211,12 @@ impl World<'_> {
         }
     }
 
-    /// Looks at `holdfast status`, which goes by the ledger if that has a majority, and at each job's launcher.
+    /// Looks at `holdfast status`, which goes by the cluster log if that has a majority, and at each job's launcher.
     pub(super) fn ask_after_jobs(&mut self) {
-        let pool = &self.ledger.pool;
+        let pool = &self.cluster_log.pool;
         let ask = |(id, job): (JobId, &Job)| Sight::Asked {
             job: id,
-            status_says_running: !self.ledger.in_touch.is_empty() && job.why_waiting(&pool.members).is_none(),
+            status_says_running: !self.cluster_log.in_touch.is_empty() && job.why_waiting(&pool.members).is_none(),
             launcher_says_running: matches!(
                 &self.sites[job.spec.program[0] as usize].node,
                 Some(Node { role: Role::Launcher(console), .. }) if console.job.is_some() && console.pause.is_none()
@@ -281,11 +281,11 @@ impl World<'_> {
             self.trace(site, || format!("TELLS {event:?}"));
             self.see(Sight::Told { job, event: &event });
             match event {
-                holdfast_protocol::event::Event::Paused(reason) => {
+                holdfast_protocol::io::event::Event::Paused(reason) => {
                     self.console(site).pause = Some(reason);
                     self.mark(site, "a job pauses");
                 }
-                holdfast_protocol::event::Event::Resumed => self.console(site).pause = None,
+                holdfast_protocol::io::event::Event::Resumed => self.console(site).pause = None,
                 _ => {}
             }
         }
@@ -293,7 +293,7 @@ impl World<'_> {
             let set = self.archives[&site].restarted_from();
             let (archived, exited, lengths) = (set.job, set.exited(), set.cut.received.iter().copied().collect());
             let returned_to = Some(&lengths).filter(|_| self.scenario.bug != Some(Bug::NoUndo));
-            let plan = &self.scenario.jobs[self.ledger.pool.jobs[&after].spec.program[0] as usize];
+            let plan = &self.scenario.jobs[self.cluster_log.pool.jobs[&after].spec.program[0] as usize];
             self.see(Sight::Restarted { job, plan, after, archived, exited: &exited, returned_to });
             self.mark(site, "a job is restarted from its archive");
         }
@@ -305,7 +305,7 @@ impl World<'_> {
         if let Some(ending) = ending {
             self.trace(site, || format!("ENDS {ending:?}"));
             self.mark(site, if ending.code == 0 { "a job completes" } else { "a job fails" });
-            if ending.code == 0 && self.ledger.pool.jobs[&job].spec.seeded {
+            if ending.code == 0 && self.cluster_log.pool.jobs[&job].spec.seeded {
                 self.mark(site, "a job completes after a restart from its archive");
             }
             if ending.code == 0 || !self.restart_from_archive(site, job) {
@@ -363,7 +363,7 @@ impl World<'_> {
         let answered =
             |console: &Console, rank| console.memory.logs.get(&replies(rank)).map_or(0, |log| log.tape.end());
         while let Some(writer) = self.console(site).flushed.pop() {
-            let current = self.ledger.pool.jobs[&job].locate(writer).map(|(epoch, _)| epoch);
+            let current = self.cluster_log.pool.jobs[&job].locate(writer).map(|(epoch, _)| epoch);
             let console = self.console(site);
             let (asker, written) = console.flushing.remove(&writer).expect("only what was asked for is flushed");
             let at = answered(console, asker);
@@ -395,7 +395,7 @@ impl World<'_> {
 
     /// How much the current process of a stream's sender has written, and its agent has been told of.
     fn written_by(&mut self, job: JobId, stream: Stream) -> Option<(Epoch, Offset)> {
-        let (epoch, host) = self.ledger.pool.jobs[&job].locate(stream.from)?;
+        let (epoch, host) = self.cluster_log.pool.jobs[&job].locate(stream.from)?;
         let wing = self.wing(self.directory[&host], job)?;
         wing.processes.get(&stream.from).filter(|process| process.epoch == epoch)?;
         Some((epoch, wing.memory.logs.get(&stream).filter(|log| log.reported)?.tape.end()))

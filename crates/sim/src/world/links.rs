@@ -2,7 +2,7 @@
 //!
 //! The transport's relaying is a model here: a cut link works again after a moment if awake agents connect its ends.
 
-use holdfast_protocol::frame::{Frame, HostFrame, JobFrame, Packet, Reply, StreamFrame};
+use holdfast_protocol::io::frame::{Frame, HostFrame, JobFrame, Packet, Reply, StreamFrame};
 use holdfast_protocol::{MachineId, Millis};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -120,7 +120,8 @@ impl World<'_> {
     pub(super) fn repair_links_if_need_be(&mut self) {
         let is_needed = |(_, cut): &(Millis, Cut)| {
             let (from, to) = (cut.sites[0], cut.others[0]);
-            self.ledger.in_touch.is_empty() || self.is_awake(from) && self.is_awake(to) && !self.is_connected(from, to)
+            self.cluster_log.in_touch.is_empty()
+                || self.is_awake(from) && self.is_awake(to) && !self.is_connected(from, to)
         };
         let dead = self.links.cuts.iter().filter(|(_, cut)| cut.is_dead_link());
         if self.is_whole() && dead.clone().any(is_needed) {
@@ -290,8 +291,8 @@ fn name_frame(frame: &JobFrame) -> Option<&'static str> {
         JobFrame::FromHost { frame: HostFrame::Query, .. } => "a holder is queried",
         JobFrame::ToHost { frame: Reply::Sealed { .. }, .. } => "a seal is answered",
         JobFrame::Outcomes { .. } => "outcomes are sent",
-        JobFrame::Rumours(_) => "a rumour is sent",
-        JobFrame::Canvassed { .. } => "a canvass is answered",
+        JobFrame::Piggybacks(_) => "a rumour is sent",
+        JobFrame::PiggybacksCollected { .. } => "a canvass is answered",
         _ => return None,
     })
 }

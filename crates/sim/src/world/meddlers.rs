@@ -2,7 +2,7 @@
 //! records of the links decide what comes of it.
 
 use holdfast_net::tap::{Caller, Refusal, Tap};
-use holdfast_protocol::frame::Packet;
+use holdfast_protocol::io::frame::Packet;
 use holdfast_protocol::{MachineId, Millis};
 use rustc_hash::FxHashMap;
 

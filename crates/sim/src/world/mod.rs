@@ -3,6 +3,7 @@
 mod agent;
 mod archive;
 mod children;
+mod cluster_log;
 mod cold_start;
 mod copies;
 mod direct;
@@ -10,7 +11,6 @@ mod faults;
 mod fork;
 mod halts;
 mod launcher;
-mod ledger;
 mod links;
 mod meddlers;
 mod operator;
@@ -23,10 +23,10 @@ mod strangers;
 mod trace;
 
 use fastrand::Rng;
-use holdfast_protocol::manifest::Parcel;
-use holdfast_protocol::pool::{Decree, Ending};
-use holdfast_protocol::survey::Survey;
-use holdfast_protocol::{Annals, DiskId, Epoch, JobId, Machine, MachineId, Millis, Rank, Stream};
+use holdfast_protocol::cluster::{Ending, LogEntry};
+use holdfast_protocol::membership::survey::Survey;
+use holdfast_protocol::types::manifest::Parcel;
+use holdfast_protocol::{DiskId, Epoch, JobId, LogSnapshot, Machine, MachineId, Millis, Rank, Stream};
 use rustc_hash::FxHashMap;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -36,8 +36,8 @@ use crate::disk::Disk;
 use crate::host::connections::Record;
 use crate::host::{Blob, Body};
 use crate::scenario::{Fault, Scenario, When};
+use cluster_log::ClusterLog;
 use launcher::Console;
-use ledger::Ledger;
 use links::{Cut, Links};
 
 /// How a run went.
@@ -55,7 +55,7 @@ pub struct Outcome {
     pub destroyed: u64,
     /// Empty unless it was asked for.
     pub trace: Vec<String>,
-    pub cluster_log: Vec<Decree>,
+    pub cluster_log: Vec<LogEntry>,
 }
 
 /// What all machines together hold for jobs.
@@ -148,9 +148,9 @@ enum Local {
         token: u64,
     },
     /// Its seat or its scout has news.
-    ReadLedger,
-    Scouted(u64, Vec<Decree>),
-    Briefed(Annals),
+    ReadClusterLog,
+    Scouted(u64, Vec<LogEntry>),
+    Briefed(LogSnapshot),
     Surveyed(SiteId, Box<Survey>),
     /// The agent there says that it knows more.
     Consult(SiteId),
@@ -162,7 +162,7 @@ enum Local {
 enum Event {
     At(SiteId, u32, Local),
     Deliver(MachineId, MachineId),
-    Commit(SiteId, Decree),
+    Commit(SiteId, LogEntry),
     Elect,
     /// A fault, and the site that reached its mark.
     Strike(Fault, SiteId),
@@ -192,7 +192,7 @@ pub(crate) struct World<'a> {
     sites: Vec<Site>,
     directory: FxHashMap<MachineId, SiteId>,
     links: Links,
-    ledger: Ledger,
+    cluster_log: ClusterLog,
     fork: Option<fork::Fork>,
     meddler: Option<meddlers::Meddler>,
     stranger: Option<strangers::Stranger>,
@@ -204,7 +204,7 @@ pub(crate) struct World<'a> {
     archives: BTreeMap<SiteId, archive::Archive>,
     checkers: Checkers,
     epochs: FxHashMap<JobId, halts::Epochs>,
-    /// The pool is no more, or has lost decrees in a way that nobody can detect. Nothing is promised from there on.
+    /// The pool is no more, or has lost log entries in a way that nobody can detect. Nothing is promised from there on.
     is_over: bool,
     tracing: bool,
     outcome: &'a mut Outcome,
@@ -224,7 +224,7 @@ impl<'a> World<'a> {
             sites: Vec::new(),
             directory: FxHashMap::default(),
             links: Links::default(),
-            ledger: Ledger::default(),
+            cluster_log: ClusterLog::default(),
             fork: None,
             meddler: None,
             stranger: None,
@@ -250,7 +250,7 @@ impl<'a> World<'a> {
         if scenario.store.is_some() {
             world.init()
         } else {
-            world.found_ledger(founder)
+            world.found_cluster_log(founder)
         }
         for (when, fault) in &scenario.faults {
             if let When::At(at) = when {
@@ -273,7 +273,7 @@ impl<'a> World<'a> {
             self.outcome.events += 1;
             self.handle(event);
         }
-        self.outcome.cluster_log = std::mem::take(&mut self.ledger.decrees);
+        self.outcome.cluster_log = std::mem::take(&mut self.cluster_log.log_entries);
     }
 
     fn handle(&mut self, event: Event) {
@@ -285,7 +285,7 @@ impl<'a> World<'a> {
             }
             Event::At(site, _, local) => self.handle_local(site, local),
             Event::Deliver(from, to) => self.deliver(from, to),
-            Event::Commit(site, decree) => self.commit(site, decree),
+            Event::Commit(site, log_entry) => self.commit(site, log_entry),
             Event::Elect => self.elect(),
             Event::Strike(fault, marked) => self.strike(fault, marked),
             Event::Boot(site) => self.boot(site),
@@ -313,9 +313,9 @@ impl<'a> World<'a> {
             Local::Written { job, parcel, blob, token } => self.written(site, job, parcel, blob, token),
             Local::Synced(job) => self.synced(site, job),
             Local::Unarchived { job, rank, token } => self.unarchived(site, job, rank, token),
-            Local::ReadLedger => self.read_ledger(site),
-            Local::Scouted(from, decrees) => self.hand_in_decrees(site, from, decrees),
-            Local::Briefed(annals) => self.hand_in_annals(site, annals),
+            Local::ReadClusterLog => self.read_cluster_log(site),
+            Local::Scouted(from, log_entries) => self.hand_in_log_entries(site, from, log_entries),
+            Local::Briefed(log_snapshot) => self.hand_in_log_snapshot(site, log_snapshot),
             Local::Surveyed(other, survey) => self.hand_in_survey(site, other, *survey),
             Local::Consult(other) => self.ask(site, other),
             Local::Serving(serving) => self.hand_in_serving(site, serving),

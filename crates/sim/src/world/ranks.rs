@@ -1,7 +1,7 @@
 //! Running ranks, and seeing to what the protocol has asked of each job's part of a machine.
 
-use holdfast_protocol::host::{Exit, Processes, Report};
-use holdfast_protocol::pool::Crash;
+use holdfast_protocol::cluster::Crash;
+use holdfast_protocol::io::host::{Exit, Processes, Report};
 use holdfast_protocol::{Epoch, JobId, Lane, Rank, Stream, View};
 
 use super::{Local, SiteId, World};
@@ -50,7 +50,7 @@ impl World<'_> {
                             format!("STARTS job {job} rank {rank} epoch {epoch} at progress {progress}")
                         });
                         self.see(Sight::Started { job, rank, epoch, machine, views: (view_before, view), progress });
-                        self.ledger.hosts.insert((job, rank), machine);
+                        self.cluster_log.hosts.insert((job, rank), machine);
                         self.mark(site, "a rank starts");
                         let delay = self.up_to(self.scenario.delays.transfer.min(150));
                         self.schedule_at(site, delay, Local::Step { job, rank, epoch, timer: true });
@@ -161,7 +161,7 @@ impl World<'_> {
 
     /// Kills the newest process of a rank.
     pub(super) fn kill(&mut self, job: JobId, rank: Rank) {
-        let Some((_, host)) = self.ledger.pool.jobs[&job].locate(rank) else { return };
+        let Some((_, host)) = self.cluster_log.pool.jobs[&job].locate(rank) else { return };
         let site = self.directory[&host];
         let Some(process) = self.wing(site, job).and_then(|wing| wing.processes.get_mut(&rank)) else { return };
         if matches!(process.state, State::Exited | State::Killed) {

@@ -1,6 +1,6 @@
 //! The time that checkpoints take by their size, on links and disks that carry one after another.
 
-use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::types::manifest::Parcel;
 use holdfast_protocol::{JobId, Millis};
 
 use super::{SiteId, World};

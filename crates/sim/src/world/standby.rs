@@ -1,7 +1,7 @@
 //! Launchers that vanish or stand still, and the standbys that take over when the pool misses them.
 
 use holdfast_protocol::Millis;
-use holdfast_protocol::pool::LauncherState;
+use holdfast_protocol::cluster::LauncherState;
 
 use super::{Event, SiteId, World};
 use crate::check::Sight;
@@ -20,9 +20,9 @@ impl World<'_> {
     }
 
     pub(super) fn wake_standbys(&mut self) {
-        let pool = &self.ledger.pool;
+        let pool = &self.cluster_log.pool;
         // A job that stands still for another reason may have no machine to miss its launcher, so its user looks in.
-        let is_due = |job: &holdfast_protocol::pool::Job| {
+        let is_due = |job: &holdfast_protocol::cluster::Job| {
             job.launcher_state != LauncherState::Heard || job.ending.is_some() || job.pause(&pool.members).is_some()
         };
         let due: Vec<_> = self.standbys.extract_if(.., |_, job| pool.jobs.get(job).is_none_or(is_due)).collect();

@@ -1,7 +1,7 @@
 //! Parcels on their way between machines, and writes on their way to disk.
 
-use holdfast_protocol::host::{Record, Report, TransferError};
-use holdfast_protocol::manifest::Parcel;
+use holdfast_protocol::io::host::{Record, Report, TransferError};
+use holdfast_protocol::types::manifest::Parcel;
 use holdfast_protocol::{JobId, MachineId, Rank};
 
 use super::{Local, SiteId, World};
@@ -116,9 +116,9 @@ impl World<'_> {
         };
         let (id, done) = (self.node(site).id, self.write(site, job, records, replace));
         if !done {
-            self.ledger.overflowed.insert(id);
+            self.cluster_log.overflowed.insert(id);
         } else if replace {
-            self.ledger.overflowed.remove(&id);
+            self.cluster_log.overflowed.remove(&id);
         }
         self.report(site, job, Report::Persisted { ticket, done });
     }

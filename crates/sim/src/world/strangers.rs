@@ -1,8 +1,8 @@
 //! Senders that hold the pool's secret, but are in another pool or in none. Without the secret nothing gets this far.
 
-use holdfast_protocol::frame::{Frame, JobFrame, Packet};
-use holdfast_protocol::pool::{Decree, Ending, JobDecree};
-use holdfast_protocol::{Era, JobId, Lineage, MachineId, Millis};
+use holdfast_protocol::cluster::{Ending, JobLogEntry, LogEntry};
+use holdfast_protocol::io::frame::{Frame, JobFrame, Packet};
+use holdfast_protocol::{ClusterHistory, Era, JobId, MachineId, Millis};
 
 use super::{Role, SiteId, World};
 use crate::planted::Bug;
@@ -17,7 +17,7 @@ pub(super) struct Stranger {
 
 impl World<'_> {
     pub(super) fn admit_stranger(&mut self, lasting: Millis) {
-        let (id, pool) = (self.new_id(self.machines().start), !self.ledger.era.pool);
+        let (id, pool) = (self.new_id(self.machines().start), !self.cluster_log.era.pool);
         let era = Era { pool, number: self.rng.u32(1..4), lot: self.rng.u32(..) };
         self.stranger = Some(Stranger { id, era, until: self.now + lasting });
     }
@@ -31,7 +31,7 @@ impl World<'_> {
         }
         let mut packet = genuine.clone();
         packet.payload().into_iter().for_each(|bytes| *bytes = bytes.iter().map(|byte| !byte).collect());
-        let founding = Decree::Found { era, founder: Default::default() };
+        let founding = LogEntry::Found { era, founder: Default::default() };
         let victim = self.node(site).id;
         let name = match self.rng.u32(..6) {
             0 if matches!(packet.frame, Frame::Job(_, JobFrame::Stream { .. })) => "a non-member sends on a stream",
@@ -40,12 +40,13 @@ impl World<'_> {
                 "a non-member proposes a second pool"
             }
             2 => {
-                let mut decrees = vec![Decree::Lost(victim); packet.view as usize + 8];
-                decrees[0] = founding;
-                let mut lineage = Lineage::default();
-                decrees.iter().for_each(|decree| lineage.push(decree));
+                let mut log_entries = vec![LogEntry::Lost(victim); packet.view as usize + 8];
+                log_entries[0] = founding;
+                let mut cluster_history = ClusterHistory::default();
+                log_entries.iter().for_each(|log_entry| cluster_history.push(log_entry));
                 let from = self.node(site).role.view().min(packet.view);
-                packet.frame = Frame::Decrees { lineage, from, decrees: decrees.split_off(from as usize) };
+                packet.frame =
+                    Frame::LogEntries { cluster_history, from, log_entries: log_entries.split_off(from as usize) };
                 "a non-member offers another pool's decrees"
             }
             3 => {
@@ -61,8 +62,8 @@ impl World<'_> {
             _ => {
                 let ending = Ending::failure("another pool has ended it".into());
                 packet.frame = match self.rng.u32(..6) {
-                    0 => Frame::Propose(Decree::Job(JobId(1), JobDecree::End(ending))),
-                    1 => Frame::Propose(Decree::Lost(victim)),
+                    0 => Frame::Propose(LogEntry::Job(JobId(1), JobLogEntry::End(ending))),
+                    1 => Frame::Propose(LogEntry::Lost(victim)),
                     2 => Frame::Pong { pinged_at: Millis::MAX, majority_age: 0 },
                     _ => packet.frame,
                 };

@@ -96,7 +96,7 @@ fn a_job_that_syncs_loses_a_copyset_while_a_rank_is_still_being_read_from_the_ar
         .with(after(RESTARTED, 1, 200), Burst(vec![Drain(Marked), Drain(Marked), cut, Drain(Marked)]))
         .with(after(RESTARTED, 1, 20), Cancel(0));
     (scenario.archived, scenario.sync_determinants) = (true, true);
-    scenario.delays = Delays { link: 2, ledger: 3, disk: 1, transfer: 600 };
+    scenario.delays = Delays { link: 2, cluster_log: 3, disk: 1, transfer: 600 };
     let job = &mut scenario.jobs[0];
     (job.min_machines, job.checkpoint_every) = (2, Some(300));
     let program = &mut job.program;
@@ -127,7 +127,7 @@ fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that
     }
 }
 
-/// Bug S590. At this time the rescue falls short for another rank, so all go back.
+/// Bug S590. At this time the disk recovery falls short for another rank, so all go back.
 #[test]
 fn a_job_that_syncs_outlives_two_reboots_and_a_destroyed_holder_amid_a_slow_restart() {
     assert_outlives_faults_amid_a_slow_restart(DiskFate::Same);
@@ -171,7 +171,7 @@ fn assert_needs_one_restart(scenario: &Scenario) {
     assert_eq!((outcome.violation, outcome.marks.get(RESTARTED)), (None, Some(&1)));
 }
 
-/// Bug S590. Both holders are of no use, and the rescue falls short for another rank.
+/// Bug S590. Both holders are of no use, and the disk recovery falls short for another rank.
 #[test]
 fn a_global_rollback_borrows_the_log_that_a_ranks_machine_has_synced() {
     let mut scenario = slow_restart(89, 0, (1_105, 3_168), 3_273);

@@ -1,6 +1,6 @@
 //! `--protect global` is there to be measured against, so it must not pay for what only logging needs.
 
-use holdfast_protocol::pool::Protect;
+use holdfast_protocol::cluster::Protect;
 use holdfast_sim::{Scenario, run, run_seeds};
 
 use crate::THREADS;

@@ -34,7 +34,7 @@ fn soon(seed: u64) -> u64 {
 
 #[test]
 fn just_after_one_of_its_ranks_is_restored() {
-    for (syncs, mark, count) in [(false, "decree Canvassed", 1), (true, "decree Testify", 2)] {
+    for (syncs, mark, count) in [(false, "decree PiggybacksCollected", 1), (true, "decree ReportReplica", 2)] {
         let scenario = |seed| {
             let lost = busy(seed, syncs).with(At(4_000 + 7 * seed), Destroy(HostOf(RANK)));
             lost.with(after(mark, count, soon(seed)), power_cut(RANK))
@@ -47,7 +47,7 @@ fn just_after_one_of_its_ranks_is_restored() {
 fn just_after_a_rank_elsewhere_is_restored() {
     let scenario = |seed| {
         let lost = busy(seed, false).with(At(4_000 + 7 * seed), Destroy(HostOf(RANK)));
-        lost.with(after("decree Canvassed", 1, soon(seed)), power_cut(RANK - 2))
+        lost.with(after("decree PiggybacksCollected", 1, soon(seed)), power_cut(RANK - 2))
     };
     assert_nobody_else_goes_back(scenario, RESCUED);
 }
@@ -81,14 +81,14 @@ fn again_just_after_it_has_been_rescued() {
     assert_nobody_else_goes_back(scenario, RESCUED);
 }
 
-/// The rank's next machine is dead already, and its holders restart before the second inquest.
+/// The rank's next machine is dead already, and its holders restart before the second determinant recovery.
 #[test]
 fn after_its_rank_was_given_to_two_machines_that_never_ran_it() {
     let scenario = |seed| {
         busy(seed, true)
             .with(At(4_000 + 7 * seed), reboot(HostOf(RANK)))
-            .with(after("decree Testify", 2, 0), reboot(HostOf(RANK)))
-            .with(after("decree Testify", 4, 0), power_cut(RANK))
+            .with(after("decree ReportReplica", 2, 0), reboot(HostOf(RANK)))
+            .with(after("decree ReportReplica", 4, 0), power_cut(RANK))
     };
     assert_nobody_else_goes_back(scenario, RESCUED);
 }
@@ -101,7 +101,7 @@ fn after_its_rank_was_placed_and_before_it_was_fetched() {
         let mut scenario = busy(seed, true);
         let program = &mut scenario.jobs[0].program;
         (program.clock_rate, program.wildcard_rate, scenario.delays.transfer) = (10, 0, 600);
-        scenario.with(At(4_000 + 7 * seed), reboot(HostOf(RANK))).with(after("decree Testify", 2, 0), holders)
+        scenario.with(At(4_000 + 7 * seed), reboot(HostOf(RANK))).with(after("decree ReportReplica", 2, 0), holders)
     };
     assert_nobody_else_goes_back(scenario, "decree Unrestorable");
 }

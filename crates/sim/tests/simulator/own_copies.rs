@@ -1,6 +1,6 @@
 //! Both holders of a rank are destroyed, and all that is left of it is on its own machine's disk.
 
-use holdfast_protocol::pool::Protect;
+use holdfast_protocol::cluster::Protect;
 use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Store, Target::*, When, When::At, run_seeds};
 
 use crate::THREADS;
@@ -83,7 +83,7 @@ fn the_rank_is_killed() {
 }
 
 #[test]
-fn the_machine_is_cut_off_and_the_pool_loses_power_just_after_the_rescue() {
+fn the_machine_is_cut_off_and_the_pool_loses_power_just_after_the_disk_recovery() {
     completes(|timing| {
         let cut = Isolate { targets: vec![HostOf(RANK)], outwards: true, inwards: true, lasting: 6_000 };
         let mut scenario = Scenario { calm_at: 40_000, ..plain(timing) };
@@ -95,7 +95,7 @@ fn the_machine_is_cut_off_and_the_pool_loses_power_just_after_the_rescue() {
 
 /// No snapshot can be saved then, so new holders must copy the machine's own checkpoint before it is destroyed too.
 #[test]
-fn while_another_rank_is_stranded() {
+fn while_another_rank_is_unavailable() {
     completes(|timing| {
         let late = [HostOf(RANK), HolderOf(RANK, 0), HolderOf(RANK, 1)].map(|it| Restart(it, DiskFate::Same, 60_000));
         Scenario { store: Some(Store::Site), calm_at: 70_000, ..plain(timing) }

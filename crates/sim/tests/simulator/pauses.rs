@@ -80,7 +80,7 @@ fn a_job_that_waits_for_one_rank_replaces_the_copies_of_the_others() {
 }
 
 #[test]
-fn a_rank_that_is_placed_and_cannot_start_while_another_is_stranded_keeps_two_copies() {
+fn a_rank_that_is_placed_and_cannot_start_while_another_is_unavailable_keeps_two_copies() {
     completes(|seed| {
         let late = [HostOf(11), HolderOf(11, 0), HolderOf(11, 1)].map(|it| Restart(it, DiskFate::Same, 70_000));
         let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 12, 12) };

@@ -75,7 +75,7 @@ fn sending_before_outcomes_are_held_is_caught() {
 }
 
 #[test]
-fn every_way_of_losing_a_rumour_is_caught() {
+fn every_way_of_losing_a_piggyback_is_caught() {
     for bug in [Bug::NoRumours, Bug::NoSecondHand, Bug::NoWarning, Bug::NoCanvassAnswers] {
         let campaign = run_seeds(0..300, THREADS, |seed| Scenario { bug: Some(bug), ..Scenario::chatty(seed) });
         let is_orphan = |what: &str| what.contains("not deterministic") || what.contains("diverged");
@@ -114,7 +114,7 @@ fn sending_directly_what_depends_on_new_outcomes_is_caught() {
 }
 
 #[test]
-fn a_rescue_that_lacks_what_survivors_depend_on_is_caught() {
+fn a_disk_recovery_that_lacks_what_survivors_depend_on_is_caught() {
     assert_caught(Bug::NoHeard, &[Promise::Liveness], cut_power_to_a_copyset(false, DiskFate::Same));
     // It takes a disk that has gone back by less than a roll call, which one run in forty has.
     assert_caught_among(200, Bug::NoWriteNumbers, &[Promise::Liveness], cut_power_to_a_copyset(true, DiskFate::Old));
@@ -185,11 +185,11 @@ fn obeying_another_pool_is_caught() {
 }
 
 #[test]
-fn coming_back_with_a_forked_ledger_is_caught() {
+fn coming_back_with_a_forked_cluster_log_is_caught() {
     assert_caught(Bug::NoStartOver, &[Promise::Fence], strike(Fault::Fork(400)));
 }
 
 #[test]
-fn mixing_forgotten_decrees_with_later_ones_is_caught() {
-    assert_caught(Bug::NoDigest, &[Promise::Fence], strike(Fault::ForgottenDecrees(2_000)));
+fn mixing_forgotten_log_entries_with_later_ones_is_caught() {
+    assert_caught(Bug::NoDigest, &[Promise::Fence], strike(Fault::ForgottenLogEntries(2_000)));
 }

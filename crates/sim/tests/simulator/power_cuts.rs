@@ -32,7 +32,7 @@ fn completes(timings: u64, mark: &str, scenario: impl Fn(u64) -> Scenario + Sync
 /// The first machine to be given up may have its rank placed on one that is dead as well.
 #[test]
 fn to_a_copyset_of_a_job_that_seldom_records() {
-    completes(800, "decree Rescue", |timing| {
+    completes(800, "decree DiskRecovery", |timing| {
         let mut scenario = plain(timing, 7, 7);
         let program = &mut scenario.jobs[0].program;
         (program.clock_rate, program.wildcard_rate, program.rounds) = (5, 0, 50);
@@ -46,7 +46,7 @@ fn to_a_copyset_at_any_moment_of_the_turn_to_syncing() {
     for (timings, mark, count, step) in
         [(240, BEGINS, 12, 1), (60, BEGINS, 1, 4), (60, "decree SyncDeterminants", 1, 12)]
     {
-        completes(timings, "decree Rescue", |timing| {
+        completes(timings, "decree DiskRecovery", |timing| {
             let mut scenario = plain(timing, 12, 12);
             (scenario.log_budget, scenario.delays.disk, scenario.jobs[0].program.clock_rate) = (1_000, 150, 100);
             scenario.with(after(mark, count, timing % 120 * step), reboot_copyset(11))
@@ -54,21 +54,21 @@ fn to_a_copyset_at_any_moment_of_the_turn_to_syncing() {
     }
 }
 
-/// The last holder has testified, so the rank has a new epoch when its holders are found to be gone.
+/// The last holder has reported, so the rank has a new epoch when its holders are found to be gone.
 #[test]
 fn to_a_copyset_one_by_one_during_the_turn_to_syncing() {
-    completes(90, "decree Rescue", |timing| {
+    completes(90, "decree DiskRecovery", |timing| {
         let mut scenario = plain(timing, 12, 12);
         (scenario.log_budget, scenario.delays.disk, scenario.jobs[0].program.clock_rate) = (1_000, 150, 100);
         let holders = Burst([HolderOf(11, 0), HolderOf(11, 1)].map(reboot).into());
         let turn = after("decree SyncDeterminants", 1, timing % 30 * 33);
-        scenario.with(turn, reboot(HostOf(11))).with(after("decree Testify", 2, timing / 30 * 60), holders)
+        scenario.with(turn, reboot(HostOf(11))).with(after("decree ReportReplica", 2, timing / 30 * 60), holders)
     });
 }
 
 #[test]
 fn to_a_copyset_just_after_a_rank_elsewhere_has_crashed() {
-    completes(60, "decree Rescue", |timing| {
+    completes(60, "decree DiskRecovery", |timing| {
         let scenario = plain(timing, 12, 12).with(At(4_000 + 7 * timing), KillRank(2));
         scenario.with(after("decree Crashed", 1, 5 * timing), reboot_copyset(11))
     });
@@ -80,7 +80,7 @@ fn to_a_copyset_while_a_restarted_job_waits_for_its_archive() {
     let campaign =
         run_seeds(0..300, THREADS, |timing| Scenario { seed: DRAWN + 15 * timing, ..Scenario::random(DRAWN) });
     assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
-    assert!(campaign.marks.contains_key("decree Rescue"));
+    assert!(campaign.marks.contains_key("decree DiskRecovery"));
 }
 
 #[test]
@@ -193,7 +193,7 @@ fn to_a_machine_for_good_whose_holders_return_far_apart() {
     });
 }
 
-/// The inquest discards that batch, so no message may have left on the new holders' answers to an empty one.
+/// The determinant recovery discards that batch, so no message may have left on the new holders' answers to an empty one.
 #[test]
 fn to_a_machine_for_good_that_reaches_survivors_and_no_longer_its_new_holders() {
     let campaign = run_seeds(0..100, THREADS, |timing| {
@@ -225,7 +225,7 @@ fn to_the_pool_and_for_good_to_the_only_holder_that_a_rank_is_being_restored_fro
 }
 
 #[test]
-fn to_the_pool_just_after_a_rescue_from_a_machine_without_room() {
+fn to_the_pool_just_after_a_disk_recovery_from_a_machine_without_room() {
     completes(40, "decree OwnCopies", |timing| {
         let cut = Isolate { targets: vec![HostOf(8)], outwards: true, inwards: true, lasting: 6_000 };
         let faults = vec![cut, Restart(HolderOf(8, 0), DiskFate::Same, 20_000), Destroy(HolderOf(8, 1))];

@@ -36,7 +36,7 @@ fn neighbours_are_lost_together_just_after_a_commit() {
 
 #[test]
 fn a_machine_is_lost_before_the_first_checkpoint() {
-    assert_survives(&[(after("a snapshot is taken", 1), Destroy(Marked))], &["decree Testify"]);
+    assert_survives(&[(after("a snapshot is taken", 1), Destroy(Marked))], &["decree ReportReplica"]);
 }
 
 #[test]
@@ -80,7 +80,7 @@ fn a_rank_is_lost_in_the_middle_of_a_move() {
 }
 
 #[test]
-fn the_power_fails_again_as_a_revival_ends() {
+fn the_power_fails_again_as_a_global_rollback_ends() {
     let faults = [(At(5_000), PowerCut(500)), (after("a holder is queried", 1), PowerCut(500))];
     assert_survives(&faults, &["a revival follows another at once"]);
 }
@@ -169,7 +169,7 @@ fn a_sound_holder_that_drains_is_not_struck_off_for_one_whose_disk_is_full() {
             .with(At(4_000), FillDisk(full, 4_000))
             .with(after("records do not fit on the disk", 1), Drain(other))
             .with(At(7_000), PowerCut(3_000));
-        (scenario.delays.ledger, scenario.jobs[0].checkpoint_every) = (100, Some(60_000));
+        (scenario.delays.cluster_log, scenario.jobs[0].checkpoint_every) = (100, Some(60_000));
         scenario.jobs[0].program.file_rate = 30;
         scenario
     };
@@ -224,14 +224,14 @@ fn a_launcher_that_attaches_to_a_paused_job_does_not_say_that_it_has_resumed() {
         let mut scenario = Scenario::plain(seed, 6, 4)
             .with(At(3_000), Destroy(Any(5)))
             .with(At(7_000), Burst(vec![PauseSeats(20_000), ReplaceLauncher(0, 100)]));
-        (scenario.jobs[0].min_machines, scenario.calm_at, scenario.delays.ledger) = (6, 40_000, 3_000);
+        (scenario.jobs[0].min_machines, scenario.calm_at, scenario.delays.cluster_log) = (6, 40_000, 3_000);
         scenario
     };
     assert_completes(scenario, &["decree Attach"]);
 }
 
 #[test]
-fn the_power_fails_just_after_a_revival_from_journals_that_new_holders_have_only_been_sent() {
+fn the_power_fails_just_after_a_global_rollback_from_journals_that_new_holders_have_only_been_sent() {
     let scenario = |seed: u64| {
         let holders = Burst(vec![Pause(HolderOf(0, 0), 5_000), Pause(HolderOf(0, 1), 5_000)]);
         let told = When::After { mark: "a new holder is added to the batch in flight", count: 2, delay: seed % 8 };
@@ -347,5 +347,5 @@ fn a_rank_that_an_unfit_machine_turns_away_goes_to_the_next_before_its_notice_is
     let campaign = run_seeds(0..TIMINGS, THREADS, scenario);
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert!(campaign.marks.contains_key("a handover fails"));
-    assert_eq!(campaign.marks.get("decree Testify"), None, "a rank was lost with its machine");
+    assert_eq!(campaign.marks.get("decree ReportReplica"), None, "a rank was lost with its machine");
 }

@@ -40,7 +40,7 @@ fn they_wake_one_by_one() {
 }
 
 #[test]
-fn a_stalled_disk_delays_the_rescue_and_no_more() {
+fn a_stalled_disk_delays_the_disk_recovery_and_no_more() {
     let scenario = |seed| burst(seed, |_, target| reboot(target)).with(At(7_000), StallDisk(HostOf(5), 70_000));
     assert_nobody_else_goes_back(scenario, "a machine reports a stall, or its end");
 }
@@ -55,7 +55,7 @@ fn two_wake_and_one_is_destroyed() {
 fn one_wakes_and_two_restart() {
     let scenario = |seed| burst(seed, |turn, target| if turn == 0 { Pause(target, 12_000) } else { reboot(target) });
     assert_nobody_else_goes_back(scenario, COMPLETED);
-    // Without rumours, the one that wakes is needed.
+    // Without piggybacks, the one that wakes is needed.
     assert_nobody_else_goes_back(|seed| Scenario { log_budget: 1_000, ..scenario(seed) }, "a holder borrows a journal");
 }
 
@@ -78,7 +78,7 @@ fn all_restart_when_nothing_has_been_recorded_for_a_while() {
 
 #[test]
 fn both_holders_stand_still_while_the_rank_is_restored() {
-    let asked = When::After { mark: "decree Testify", count: 2, delay: 0 };
+    let asked = When::After { mark: "decree ReportReplica", count: 2, delay: 0 };
     let holders = Burst(vec![Pause(COPYSET[1], 4_000), Pause(COPYSET[2], 4_000)]);
     let scenario =
         |seed| Scenario::plain(seed, 12, 12).with(At(5_000), Destroy(COPYSET[0])).with(asked, holders.clone());
@@ -251,7 +251,7 @@ fn a_rank_crashes_while_both_of_its_holders_are_away() {
         let program = &mut scenario.jobs[0].program;
         (program.clock_rate, program.pace, program.rounds, program.pipeline) = (100, 100, 150, seed % 2 == 0);
         scenario.delays.transfer = 600;
-        let exposed = When::After { mark: "decree Testify", count: 2 + seed % 3, delay: 10 * seed };
+        let exposed = When::After { mark: "decree ReportReplica", count: 2 + seed % 3, delay: 10 * seed };
         scenario.with(exposed, KillRank(RANK))
     };
     assert_nobody_else_goes_back(scenario, "decree Unrestorable");
@@ -261,7 +261,7 @@ fn a_rank_crashes_while_both_of_its_holders_are_away() {
 fn the_last_of_a_copyset_stops_just_as_it_is_given_anothers_rank() {
     let scenario = |seed| {
         let holders = Burst(vec![Pause(COPYSET[1], 6_000), Pause(COPYSET[2], 6_000)]);
-        let soon = When::After { mark: "decree Testify", count: 1 + seed % 4, delay: seed % 30 };
+        let soon = When::After { mark: "decree ReportReplica", count: 1 + seed % 4, delay: seed % 30 };
         let mut scenario = Scenario::plain(seed, 7, 7).with(At(5_000 + 7 * seed), holders);
         scenario.delays.transfer = 600;
         scenario.with(soon, Pause(COPYSET[0], 6_000))
@@ -314,11 +314,11 @@ fn a_rank_is_lost_just_after_the_machine_that_it_moved_from_has_left() {
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
-/// The holder loses power `delay` after the decree that reinstates it.
+/// The holder loses power `delay` after the log entry that reinstates it.
 fn restart_the_reinstated_holder(delay: u64) {
     const BACK: &str = "a rank that was being restored gets its holders back";
     let reinstated = When::After { mark: BACK, count: 1, delay };
-    let concluded = When::After { mark: "decree Canvassed", count: 1, delay: 0 };
+    let concluded = When::After { mark: "decree PiggybacksCollected", count: 1, delay: 0 };
     let scenario = |seed| {
         // Below the minimum nothing is restored, so the holder that stands still misses only roll calls.
         let mut scenario = Scenario::plain(seed, 12, 12)
@@ -353,7 +353,7 @@ fn restart_the_reinstated_holder_of(bad_disk: fn(Target, u64) -> Fault) {
         let away = Burst(vec![Pause(COPYSET[1], 8_000), bad_disk(COPYSET[1], 16_000 + 20_000 * (seed % 2))]);
         let mut scenario = Scenario::plain(seed, 12, 12)
             .with(At(5_000 + 7 * seed), Restart(COPYSET[0], DiskFate::Same, 12_000))
-            .with(When::After { mark: "decree Canvassed", count: 1, delay: 0 }, away)
+            .with(When::After { mark: "decree PiggybacksCollected", count: 1, delay: 0 }, away)
             .with(At(11_000), Restart(COPYSET[2], DiskFate::Empty, 3_000))
             .with(When::After { mark: BACK, count: 1, delay: 0 }, reboot(holder));
         (scenario.delays.link, scenario.calm_at) = (30, 30_000);
@@ -387,7 +387,7 @@ fn lose_the_only_holder(seed: u64, cut_at: u64, strike_host: fn(Target) -> Fault
         .with(At(10_000), Pause(holder, 6_500))
         .with(At(cut_at), Burst((1..5).map(cut).collect()))
         .with(When::After { mark: BACK, count: 1, delay: 0 }, Burst(vec![strike_host(host), reboot(holder)]));
-    // There is no allowance for rumours, and so no later batch that withdraws a warning.
+    // There is no allowance for piggybacks, and so no later batch that withdraws a warning.
     (scenario.delays.link, scenario.log_budget) = (30, 8);
     let job = &mut scenario.jobs[0];
     (job.checkpoint_every, job.program.clock_rate, job.program.print_rate) = (Some(60_000), 100, 100);
@@ -396,7 +396,7 @@ fn lose_the_only_holder(seed: u64, cut_at: u64, strike_host: fn(Target) -> Fault
 
 /// The cut comes before even the quickest verdict on the holder, which takes 0.4 s.
 #[test]
-fn an_inquest_reinstates_a_holder_that_has_missed_roll_calls_and_then_loses_power() {
+fn an_determinant_recovery_reinstates_a_holder_that_has_missed_roll_calls_and_then_loses_power() {
     let marks = complete(|seed| lose_the_only_holder(seed, 10_100, Destroy)).marks;
     assert!(marks["a disk is completed from the ledger"] > TIMINGS / 2);
 }
@@ -434,7 +434,7 @@ fn a_rank_crashes_without_holders_and_its_machine_is_given_up_and_comes_back_ali
 #[test]
 fn only_the_machine_on_which_a_rank_crashed_has_its_last_outcomes_and_it_comes_back_last() {
     let scenario = |seed| {
-        // The head of a pipeline runs on after its holders are given up. Roll calls lag, and survivors hear no rumours.
+        // The head of a pipeline runs on after its holders are given up. Roll calls lag, and survivors hear no piggybacks.
         let mut scenario = Scenario { log_budget: 1_000, ..crash_without_holders(seed, 0, 15_000) };
         let program = &mut scenario.jobs[0].program;
         (program.pace, program.rounds, program.pipeline, scenario.delays.disk) = (40, 500, true, 150);
@@ -454,7 +454,7 @@ fn a_holder_keeps_the_journal_of_a_rank_that_never_started_while_another_is_borr
     let faults = vec![
         (At(2_104), isolate(vec![HostOf(2), HolderOf(2, 1)], 211)),
         (At(2_134), isolate(vec![HostOf(1), HolderOf(0, 1), HolderOf(2, 0)], 5_000)),
-        (after("decree Canvassed", 1), Pause(HostOf(2), 3_500)),
+        (after("decree PiggybacksCollected", 1), Pause(HostOf(2), 3_500)),
         (after("a rank is handed over", 2), link),
     ];
     let scenario = |seed| Scenario { seed, faults: faults.clone(), ..Scenario::chatty(14_874) };

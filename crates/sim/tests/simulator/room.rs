@@ -1,6 +1,6 @@
 //! A machine runs a rank only with room for its own copy.
 
-use holdfast_protocol::pool::Protect;
+use holdfast_protocol::cluster::Protect;
 use holdfast_sim::{Campaign, DiskFate, Fault, Fault::*, Scenario, Store, Target::*, When, When::At, run, run_seeds};
 
 use crate::THREADS;
@@ -64,7 +64,7 @@ fn a_machine_without_the_room_restarts_while_both_holders_are_destroyed() {
 
 /// S823.
 #[test]
-fn both_holders_return_empty_and_the_pool_loses_power_just_after_the_rescue() {
+fn both_holders_return_empty_and_the_pool_loses_power_just_after_the_disk_recovery() {
     for (sync_determinants, shrunk_at) in [(true, 1_000), (true, 4_000), (false, 4_000)] {
         let campaign = all_complete(|delay| {
             let mut faults = Vec::from([0, 1].map(|it| Restart(HolderOf(12, it), DiskFate::Empty, 15_000)));

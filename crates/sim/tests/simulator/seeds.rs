@@ -16,7 +16,7 @@ const TOO_RARE: [&str; 6] = [
     "output has relied on outcomes that no disk has",
 ];
 
-/// What broken connections, strangers and forked ledgers must come to.
+/// What broken connections, strangers and forked cluster logs must come to.
 const INTRUSIONS: [&str; 10] = [
     "a connection breaks",
     "a non-member sends on a stream",
@@ -181,18 +181,19 @@ fn a_rank_that_demands_a_checkpoint_goes_on_with_a_later_one() {
 }
 
 #[test]
-fn every_promise_holds_when_agents_remember_only_a_few_decrees() {
-    let campaign = run_seeds(0..1_500, THREADS, |seed| Scenario { decrees_kept: Some(12), ..Scenario::random(seed) });
+fn every_promise_holds_when_agents_remember_only_a_few_log_entries() {
+    let campaign =
+        run_seeds(0..1_500, THREADS, |seed| Scenario { log_entries_kept: Some(12), ..Scenario::random(seed) });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert!(campaign.marks.contains_key("a machine is too far behind for decrees"));
 }
 
 #[test]
-fn a_large_job_spreads_no_rumours_and_waits_for_no_canvass() {
+fn a_large_job_spreads_no_piggybacks_and_waits_for_no_piggyback_collection() {
     let mut scenario = Scenario::plain(1, 140, 140).with(When::At(7_000), Fault::Destroy(Target::HostOf(70)));
     let job = &mut scenario.jobs[0];
     (job.at, job.min_machines, job.program.rounds) = (5_000, 139, 20);
     let Outcome { violation, marks, .. } = run(&scenario, false);
-    assert!(violation.is_none() && marks.contains_key("a job completes") && marks.contains_key("decree Testify"));
-    assert!(!marks.contains_key("a rumour is sent") && !marks.contains_key("decree Canvassed"));
+    assert!(violation.is_none() && marks.contains_key("a job completes") && marks.contains_key("decree ReportReplica"));
+    assert!(!marks.contains_key("a rumour is sent") && !marks.contains_key("decree PiggybacksCollected"));
 }

@@ -57,7 +57,7 @@ fn a_job_says_that_it_waits_for_the_stalled_disk_of_a_replica_that_has_rejoined(
 fn a_file_call_after_a_message_does_not_wait_out_the_pauses_between_roll_calls() {
     let simulated = |rounds| {
         let campaign = completes(|seed| {
-            let delays = Delays { link: 0, ledger: 1, disk: 0, transfer: 1 };
+            let delays = Delays { link: 0, cluster_log: 1, disk: 0, transfer: 1 };
             let mut scenario = Scenario { delays, calm_at: 0, ..Scenario::plain(seed, 3, 4) };
             let program = &mut scenario.jobs[0].program;
             (program.rounds, program.pace, program.file_rate) = (rounds, 0, 100);

@@ -1,4 +1,4 @@
-//! The ledger's store goes back, is emptied, or outlives all who know the way to it.
+//! The cluster log's store goes back, is emptied, or outlives all who know the way to it.
 
 use holdfast_sim::{DiskFate, Fault::*, Scenario, Store, Target::*, When::At, run_seeds};
 
@@ -70,7 +70,7 @@ fn stand_ins_vouch_for_no_majority_while_dead_seats_are_still_members() {
 }
 
 #[test]
-fn the_ledger_at_a_site_is_resumed_when_every_seat_is_emptied() {
+fn the_cluster_log_at_a_site_is_resumed_when_every_seat_is_emptied() {
     assert_mostly(&["the ledger is resumed"], |seed| {
         let mut scenario = pool(seed, 7, Store::Site).with(At(5_000), EmptyPool { only_seats: true, lasting: 100 });
         scenario.jobs[0].min_machines = 3;

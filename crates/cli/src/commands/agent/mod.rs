@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::builder::RangedU64ValueParser;
 use holdfast_agent::{Config, Store, host_name};
-use holdfast_protocol::DECREES_KEPT;
+use holdfast_protocol::LOG_ENTRIES_KEPT;
 use rustix::process::{Signal, getpid, kill_process};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -65,7 +65,7 @@ pub struct Agent {
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     patience: Option<Duration>,
     /// How many of the ledger's last entries to remember; a machine that misses more goes on as if restarted
-    #[arg(long, value_name = "N", default_value_t = DECREES_KEPT, value_parser = RangedU64ValueParser::<usize>::new().range(8..1 << 32))]
+    #[arg(long, value_name = "N", default_value_t = LOG_ENTRIES_KEPT, value_parser = RangedU64ValueParser::<usize>::new().range(8..1 << 32))]
     keep_decrees: usize,
     /// Vouch that no --data-dir ever goes back to an earlier state; most coordinators then end a blackout, without the rest
     #[arg(long)]
@@ -129,7 +129,7 @@ impl Agent {
             store,
             log_budget: self.log_budget,
             patience: self.patience,
-            decrees_kept: Some(self.keep_decrees),
+            log_entries_kept: Some(self.keep_decrees),
             trust_disks: self.trust_disks,
             plain_bulk: self.plain_bulk,
             cores: self.cores,

@@ -45,7 +45,7 @@ impl Calibration {
 }
 
 const DETECTION: f64 = 0.45;
-const HOLDERS: f64 = holdfast_protocol::pool::COPIES as f64;
+const HOLDERS: f64 = holdfast_protocol::cluster::COPIES as f64;
 /// The share of the time for which there should be a spare.
 const SPARE_CONFIDENCE: f64 = 0.99;
 

@@ -15,8 +15,8 @@ use crate::files::names::{Name, NameOperation, shown};
 use crate::files::places::{Place, is_bytecode, tidy};
 use crate::kernel::{self, Arguments};
 
-/// No process at the launcher has a bequest.
-const NOTE: i32 = holdfast_rank::BEQUEST;
+/// No process at the launcher has an exec state.
+const NOTE: i32 = holdfast_rank::EXEC_STATE;
 
 static IS_ON: AtomicBool = AtomicBool::new(false);
 

@@ -28,7 +28,7 @@ pub(super) use wrapper::{has_run_before, is_written_again};
 
 /// In [`folder`]. It exists once a process has joined, and has that one's id while it is provisional.
 const JOINED: &str = "joined";
-/// In [`folder`]: the bequest of a provisional process that has exited.
+/// In [`folder`]: the exec state of a provisional process that has exited.
 const VACATED: &str = "vacated";
 /// For which either side of a handover waits for the other. It is counted in naps, so that a pause of the job uses none.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -86,7 +86,7 @@ pub(crate) fn is_rank_new() -> bool {
 }
 
 pub(crate) fn is_place_free() -> bool {
-    is_rank_new() || has_file(VACATED) || holdfast_rank::luggage().is_some()
+    is_rank_new() || has_file(VACATED) || holdfast_rank::caller_state().is_some()
 }
 
 fn has_file(name: &str) -> bool {
@@ -96,17 +96,18 @@ fn has_file(name: &str) -> bool {
 /// True for only one of the processes that find the place free.
 pub(crate) fn reserve() -> bool {
     holdfast_rank::serve_requests(wrapper::on_request);
-    take_bequest() || write_file(&folder().join(JOINED), OFlags::EXCL, own_id().to_string().as_bytes()).is_ok()
+    take_exec_state() || write_file(&folder().join(JOINED), OFlags::EXCL, own_id().to_string().as_bytes()).is_ok()
 }
 
 /// True if this process has one through an `exec`, or gets that of a provisional one that has exited.
-fn take_bequest() -> bool {
+fn take_exec_state() -> bool {
     let take = || {
-        let bequest = holdfast_rank::open(folder().join(VACATED), OFlags::CLOEXEC, Mode::empty())?;
+        let exec_state = holdfast_rank::open(folder().join(VACATED), OFlags::CLOEXEC, Mode::empty())?;
         rustix::io::retry_on_intr(|| holdfast_rank::marked::unlink(folder().join(VACATED)))?;
-        put_at(&bequest, holdfast_rank::BEQUEST)
+        put_at(&exec_state, holdfast_rank::EXEC_STATE)
     };
-    holdfast_rank::luggage().is_some() || holdfast_rank::launched().is_some() && has_file(VACATED) && take().is_ok()
+    holdfast_rank::caller_state().is_some()
+        || holdfast_rank::launched().is_some() && has_file(VACATED) && take().is_ok()
 }
 
 /// For a process that has just joined.
@@ -150,8 +151,9 @@ pub(crate) fn confirm() -> bool {
 /// At the exit. This process may be only a helper of a tool's, which starts the program next.
 pub(super) fn vacate() {
     if let Some(mut files) = is_provisional().then(enter).flatten() {
-        let luggage = super::exec::Luggage { environment: None, masks: None, folder: None, ..files.pack(Vec::new()) };
+        let caller_state =
+            super::exec::CallerState { environment: None, masks: None, folder: None, ..files.pack(Vec::new()) };
         holdfast_rank::note_vacancy();
-        write_file(&folder().join(VACATED), OFlags::TRUNC, &files.resign(&luggage)).ok();
+        write_file(&folder().join(VACATED), OFlags::TRUNC, &files.resign(&caller_state)).ok();
     }
 }

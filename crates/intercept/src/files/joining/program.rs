@@ -25,9 +25,9 @@ pub(crate) fn after_snapshot(restored: bool) {
     IS_RESTORED.fetch_or(restored, Relaxed);
 }
 
-/// Gets the rank's descriptors, and a bequest, if some provisional process has them.
+/// Gets the rank's descriptors, and an exec state, if some provisional process has them.
 pub(crate) fn claim() {
-    if super::take_bequest() {
+    if super::take_exec_state() {
         return;
     }
     let Some(folder) = holdfast_rank::scratch_dir_of_ancestors().map(|it| super::folder_in(&it)) else { return };
@@ -67,7 +67,7 @@ fn ask(folder: &Path, wrapper: i32, is_offered: impl Fn() -> bool) -> Result<Own
     Err(Errno::TIMEDOUT)
 }
 
-/// Each message has a descriptor, and the number that it is to have here. The bequest is the last.
+/// Each message has a descriptor, and the number that it is to have here. The exec state is the last.
 fn receive(connection: OwnedFd) -> Result<()> {
     loop {
         let (mut room, mut number) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [0; 4]);
@@ -81,7 +81,7 @@ fn receive(connection: OwnedFd) -> Result<()> {
             holdfast_rank::replace_stream(&old, &rustix::fs::fstat(&file)?);
         }
         put_at(&file, number)?;
-        if number == holdfast_rank::BEQUEST {
+        if number == holdfast_rank::EXEC_STATE {
             return Ok(());
         }
     }

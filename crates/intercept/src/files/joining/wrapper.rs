@@ -124,14 +124,14 @@ fn hand_over(connection: &OwnedFd, program: i32) -> Result<()> {
         }
     }
     files.wrapper = Some(processes::name_of(own_id()));
-    let luggage = files.pack(kept);
+    let caller_state = files.pack(kept);
     let state = resigned::State::new(&mut files, program, &shared, &common);
-    holdfast_rank::leave_bequest(&files.resign(&luggage));
+    holdfast_rank::leave_exec_state(&files.resign(&caller_state));
     state.begin();
     for number in holdfast_rank::descriptors_to_pass_on() {
         send(connection, borrowed(number)?, number)?;
     }
-    holdfast_rank::close_bequest();
+    holdfast_rank::close_exec_state();
     Ok(())
 }
 

@@ -1,8 +1,0 @@
-//! The ledger against real etcd processes on loopback.
-
-mod churn;
-mod cold_start;
-mod machine;
-mod other_stores;
-mod seats;
-mod skipped_events;

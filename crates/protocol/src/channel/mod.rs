@@ -1,0 +1,493 @@
+//! The ends of one job's streams on one node: exactly-once delivery across restarts, replays and moves.
+//!
+//! Whenever either end gets a new epoch, the receiver says how much it has, and the sender goes on from there: out of
+//! its log if it is ahead, or after it has caught up if it is behind. That is all there is to replay and to the
+//! suppression of duplicates.
+
+pub(crate) mod checksums;
+pub(crate) mod child_requests;
+pub(crate) mod direct;
+pub(crate) mod inbound;
+pub(crate) mod message_cache;
+pub(crate) mod outbound;
+pub(crate) mod quota;
+pub(crate) mod replay_check;
+pub(crate) mod trimming;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
+
+use crate::cluster::{Protect, ReplayFailure};
+use crate::io::frame::{JobFrame, StreamFrame};
+use crate::io::host::Tapes;
+use crate::marks::mark;
+use crate::membership::context::Context;
+use crate::types::checksum::{Checksum, SEGMENT};
+use crate::types::ids::*;
+use direct::Direct;
+use inbound::{Inbound, REPORT_EVERY};
+use outbound::Outbound;
+use replay_check::{name_contents, not_deterministic};
+
+/// Which two processes a stream joins at present.
+#[derive(Default)]
+struct End {
+    epoch: Epoch,
+    /// None while the other rank has no machine.
+    peer: Option<(Epoch, MachineId)>,
+}
+
+impl End {
+    fn new(context: &Context, own: Rank, other: Rank) -> End {
+        End { epoch: context.job.locate(own).map_or(Epoch(0), |(epoch, _)| epoch), peer: context.job.locate(other) }
+    }
+
+    fn is_local(&self, context: &Context) -> bool {
+        self.peer.is_some_and(|(_, machine)| machine == context.me)
+    }
+
+    fn send_forward(&self, context: &mut Context, stream: Stream, frame: StreamFrame) {
+        if let Some((epoch, machine)) = self.peer {
+            context.send(machine, JobFrame::Stream { stream, epochs: (self.epoch, epoch), frame });
+        }
+    }
+
+    fn send_back(&self, context: &mut Context, stream: Stream, frame: StreamFrame) {
+        if let Some((epoch, machine)) = self.peer {
+            context.send(machine, JobFrame::Stream { stream, epochs: (epoch, self.epoch), frame });
+        }
+    }
+}
+
+pub(crate) fn is_between_ranks(stream: Stream) -> bool {
+    stream.from != Rank::LAUNCHER && stream.to != Rank::LAUNCHER
+}
+
+/// Whether a replay of the stream is compared with the original. A launcher never replays. What is printed on stderr is often
+/// not meant to repeat, and no result depends on it.
+fn is_checked(context: &Context, stream: Stream) -> bool {
+    context.job.spec.protect != Protect::None && stream.from != Rank::LAUNCHER && stream.lane != Lane::Stderr
+}
+
+fn sent_by(from: Rank) -> RangeInclusive<Stream> {
+    Stream { from, to: Rank(0), lane: Lane::Data }..=Stream { from, to: Rank::LAUNCHER, lane: Lane::Exit }
+}
+
+#[derive(Default)]
+pub(crate) struct Streams {
+    outbound: BTreeMap<Stream, Outbound>,
+    inbound: BTreeMap<Stream, Inbound>,
+    direct: Direct,
+    /// The ranks that have been started here.
+    started: BTreeSet<Rank>,
+    /// Logs that may have grown.
+    written: Vec<Stream>,
+    /// Logs whose replay check has more to do at once.
+    unchecked: BTreeSet<Stream>,
+    /// Ranks that wait for more of the shared logs to be summed.
+    summing: BTreeSet<Rank>,
+    /// The latest stamp that this node has heard of.
+    pub stamp: Stamp,
+    /// What `stamp` was when an outcome last had an effect here: one of its own ranks', or one behind a message.
+    /// Output waits only for this to be durable, so a rank that goes from one file to the next waits once.
+    pub exposed: Stamp,
+    /// Every outcome that anything here depends on is stamped below this. It stands still while nothing is recorded.
+    pub depends: Stamp,
+    /// The same for what has come from each machine, and for what no live machine may be left to account for.
+    depends_through: BTreeMap<MachineId, Stamp>,
+    inherited: Stamp,
+    /// Outcomes stamped below this are known to be durable, and output may depend on them.
+    pub relied_on: Stamp,
+    /// Why the job must stop.
+    pub failure: Option<ReplayFailure>,
+    /// A rank has answered this launcher with [`StreamFrame::Trimmed`].
+    pub is_behind: bool,
+}
+
+impl Streams {
+    fn outbound(&mut self, context: &Context, stream: Stream) -> &mut Outbound {
+        let new = || Outbound {
+            end: End::new(context, stream.from, stream.to),
+            head: is_checked(context, stream).then(Checksum::default),
+            ..Outbound::default()
+        };
+        self.outbound.entry(stream).or_insert_with(new)
+    }
+
+    fn inbound(&mut self, context: &Context, stream: Stream) -> &mut Inbound {
+        let new = || Inbound::new(End::new(context, stream.to, stream.from));
+        self.inbound.entry(stream).or_insert_with(new)
+    }
+
+    /// Something has come here, by another way than a stream, that depends on outcomes stamped below this.
+    pub fn inherit(&mut self, depends: Stamp) {
+        (self.depends, self.inherited) = (self.depends.max(depends), self.inherited.max(depends));
+    }
+
+    /// Like `depends`, leaving out what has come only from machines that give their own account, this one included.
+    pub fn depends_on_departed(&self, context: &Context) -> Stamp {
+        let departed = self.depends_through.iter().filter(|(machine, _)| !context.job.disk_recovery_hears(**machine));
+        departed.map(|(_, depends)| *depends).fold(self.inherited, Stamp::max)
+    }
+
+    /// The machines at the other ends.
+    pub fn peers(&self) -> impl Iterator<Item = MachineId> + '_ {
+        let ends = self.outbound.values().map(|out| &out.end).chain(self.inbound.values().map(|inbound| &inbound.end));
+        ends.filter_map(|end| end.peer).map(|(_, machine)| machine)
+    }
+
+    /// Whether some sender may be behind a receiver here without knowing it.
+    pub fn has_unconfirmed(&self) -> bool {
+        self.inbound.iter().any(|(stream, inbound)| inbound.unconfirmed && stream.from != Rank::LAUNCHER)
+    }
+
+    /// A rank has been started here, with logs that hold `sent` and having read up to `received`.
+    pub fn open_rank(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        rank: Rank,
+        sent: &[(Stream, Range<Offset>)],
+        received: &[(Stream, Offset)],
+    ) {
+        self.started.insert(rank);
+        for (stream, range) in sent {
+            let out = self.outbound(context, *stream);
+            (out.start, out.restored_at) = (range.start, range.end);
+            // A receiver that spoke first was taken to need the stream from its start.
+            if let Some(flow) = out.flow.take() {
+                mark("a receiver resumes before its sender is restored");
+                let resumed =
+                    out.resume(context, *stream, flow.next..flow.credit, flow.check.into_checksums(), flow.cached);
+                self.failure = self.failure.take().or(resumed.err());
+            }
+            self.wrote(context, *stream);
+        }
+        for (stream, offset) in received {
+            self.inbound(context, *stream).delivered = *offset;
+        }
+        for (stream, inbound) in self.inbound.iter_mut().filter(|(stream, _)| stream.to == rank) {
+            inbound.open = true;
+            tapes.open_inbox(*stream, inbound.delivered);
+            inbound.resume(context, tapes, *stream);
+        }
+    }
+
+    /// A rank's process here is gone. Local receivers keep what it wrote; if it may `replay` that, they check it.
+    pub fn close_rank(&mut self, tapes: &mut dyn Tapes, rank: Rank, replay: bool) {
+        self.started.remove(&rank);
+        self.stop_summing(rank);
+        if replay {
+            self.sum_logs(tapes, rank, u64::MAX);
+        }
+        self.drop_connections(tapes, rank);
+        for (stream, inbound) in self.inbound.extract_if(.., |stream, _| stream.to == rank) {
+            if inbound.open {
+                tapes.close_inbox(stream);
+            }
+        }
+        for (stream, _) in self.outbound.extract_if(sent_by(rank), |_, out| out.open) {
+            if let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.shared) {
+                (inbound.shared, inbound.delivered) = (false, tapes.log_end(stream));
+                mark("a shared log becomes an inbox");
+            }
+            tapes.close_log(stream);
+        }
+        self.outbound.retain(|stream, _| stream.from != rank);
+    }
+
+    /// Whether some stream here has `rank` at its other end.
+    pub fn reach(&self, rank: Rank) -> bool {
+        self.inbound.range(sent_by(rank)).next().is_some() || self.outbound.keys().any(|stream| stream.to == rank)
+    }
+
+    /// Starts afresh with every peer that has a new epoch.
+    pub fn follow_layout(&mut self, context: &mut Context, tapes: &mut dyn Tapes) {
+        self.fence_connections(context, tapes);
+        let all = *sent_by(Rank(0)).start()..=*sent_by(Rank::LAUNCHER).end();
+        self.follow_peers(context, tapes, all.clone(), all);
+    }
+
+    /// The same for one peer of a launcher, which has streams with all ranks.
+    pub fn follow_rank(&mut self, context: &mut Context, tapes: &mut dyn Tapes, rank: Rank) {
+        let to_rank = |lane| Stream { from: Rank::LAUNCHER, to: rank, lane };
+        self.follow_peers(context, tapes, to_rank(Lane::Data)..=to_rank(Lane::Exit), sent_by(rank));
+    }
+
+    fn follow_peers(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        sent: RangeInclusive<Stream>,
+        received: RangeInclusive<Stream>,
+    ) {
+        for (stream, out) in self.outbound.range_mut(sent) {
+            let peer = context.job.locate(stream.to);
+            if peer != out.end.peer {
+                (out.end.peer, out.flow, out.shared) = (peer, None, false);
+                if out.open {
+                    out.end.send_forward(context, *stream, StreamFrame::Ask);
+                    self.written.push(*stream);
+                }
+            }
+        }
+        for (stream, inbound) in self.inbound.range_mut(received) {
+            let peer = context.job.locate(stream.from);
+            if peer != inbound.end.peer {
+                (inbound.end.peer, inbound.resumed) = (peer, false);
+                inbound.early.clear();
+                inbound.claimed.clear();
+                inbound.resume(context, tapes, *stream);
+            }
+        }
+    }
+
+    pub fn wrote(&mut self, context: &mut Context, stream: Stream) {
+        let out = self.outbound(context, stream);
+        if !out.open {
+            out.open = true;
+            out.end.send_forward(context, stream, StreamFrame::Ask);
+        }
+        self.written.push(stream);
+    }
+
+    pub fn consumed(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
+        let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.open) else { return };
+        if !inbound.shared {
+            if self.direct.carries(stream.reversed()) {
+                inbound.catch_up(context, tapes, stream);
+            }
+            inbound.extend_credit(context, tapes, stream, REPORT_EVERY / 2);
+        } else if context.job.spec.protect == Protect::None {
+            let out = self.outbound.get_mut(&stream).expect("a shared stream has both ends here");
+            out.saved = tapes.consumed(stream, REPORT_EVERY);
+            out.trim(tapes, stream);
+        }
+    }
+
+    /// Passes a frame through the fence, and acts on it.
+    pub fn handle(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        from: MachineId,
+        (stream, epochs): (Stream, (Epoch, Epoch)),
+        frame: StreamFrame,
+    ) {
+        let forward = frame.is_from_sender();
+        let (sender, receiver) = if forward { (from, context.me) } else { (context.me, from) };
+        if !context.is_current(stream.from, epochs.0, sender) || !context.is_current(stream.to, epochs.1, receiver) {
+            mark("a stream frame is fenced");
+            return;
+        }
+        match frame {
+            StreamFrame::Ask => {
+                let started = self.started.contains(&stream.to);
+                let inbound = self.inbound(context, stream);
+                if started && !inbound.open {
+                    inbound.open = true;
+                    tapes.open_inbox(stream, 0);
+                }
+                inbound.resume(context, tapes, stream);
+            }
+            StreamFrame::Data { start, bytes, stamp, depends, replayable } => {
+                self.take_stamps(from, stream, (stamp, depends));
+                self.direct.count_frame(stream.reversed());
+                let is_connected = self.direct.carries(stream.reversed());
+                let inbound = self.inbound(context, stream);
+                assert!(inbound.resumed, "{stream:?} has data at {start} before it has resumed");
+                inbound.replayable = replayable;
+                inbound.handle_data(context, tapes, stream, start, bytes);
+                // A direct read may yet be found to have begun a little further back.
+                inbound
+                    .checksums
+                    .forget_before(replayable.min(inbound.delivered).saturating_sub(SEGMENT * u64::from(is_connected)));
+                if is_connected && !inbound.early.is_empty() {
+                    inbound.catch_up(context, tapes, stream);
+                }
+            }
+            StreamFrame::Connect(invitation) => {
+                self.handle_connect(context, tapes, (stream.reversed(), from), invitation)
+            }
+            StreamFrame::Resume { from, saved, credit, checksums, cached } => {
+                let out = self.outbound(context, stream);
+                out.saved = out.saved.max(saved);
+                if from > 0 || !cached.is_empty() {
+                    out.end.send_forward(context, stream, StreamFrame::Resumed);
+                }
+                let resumed = out.resume(context, stream, from..credit, checksums, cached);
+                self.failure = self.failure.take().or(resumed.err());
+                self.written.push(stream);
+            }
+            StreamFrame::Trimmed => self.is_behind = true,
+            StreamFrame::Resumed => self.inbound(context, stream).unconfirmed = false,
+            StreamFrame::Credit(credit) => {
+                mark("credit is extended");
+                let stamp = self.stamp_for(stream);
+                let out = self.outbound(context, stream);
+                out.flow.iter_mut().for_each(|flow| flow.extend_credit(credit));
+                let pumped = out.pump(context, tapes, stream, stamp);
+                self.failure = self.failure.take().or(pumped.err());
+            }
+            StreamFrame::Cover { generation, offset } => {
+                self.outbound(context, stream).cover = Some((generation, offset))
+            }
+            StreamFrame::Snapshotted { generation, offset } => {
+                self.inbound(context, stream).senders_snapshot = Some((generation, offset))
+            }
+            StreamFrame::Saved(offset) => {
+                let out = self.outbound(context, stream);
+                out.saved = out.saved.max(offset);
+                out.trim(tapes, stream);
+            }
+        }
+    }
+
+    /// Notes what the bytes of a frame from that machine depend on.
+    fn take_stamps(&mut self, from: MachineId, stream: Stream, (stamp, depends): (Stamp, Stamp)) {
+        (self.stamp, self.depends) = (self.stamp.max(stamp), self.depends.max(depends));
+        self.depends_through.insert(from, depends);
+        if stream.to == Rank::LAUNCHER {
+            self.relied_on = self.relied_on.max(stamp);
+        } else if stream.from != Rank::LAUNCHER {
+            self.exposed = self.stamp;
+        }
+    }
+
+    /// Looks at the logs that have grown. Returns how far those reach that must be carried to another node; they may
+    /// be [`Streams::clear`]ed once the outcomes that are collected after this call are safe.
+    pub fn take_written(&mut self, context: &mut Context, tapes: &mut dyn Tapes) -> Vec<(Stream, Offset)> {
+        let mut leaving = Vec::new();
+        self.written.extend(std::mem::take(&mut self.unchecked));
+        for stream in std::mem::take(&mut self.written) {
+            let Some(out) = self.outbound.get_mut(&stream).filter(|out| out.open && !out.shared) else { continue };
+            tapes.watch_log(stream);
+            let end = tapes.log_end(stream);
+            let Some(flow) = &mut out.flow else { continue };
+            let checked =
+                if self.unchecked.contains(&stream) { Ok(false) } else { flow.check.advance(tapes, stream, end) };
+            if let Err(difference) = checked {
+                self.failure.get_or_insert(difference);
+            } else if matches!(checked, Ok(false)) {
+                self.unchecked.insert(stream);
+            } else if end < flow.next {
+                mark("duplicates are suppressed");
+                out.trim(tapes, stream);
+            } else if out.end.is_local(context) {
+                out.shared = true;
+                self.inbound.get_mut(&stream).expect("it has resumed").shared = true;
+                tapes.share(stream);
+                self.consumed(context, tapes, stream);
+            } else {
+                if self.direct.carries(stream) {
+                    self.take_sent_directly(tapes, stream);
+                }
+                self.direct.count_frame(stream);
+                leaving.push((stream, end));
+            }
+        }
+        // Nothing new leaves a rank, its exit least of all, before what it wrote earlier has been checked.
+        let differs = matches!(self.failure, Some(ReplayFailure::Differs(_)));
+        let held = leaving
+            .extract_if(.., |(stream, _)| differs || self.unchecked.range(sent_by(stream.from)).next().is_some());
+        self.written.extend(held.map(|(stream, _)| stream));
+        leaving
+    }
+
+    /// Whether [`Streams::take_written`] or a rank's checksums have left work for the next turn.
+    pub fn is_checking(&self) -> bool {
+        !self.unchecked.is_empty() || !self.summing.is_empty()
+    }
+
+    pub fn clear(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream, end: Offset) {
+        let stamp = self.stamp_for(stream);
+        let out = self.outbound.get_mut(&stream).expect("what waits is dropped with its rank");
+        out.cleared = out.cleared.max(end);
+        let pumped = out.pump(context, tapes, stream, stamp);
+        self.failure = self.failure.take().or(pumped.err());
+    }
+
+    /// Lets `sequel` pass the gate if what came before it has, since it depends on nothing else. Otherwise a rank that
+    /// goes from file to file would wait for the disks at each, whenever a neighbour on its machine reads a clock.
+    pub fn clear_sequel(
+        &mut self,
+        context: &mut Context,
+        tapes: &mut dyn Tapes,
+        stream: Stream,
+        sequel: std::ops::Range<Offset>,
+    ) -> bool {
+        let is_sending = |out: &Outbound| out.open && out.flow.as_ref().is_some_and(|flow| flow.check.is_done());
+        let may_pass = self.outbound.get(&stream).is_some_and(|out| is_sending(out) && sequel.contains(&out.cleared));
+        if may_pass {
+            mark("a file request follows another past the gate");
+            self.clear(context, tapes, stream, sequel.end);
+        }
+        may_pass
+    }
+
+    /// A launcher has no outcomes to stamp. It is told what the output has relied on.
+    fn stamp_for(&self, stream: Stream) -> (Stamp, Stamp) {
+        if stream.to == Rank::LAUNCHER { (self.relied_on, 0) } else { (self.stamp, self.depends) }
+    }
+
+    /// A stream of which some receiver has more than `rank` has written, or than has been checked.
+    pub fn lagging(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
+        self.short_stream(tapes, rank).or_else(|| self.unchecked.range(sent_by(rank)).next().copied())
+    }
+
+    /// Whether some other rank has more than `rank` has written.
+    pub fn owes_messages(&self, tapes: &mut dyn Tapes, rank: Rank) -> bool {
+        let mut sent = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.to != Rank::LAUNCHER);
+        sent.any(|(stream, out)| out.flow.as_ref().is_some_and(|flow| self.written(tapes, *stream) < flow.reach()))
+    }
+
+    fn short_stream(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
+        let mut checked = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.lane != Lane::Stderr);
+        let mut end = |stream: Stream, out: &Outbound| if out.open { tapes.log_end(stream) } else { 0 };
+        let found =
+            checked.find(|(stream, out)| out.flow.as_ref().is_some_and(|flow| end(**stream, out) < flow.reach()));
+        found.map(|(stream, _)| *stream)
+    }
+
+    /// Where the log of `stream` ends, or 0 if there is none yet.
+    pub fn written(&self, tapes: &mut dyn Tapes, stream: Stream) -> Offset {
+        if self.outbound.get(&stream).is_some_and(|out| out.open) { tapes.log_end(stream) } else { 0 }
+    }
+
+    /// How much of `stream` has come here.
+    pub fn delivered(&self, stream: Stream) -> Offset {
+        self.inbound.get(&stream).map_or(0, |inbound| inbound.delivered)
+    }
+
+    /// The same of all streams.
+    pub fn all_delivered(&self) -> u64 {
+        self.inbound.values().map(|inbound| inbound.delivered).sum()
+    }
+
+    /// Whether `rank` has written all that its receivers have, and each that it knows of has said how much that is.
+    pub fn is_abreast(&self, tapes: &mut dyn Tapes, rank: Rank) -> bool {
+        self.outbound.range(sent_by(rank)).all(|(_, out)| out.flow.is_some()) && self.lagging(tapes, rank).is_none()
+    }
+
+    /// Fails the job if `rank`, which has exited, sent less than it did before.
+    pub fn check_complete(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
+        if let Some(stream) = self.short_stream(tapes, rank) {
+            let problem = format!("{} stopped short of the original", name_contents(stream));
+            self.failure.get_or_insert(not_deterministic(rank, &problem));
+        }
+    }
+
+    pub fn log_ends(&self, tapes: &mut dyn Tapes, rank: Rank) -> Vec<(Stream, Offset)> {
+        let open = self.outbound.range(sent_by(rank)).filter(|(_, out)| out.open);
+        open.map(|(stream, _)| (*stream, tapes.log_end(*stream))).collect()
+    }
+
+    pub fn ranks(&self) -> usize {
+        self.started.len()
+    }
+
+    /// How much the ranks here have written, from their start.
+    pub fn all_written(&self, tapes: &mut dyn Tapes) -> u64 {
+        self.outbound.keys().map(|stream| self.written(tapes, *stream)).sum()
+    }
+}

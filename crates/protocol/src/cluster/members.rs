@@ -1,0 +1,274 @@
+//! Who belongs to the pool, and who holds the coordinators' seats.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::MachineSpec;
+use crate::marks::mark;
+use crate::types::ids::*;
+
+/// How many coordinators a pool has, if it has the machines.
+pub const SEATS: usize = 5;
+/// A message names no more machines than this.
+const NAMED: usize = 8;
+
+/// A live machine.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Member {
+    pub spec: Arc<MachineSpec>,
+    pub draining: bool,
+    pub disk_full: bool,
+    /// Whether its seat has a vote yet.
+    pub seated: bool,
+    /// It has given up a seat that it could not run, so it is the last to get another.
+    pub resigned: bool,
+}
+
+impl Member {
+    fn suits_a_seat(&self) -> bool {
+        !self.disk_full && !self.resigned
+    }
+
+    /// Sorts `m2` before `m10`.
+    pub fn order(&self) -> (usize, &str, MachineId) {
+        (self.spec.name.len(), &self.spec.name, self.spec.id)
+    }
+}
+
+/// The machines that are in the pool, and those that were.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Members {
+    pub live: BTreeMap<MachineId, Member>,
+    /// The machines that should run a coordinator.
+    pub seats: Vec<MachineId>,
+    departed: BTreeMap<MachineId, Arc<MachineSpec>>,
+    departed_in: BTreeMap<MachineId, View>,
+    by_disk: BTreeMap<DiskId, MachineId>,
+}
+
+impl Members {
+    /// Whether it has joined, and has neither left nor been given up.
+    pub fn is_live(&self, machine: MachineId) -> bool {
+        self.live.contains_key(&machine)
+    }
+
+    /// Whether it is live and has said that its disk is full.
+    pub fn has_full_disk(&self, machine: MachineId) -> bool {
+        self.live.get(&machine).is_some_and(|member| member.disk_full)
+    }
+
+    /// The draining machines that have given up their seats. They keep their votes until the others can do without
+    /// them, and meanwhile may be the only ones that are in touch with a majority.
+    pub(crate) fn outgoing_voters(&self) -> impl Iterator<Item = MachineId> + '_ {
+        let had_vote = self.live.iter().filter(|(_, member)| member.draining && member.seated);
+        had_vote.map(|(id, _)| *id).filter(|id| !self.seats.contains(id))
+    }
+
+    /// The machines that may be able to give another up.
+    pub(crate) fn judges(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.seats.iter().copied().chain(self.outgoing_voters())
+    }
+
+    /// The machines that are not draining.
+    pub(super) fn staying(&self) -> impl Iterator<Item = &Member> {
+        self.live.values().filter(|member| !member.draining)
+    }
+
+    /// Whether the pool is large enough for a job to outlive any one loss.
+    pub(super) fn can_protect(&self) -> bool {
+        self.staying().nth(2).is_some()
+    }
+
+    /// Whether it is, but fewer than two of its disks have room.
+    pub(super) fn lacks_room(&self) -> bool {
+        self.can_protect() && self.staying().filter(|member| !member.disk_full).nth(1).is_none()
+    }
+
+    /// Whether full disks leave fewer than three machines with room.
+    pub(crate) fn is_short_of_disks(&self) -> bool {
+        self.live.values().any(|member| member.disk_full) && self.staying().filter(|it| !it.disk_full).nth(2).is_none()
+    }
+
+    /// The first few machines whose disks are full, for the user.
+    pub(super) fn name_full_disks(&self) -> String {
+        self.name_all(self.staying().filter(|member| member.disk_full).map(|member| member.spec.id))
+    }
+
+    /// The first few of these machines, for the user.
+    pub(crate) fn name_all(&self, machines: impl IntoIterator<Item = MachineId>) -> String {
+        let mut names: Vec<_> = machines.into_iter().map(|machine| self.name(machine)).collect();
+        names.sort_by(|one, other| (one.len(), one).cmp(&(other.len(), other)));
+        names.dedup();
+        match names.len().saturating_sub(NAMED) {
+            0 => names.join(", "),
+            more => format!("{} and {more} more", names[..NAMED].join(", ")),
+        }
+    }
+
+    /// Whether it has left or been given up. That id never comes back.
+    pub fn has_departed(&self, machine: MachineId) -> bool {
+        self.departed.contains_key(&machine)
+    }
+
+    /// The view in which a machine was lost or left.
+    pub fn departed_in(&self, machine: MachineId) -> Option<View> {
+        self.departed_in.get(&machine).copied()
+    }
+
+    /// Whether a machine with this disk has been in the pool and gone.
+    pub fn has_seen_disk(&self, disk: DiskId) -> bool {
+        self.departed.values().any(|spec| spec.disk == disk)
+    }
+
+    /// What is known of a machine, live or not.
+    pub fn spec(&self, machine: MachineId) -> Option<&MachineSpec> {
+        self.live.get(&machine).map(|member| &*member.spec).or_else(|| self.departed.get(&machine).map(|spec| &**spec))
+    }
+
+    /// What the user calls it.
+    pub fn name(&self, machine: MachineId) -> String {
+        self.spec(machine).map_or_else(|| machine.to_string(), |spec| spec.name.clone())
+    }
+
+    /// The live machine that has this one's disk, which may be itself.
+    pub fn heir_to_disk(&self, machine: MachineId) -> Option<MachineId> {
+        self.by_disk.get(&self.spec(machine)?.disk).copied()
+    }
+
+    /// The live machine that has this one's memory too: it was given up, but had not died.
+    pub fn heir_to_memory(&self, machine: MachineId) -> Option<MachineId> {
+        let process = self.spec(machine)?.process;
+        self.heir_to_disk(machine).filter(|heir| self.live[heir].spec.process == process)
+    }
+
+    /// The live machines that cannot still be there if `newcomer` is.
+    pub(super) fn displaced_by(&self, newcomer: &MachineSpec) -> Vec<MachineId> {
+        let clashes = |spec: &&MachineSpec| spec.disk == newcomer.disk || spec.address == newcomer.address;
+        self.live.values().map(|member| &*member.spec).filter(clashes).map(|spec| spec.id).collect()
+    }
+
+    pub(super) fn add(&mut self, spec: Arc<MachineSpec>) {
+        self.by_disk.insert(spec.disk, spec.id);
+        self.live.insert(spec.id, Member { spec, draining: false, disk_full: false, seated: false, resigned: false });
+    }
+
+    pub(super) fn remove(&mut self, machine: MachineId, view: View) -> bool {
+        let Some(member) = self.live.remove(&machine) else { return false };
+        self.by_disk.remove(&member.spec.disk);
+        self.departed.insert(machine, member.spec);
+        self.departed_in.insert(machine, view);
+        true
+    }
+
+    /// Starts the seats afresh.
+    pub(super) fn seat_only(&mut self, founder: MachineId) {
+        self.live.values_mut().for_each(|member| member.seated = false);
+        self.seats = vec![founder];
+    }
+
+    /// A restarted machine keeps its seat. After a power cut it is the one that runs that coordinator, while the
+    /// machines that would otherwise be chosen may be dead without anyone knowing yet.
+    pub(super) fn bequeath_seat(&mut self, from: MachineId, to: MachineId) {
+        if !self.seats.contains(&to) {
+            self.seats.iter_mut().filter(|seat| **seat == from).for_each(|seat| *seat = to);
+        }
+    }
+
+    /// Keeps the seats that are still there, and fills the rest across zones.
+    pub(super) fn fill_seats(&mut self) {
+        self.seats.retain(|seat| self.live.contains_key(seat));
+        let staying = |seats: &[MachineId]| seats.iter().filter(|seat| !self.live[seat].draining).count();
+        while staying(&self.seats) < SEATS {
+            let Some(chosen) = self.next_for_a_seat() else { break };
+            self.seats.push(chosen);
+        }
+        self.spread_seats();
+        // Without a seat nobody could join. Those who gave theirs up to drain may well still have their votes.
+        if self.seats.is_empty() {
+            mark("only draining machines are left to take the seats");
+            // A stand-in at a site's store may be left, which has never had one.
+            let any_seated = self.live.values().any(|member| member.seated);
+            let heirs = self.live.values().filter(|member| member.seated || !any_seated);
+            self.seats.extend(heirs.map(|member| member.spec.id).take(SEATS));
+        }
+        // A draining seat keeps its vote until another has one.
+        if self.seats.iter().any(|seat| self.live[seat].seated && !self.live[seat].draining) {
+            self.seats.retain(|seat| !self.live[seat].draining);
+        }
+    }
+
+    fn seats_in_zone_of(&self, machine: MachineId) -> usize {
+        self.seats.iter().filter(|seat| self.live[seat].spec.zone == self.live[&machine].spec.zone).count()
+    }
+
+    fn next_for_a_seat(&self) -> Option<MachineId> {
+        let free = self.live.values().filter(|member| !member.draining && !self.seats.contains(&member.spec.id));
+        free.min_by_key(|member| (!member.suits_a_seat(), self.seats_in_zone_of(member.spec.id), member.order()))
+            .map(|member| member.spec.id)
+    }
+
+    /// The machine that would get a seat which another gives up, if any is likely to do better.
+    pub(crate) fn successor(&self) -> Option<MachineId> {
+        self.next_for_a_seat().filter(|taker| self.live[taker].suits_a_seat())
+    }
+
+    pub(super) fn resign(&mut self, giver: MachineId) {
+        if let Some(taker) = self.successor().filter(|_| self.seats.contains(&giver)) {
+            self.bequeath_seat(giver, taker);
+            self.live.entry(giver).and_modify(|member| (member.seated, member.resigned) = (false, true));
+        }
+    }
+
+    /// The first to join may have given one zone a majority. Its seats then go to other zones, one at a time and only
+    /// while all have their votes.
+    fn spread_seats(&mut self) {
+        let Some(&giver) = self.seats.iter().max_by_key(|seat| self.seats_in_zone_of(**seat)) else { return };
+        let is_steady = self.seats.iter().all(|seat| self.live[seat].seated && !self.live[seat].draining);
+        if !is_steady || self.live[&giver].spec.zone.is_none() {
+            return;
+        }
+        let is_better = |taker: &MachineId| self.seats_in_zone_of(*taker) + 2 <= self.seats_in_zone_of(giver);
+        if let Some(taker) = self.successor().filter(is_better) {
+            mark("a seat goes to another zone");
+            self.bequeath_seat(giver, taker);
+            self.live.entry(giver).and_modify(|member| member.seated = false);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::cluster::{LogEntry, MachineSpec, Pool};
+    use crate::types::ids::*;
+
+    #[test]
+    fn a_draining_machine_that_never_had_a_vote_takes_the_last_seat() {
+        let (mut pool, [seat, stand_in]) = (Pool::default(), [1, 2].map(MachineId));
+        for id in [seat, stand_in] {
+            let spec = MachineSpec { id, disk: DiskId(id.0), address: id.to_string(), ..Default::default() };
+            pool.apply(&LogEntry::Join(spec.into()));
+        }
+        [LogEntry::Seated(seat), LogEntry::Drain(stand_in), LogEntry::Lost(seat)]
+            .iter()
+            .for_each(|it| _ = pool.apply(it));
+        assert_eq!(pool.members.seats, [stand_in]);
+    }
+
+    #[test]
+    fn no_zone_keeps_a_majority_of_the_seats_for_having_joined_first() {
+        let mut pool = Pool::default();
+        for number in 0..9 {
+            let (id, name, zone) = (MachineId(number + 1), format!("m{number}"), Some(format!("z{}", number / 5)));
+            let zone = if number == 8 { Some("z2".into()) } else { zone };
+            let spec = MachineSpec { id, disk: DiskId(id.0), address: name.clone(), name, zone, ..Default::default() };
+            pool.apply(&LogEntry::Join(spec.into()));
+        }
+        while let Some(&seat) = pool.members.seats.iter().find(|seat| !pool.members.live[seat].seated) {
+            pool.apply(&LogEntry::Seated(seat));
+        }
+        let members = &pool.members;
+        assert_eq!(members.seats.iter().map(|seat| members.seats_in_zone_of(*seat)).max(), Some(2));
+        assert_eq!(members.live.values().filter(|member| member.seated).count(), 5);
+    }
+}

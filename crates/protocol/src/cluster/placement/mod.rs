@@ -1,0 +1,10 @@
+//! Where each rank runs, and which machines hold its replicas.
+
+pub(crate) mod balancing;
+pub(crate) mod copysets;
+pub(crate) mod hosts;
+pub(crate) mod machine_index;
+pub(crate) mod rank;
+pub(crate) mod repairs;
+pub(crate) mod table;
+pub(crate) mod tree_order;

@@ -1,0 +1,185 @@
+//! Replacing the lost copies of ranks that run nowhere, however long their job stands still.
+//!
+//! A running rank's own machine has its new holders copy it (`local_rank/save.rs`). For any other rank, a new holder copies
+//! what the old ones have (`replica/repair.rs`). Its disk then counts like theirs: a disk recovery or global rollback judges it by its claims.
+//!
+//! A new holder may have been sent all of a rank's log, and not yet its checkpoint, when the rank is lost. It gets that in the
+//! same way from old holders that return, and is then as ready as if the rank's machine had supplied it.
+
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+use crate::cluster::placement::copysets::can_hold;
+use crate::cluster::{COPIES, Holder, Job, Members, Origin, Place, Post, Protect};
+use crate::marks::mark;
+use crate::types::ids::*;
+
+/// How many of the machines that hold least are looked at for one from another zone.
+const SHORTLIST: usize = 64;
+
+/// A holder that was added in this epoch, while the rank ran nowhere.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::cluster) struct Repair {
+    holder: MachineId,
+    is_done: bool,
+}
+
+impl Post {
+    /// Whether it has no process, nor can start one. Its log may not become stable while other ranks are unavailable.
+    fn runs_nowhere(&self) -> bool {
+        self.host().is_none() || self.is_unstable()
+    }
+
+    /// Whether a holder's disk should have the last saved checkpoint.
+    pub fn has_copy(&self, holder: &Holder) -> bool {
+        holder.ready || self.repairs.contains(&Repair { holder: holder.machine, is_done: true })
+    }
+
+    /// Whether a repair has made any holder ready in this epoch.
+    pub(in crate::cluster) fn is_repaired(&self) -> bool {
+        self.holders.iter().any(|it| it.ready && self.repairs.contains(&Repair { holder: it.machine, is_done: true }))
+    }
+
+    /// The live machines with such disks.
+    pub fn disks_with_copy(&self, members: &Members) -> BTreeSet<MachineId> {
+        self.holders.iter().filter(|it| self.has_copy(it)).filter_map(|it| members.heir_to_disk(it.machine)).collect()
+    }
+
+    /// Whether `machine` is one of them, and its copy has not proved unsound.
+    pub(crate) fn can_be_copied_from(&self, machine: MachineId, members: &Members) -> bool {
+        self.disks_with_copy(members).contains(&machine) && !self.unsound.contains(&machine)
+    }
+
+    /// The same of a disk, whether or not its machine is a member.
+    pub(crate) fn has_copy_on(&self, disk: DiskId, members: &Members) -> bool {
+        let has_disk = |machine: MachineId| members.spec(machine).is_some_and(|spec| spec.disk == disk);
+        self.holders.iter().any(|it| self.has_copy(it) && has_disk(it.machine))
+            && !self.unsound.iter().copied().any(has_disk)
+    }
+
+    /// Whether `holder` is to copy it from those.
+    pub(crate) fn awaits_copy_at(&self, holder: MachineId) -> bool {
+        self.runs_nowhere() && self.repairs.contains(&Repair { holder, is_done: false })
+    }
+
+    /// Whether its holders have all of its outcomes, so that a copy of theirs makes another holder ready.
+    pub(crate) fn is_ready_to_start(&self, members: &Members) -> bool {
+        self.place == Place::Waiting && self.sources(members).next().is_some()
+    }
+
+    /// The machines that have or are getting a copy, and can keep it. None unless more are needed, and can be made.
+    fn too_few_keepers(&self, members: &Members) -> Option<BTreeSet<MachineId>> {
+        let mut keepers = Some(self.disks_with_copy(members)).filter(|disks| !disks.is_empty())?;
+        if self.is_ready_to_start(members) {
+            // Roll calls go on, and a disk that has returned takes no part in them. Its log would soon be too old.
+            keepers = self.sources(members).collect();
+        }
+        keepers.extend(self.repairs.iter().map(|repair| repair.holder));
+        keepers.retain(|machine| members.live.get(machine).is_some_and(can_hold));
+        let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
+        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)
+    }
+
+    fn is_due_for_repair(&self, members: &Members) -> bool {
+        let others = members.live.values().filter(|member| can_hold(member) && self.host() != Some(member.spec.id));
+        self.too_few_keepers(members)
+            .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
+    }
+
+    /// Whether it waits for a machine with one replica of its log, and a repair is to make another. If the pool has no
+    /// machine for that, one must come before a job with these `min_machines` goes on, and it may be a holder that is away.
+    pub(crate) fn awaits_second_replica(&self, members: &Members, min_machines: usize) -> bool {
+        let is_under_way = || self.live_holders(members).any(|holder| self.awaits_copy_at(holder.machine));
+        let awaits_machine = self.holders.len() > 1 && members.live.len() < min_machines;
+        self.place == Place::Waiting
+            && self.sources(members).count() == 1
+            && (awaits_machine || is_under_way() || self.is_due_for_repair(members))
+    }
+}
+
+impl Job {
+    fn ranks_that_run_nowhere(&self) -> impl Iterator<Item = (Rank, &Post)> {
+        let all = self.has_unstable().then(|| self.ranks()).into_iter().flatten();
+        self.posts.unplaced().chain(all.filter(|(_, post)| post.host().is_some() && post.is_unstable()))
+    }
+
+    /// The holders of a lost rank that lack only its checkpoint, if no holder is ready and a disk with that is back.
+    fn holders_without_checkpoint(&self, rank: Rank, members: &Members) -> Vec<MachineId> {
+        let post = &self.posts[rank.0 as usize];
+        if post.sources(members).next().is_some() || post.disks_with_copy(members).is_empty() {
+            return Vec::new();
+        }
+        let holders = post.live_holders(members).map(|holder| holder.machine);
+        let idle = holders.filter(|holder| post.repairs.iter().all(|repair| repair.holder != *holder));
+        idle.filter(|holder| can_hold(&members.live[holder]) && self.has_whole_log(rank, *holder, members)).collect()
+    }
+
+    /// The first rank that runs nowhere, and should have a further holder which the pool could give it.
+    pub(crate) fn first_to_repair(&self, members: &Members) -> Option<(Rank, Epoch)> {
+        let (rank, post) = self.ranks_that_run_nowhere().find(|(rank, post)| {
+            self.spec.protect != Protect::None
+                && (post.is_due_for_repair(members) || !self.holders_without_checkpoint(*rank, members).is_empty())
+        })?;
+        Some((rank, post.epoch))
+    }
+
+    /// Gives all such ranks further holders. True if there were any.
+    pub(in crate::cluster) fn begin_repairs(&mut self, members: &Members) -> bool {
+        let able = members.live.iter().filter(|(_, member)| can_hold(member));
+        let mut by_load: BTreeSet<_> = able.map(|(id, _)| (self.posts.held_by(*id).len(), *id)).collect();
+        let (zone, mut changed) = (|machine: &MachineId| members.live[machine].spec.zone.as_ref(), false);
+        for rank in Vec::from_iter(self.ranks_that_run_nowhere().map(|(rank, _)| rank)) {
+            let holders = self.holders_without_checkpoint(rank, members);
+            let post = &mut self.posts[rank.0 as usize];
+            changed |= !holders.is_empty();
+            post.repairs.extend(holders.into_iter().map(|holder| Repair { holder, is_done: false }));
+            while let Some(keepers) = post.too_few_keepers(members) {
+                // A rank that has been placed has new holders already, which its machine cannot supply yet.
+                let wanted = by_load.iter().filter(|(_, id)| post.wanted_holders().any(|holder| holder == *id));
+                let others = wanted.take(COPIES * usize::from(post.host().is_some())).chain(&by_load);
+                let others = others.filter(|(_, id)| !keepers.contains(id) && post.host() != Some(*id)).take(SHORTLIST);
+                let shares_zone = |id| zone(id).is_some() && keepers.iter().any(|keeper| zone(keeper) == zone(id));
+                let Some(&(load, holder)) = others.min_by_key(|(_, id)| shares_zone(id)) else { break };
+                mark("a rank that runs nowhere gets another holder");
+                by_load.remove(&(load, holder));
+                by_load.insert((load + 1, holder));
+                if !post.names(holder) {
+                    post.holders.push(Holder { machine: holder, ready: false, wanted: true });
+                }
+                post.repairs.push(Repair { holder, is_done: false });
+                (post.replica_set_version, changed) = (post.replica_set_version + 1, true);
+            }
+        }
+        changed
+    }
+
+    /// True if the holder has thereby become ready for any of the ranks.
+    pub(in crate::cluster) fn end_repairs(
+        &mut self,
+        holder: MachineId,
+        ranks: &[(Rank, Epoch, bool)],
+        members: &Members,
+    ) -> bool {
+        ranks.iter().filter(|repaired| self.end_repair(holder, **repaired, members)).count() > 0
+    }
+
+    fn end_repair(
+        &mut self,
+        holder: MachineId,
+        (rank, epoch, is_whole): (Rank, Epoch, bool),
+        members: &Members,
+    ) -> bool {
+        let has_whole_log = self.post(rank).is_some() && self.has_whole_log(rank, holder, members);
+        let post = self.posts.get_mut(rank.0 as usize).filter(|post| post.epoch == epoch);
+        let Some(post) = post.filter(|post| post.awaits_copy_at(holder) && members.is_live(holder)) else {
+            return false;
+        };
+        post.repairs.iter_mut().for_each(|repair| repair.is_done |= repair.holder == holder);
+        if !is_whole || !post.is_ready_to_start(members) && !has_whole_log {
+            return false;
+        }
+        post.holders.iter_mut().for_each(|it| it.ready |= it.machine == holder);
+        post.replica_set_version += 1;
+        true
+    }
+}

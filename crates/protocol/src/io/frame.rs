@@ -1,0 +1,443 @@
+//! What nodes say to each other. Between two ids, packets arrive once and in order, or else never again.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use crate::cluster::history::ClusterHistory;
+use crate::cluster::provenance::Provenance;
+use crate::cluster::{Ending, LogEntry, MachineSpec};
+use crate::io::event::{Activity, Event, Progress};
+use crate::io::host::Checkpoints;
+use crate::types::checksum::Checksum;
+use crate::types::determinant_log::{Journal, Piece};
+use crate::types::idle_time::Slacks;
+use crate::types::ids::*;
+use crate::types::manifest::{Manifest, Parcel};
+use crate::types::piggyback::Piggyback;
+
+/// A frame, and how much of the cluster log its sender had applied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Packet {
+    pub era: Era,
+    pub view: View,
+    pub frame: Frame,
+}
+
+impl Packet {
+    /// The bytes of a stream that this carries, which a transport need not copy with the rest.
+    pub fn payload(&mut self) -> Option<&mut Bytes> {
+        match &mut self.frame {
+            Frame::Job(_, JobFrame::Stream { frame: StreamFrame::Data { bytes, .. }, .. }) => Some(bytes),
+            _ => None,
+        }
+    }
+
+    /// Visits the journals that this carries, always in the same order. They may be too long to copy in one turn.
+    pub fn visit_journals(&mut self, mut visit: impl FnMut(&mut Journal)) {
+        let Frame::Job(_, frame) = &mut self.frame else { return };
+        match frame {
+            JobFrame::Outcomes { pieces, .. } => {
+                pieces.iter_mut().for_each(|(.., Piece::Whole(journal) | Piece::More(journal))| visit(journal))
+            }
+            JobFrame::Lend { journal, .. } => visit(journal),
+            JobFrame::Hint(hint) => visit(&mut hint.journal),
+            JobFrame::Replica { replica, .. } => visit(&mut replica.journal),
+            JobFrame::FromHost { frame: HostFrame::Handover(handover), .. } => visit(&mut handover.journal),
+            JobFrame::ToHost { frame: Reply::StoredReplica(Some(stored_replica)), .. } => visit(&mut stored_replica.1),
+            _ => {}
+        }
+    }
+}
+
+/// Only `Job` frames need the receiver to have caught up with the sender's view.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Frame {
+    Ping {
+        sent_at: Millis,
+    },
+    /// Tells how long ago the sender last knew of a coordinator with a majority. That is counted from the ping, since a
+    /// cut or a pause may hold up either frame for any time.
+    Pong {
+        pinged_at: Millis,
+        majority_age: Millis,
+    },
+    /// Asks for the log entries after the packet's view.
+    Behind,
+    LogEntries {
+        cluster_history: ClusterHistory,
+        from: View,
+        log_entries: Vec<LogEntry>,
+    },
+    /// To a seat, for the cluster log.
+    Propose(LogEntry),
+    /// To a seat: this machine does not answer.
+    Accuse(MachineId),
+    /// Between seats: this machine, which was accused, has answered the sender.
+    Reached(MachineId),
+    /// To a seat: not even the kernel of this machine answers.
+    Deaf(MachineId),
+    Job(JobId, JobFrame),
+}
+
+/// A frame about one job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobFrame {
+    /// The epochs are those of the stream's sender and receiver.
+    Stream { stream: Stream, epochs: (Epoch, Epoch), frame: StreamFrame },
+    /// From the machine that runs the rank, or is to.
+    FromHost { rank: Rank, epoch: Epoch, frame: HostFrame },
+    /// To that machine.
+    ToHost { rank: Rank, epoch: Epoch, frame: Reply },
+    /// To each of a machine's holders: what its copies of the journals lack.
+    Outcomes {
+        batch: Batch,
+        /// Later outcomes will be stamped no earlier than this.
+        stamp: Stamp,
+        /// All who were sent this batch, so that a determinant recovery can tell whether one missed it.
+        recipients: Vec<MachineId>,
+        /// Others may have heard of outcomes that the holders have not.
+        warning: bool,
+        pieces: Vec<(Rank, Epoch, Piece)>,
+    },
+    /// The holder has that batch, if only in memory.
+    OutcomesHeld(Batch),
+    /// Outcomes that the next frames may depend on.
+    Piggybacks(Vec<Piggyback>),
+    /// What else they may depend on is stamped below this.
+    Untold(Stamp),
+    /// The synced writes that the next frames may depend on.
+    Writes(Writes),
+    /// Up the tree after a loss: what has been heard from the lost machines.
+    PiggybacksCollected { tree_version: View, piggybacks: Vec<Piggyback> },
+    /// Between the holders of a rank that a global rollback finds unavailable: a journal that is whole below `settled`.
+    Lend { global_rollback: View, rank: Rank, settled: Stamp, journal: Journal },
+    /// From a new holder of a rank that runs nowhere, to one that has a copy.
+    QueryReplica { rank: Rank, epoch: Epoch },
+    /// The answer.
+    Replica { rank: Rank, epoch: Epoch, replica: Box<Replica> },
+    /// While there is no majority.
+    Stock(Box<Stock>),
+    /// To such a machine, from one that has heard of no other copy.
+    Hint(Box<Hint>),
+    /// Down the tree.
+    Call(Call),
+    /// Up the tree, to the call of this number.
+    Answer { number: Stamp, reply: RoundReply },
+    /// From the launcher to a rank's machine: how much has it written to the file service? Asked until it is answered.
+    Sound { rank: Rank, epoch: Epoch, serial: u64 },
+    /// The answer.
+    Sounded { rank: Rank, epoch: Epoch, serial: u64, end: Offset },
+    /// To the launcher, until it is answered.
+    ChildRequest(Box<ChildRequest>),
+    /// The child may go on.
+    ChildAnswer { rank: Rank, epoch: Epoch, serial: u64 },
+    /// Up the tree: somebody waits for roll calls.
+    Hurry(Urgency),
+    /// To the launcher.
+    Event(Event),
+    /// To the launcher, again and again: this process has crashed for the last time, so fetch what ranks have written, and end the job.
+    Failing { rank: Rank, epoch: Epoch, ending: Ending },
+}
+
+/// What a rank's children are about to do.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChildRequest {
+    pub rank: Rank,
+    pub epoch: Epoch,
+    pub serial: u64,
+    /// The last that was committed when it was made.
+    pub generation: Generation,
+    pub unsaved: Unsaved,
+    /// For the file service.
+    pub bytes: Bytes,
+}
+
+/// Whether a rank has a snapshot that the next generation may have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Unsaved {
+    Nothing,
+    /// It joins a generation only if one is ordered before it is saved.
+    Alone,
+    InGeneration,
+}
+
+/// The checksum of a stretch of a stream, as it was first sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Digest {
+    pub start: Offset,
+    pub length: u32,
+    /// Its [`crc`](crate::types::checksum::crc).
+    pub checksum: u64,
+}
+
+impl Digest {
+    pub(crate) fn end(&self) -> Offset {
+        self.start + u64::from(self.length)
+    }
+}
+
+/// Consecutive small messages between two ranks of one machine.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CachedMessages {
+    pub stream: Stream,
+    pub start: Offset,
+    pub bytes: Bytes,
+}
+
+/// A frame between the two ends of a stream.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StreamFrame {
+    /// From the sender: this stream exists.
+    Ask,
+    /// From the receiver, once for each pair of epochs. Bytes before `from` are duplicates, and must match `checksums`.
+    /// Those of `cached`, which lie further on, need not be sent.
+    Resume { from: Offset, saved: Offset, credit: Offset, checksums: Vec<Checksum>, cached: VecDeque<Digest> },
+    /// From the sender: it knows now how far it has to come to catch up.
+    Resumed,
+    /// `replayable` is where the sender's saved checkpoint stands; checksums before that are of no use.
+    Data {
+        start: Offset,
+        bytes: Bytes,
+        stamp: Stamp,
+        /// The bytes depend only on outcomes that are stamped below this.
+        depends: Stamp,
+        replayable: Offset,
+    },
+    /// From the receiver: the sender may go on up to this offset, which is a fixed window beyond what has been read.
+    Credit(Offset),
+    /// If this generation is committed, the receiver will never need what comes before `offset`.
+    Cover { generation: Generation, offset: Offset },
+    /// From the sender: if this generation is committed, it will never write again what comes before `offset`.
+    Snapshotted { generation: Generation, offset: Offset },
+    /// The receiver will never need what comes before this.
+    Saved(Offset),
+    /// From the sender: its machine waits for a direct connection between the two ranks, for both directions.
+    Connect(Invitation),
+    /// From the sender: the launcher has asked for bytes that an earlier one had published, and that are gone.
+    Trimmed,
+}
+
+impl StreamFrame {
+    pub(crate) fn is_from_sender(&self) -> bool {
+        matches!(
+            self,
+            Self::Ask | Self::Resumed | Self::Data { .. } | Self::Snapshotted { .. } | Self::Connect(_) | Self::Trimmed
+        )
+    }
+}
+
+/// What the two ends of a direct connection share. Both parts are random, and used once.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Invitation {
+    /// Names the connection when it is dialled.
+    pub id: u64,
+    /// For what the lower rank sends, and for what the higher does.
+    pub keys: [[u8; 16]; 2],
+}
+
+/// From a rank's machine to its holders, or to the machine that it moves to.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum HostFrame {
+    /// Start on this image, which a seal will name.
+    Offer(Parcel),
+    /// Get the parcels from `source`, and make them and the manifest durable. With a generation, the checkpoint may be
+    /// used only once that is committed.
+    Seal { number: u32, manifest: Box<Manifest>, source: MachineId, generation: Option<Generation> },
+    /// Keep these messages to the rank in memory, until its checkpoint is past them.
+    /// Each comes with the epoch of its sender.
+    Cache(Vec<(Epoch, CachedMessages)>),
+    /// What do you have of this rank?
+    Query,
+    /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.
+    /// Most of its image will be like `base`, which its holders have.
+    Knock { number: u32, log: Box<Manifest>, base: Option<Parcel> },
+    /// The rank has halted, and this is the rest of it.
+    Handover(Box<Handover>),
+}
+
+/// A rank as its next machine needs it. The default is one that has not started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Handover {
+    /// Comes back in [`Reply::Received`].
+    pub number: u32,
+    /// Its logs go on from those of the knock.
+    pub manifest: Manifest,
+    /// What its holders have.
+    pub base: Manifest,
+    pub journal: Journal,
+    /// It leaves a draining machine before the roll call has found every replay caught up.
+    pub is_behind: bool,
+}
+
+/// The answers to [`HostFrame`]s.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// To the seal of this number. Unless `done`, it has failed.
+    Sealed { number: u32, done: bool },
+    /// To a query, ahead of the answer.
+    Cached(Vec<CachedMessages>),
+    /// To a query: the holder's checkpoint and journal, if they are sound.
+    StoredReplica(Option<Box<(Manifest, Journal)>>),
+    /// To the knock or handover of this number. Unless `done`, it has failed.
+    Received { number: u32, done: bool },
+}
+
+/// What the ranks should do about the present generation.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub generation: Generation,
+    /// Every rank has its snapshot, so what is still owed is known.
+    pub pack: bool,
+}
+
+/// Goes down the tree of a job's machines.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Call {
+    pub number: Stamp,
+    /// The layout in which it was made. Its order holds in no other.
+    pub layout: View,
+    /// Holders have every outcome stamped below this, and are to put them on disk.
+    pub settled: Stamp,
+    /// The `settled` of the last call to be completed.
+    pub relied_on: Stamp,
+    /// Every outcome stamped below this is on its holders' disks.
+    pub durable: Stamp,
+    /// At the last two calls, no rank was replaying.
+    pub all_caught_up: bool,
+    /// Nor was any short of the end of its journal. So nothing depends on a choice that a rank has yet to make again.
+    pub all_replayed: bool,
+    pub order: Option<Order>,
+    /// The time between generations, as the tree root has last worked it out.
+    pub interval: Millis,
+    /// Transfers are to take what they need, and not to wait for idle time.
+    pub haste: bool,
+    /// As the last call found.
+    pub computing: bool,
+    /// Likewise: full logs may be waiting for a rank that computes, or for a recovery.
+    pub backlogged: bool,
+    /// Likewise: a rank has failed to take a snapshot, and has none for a generation.
+    pub unsavable: bool,
+    /// What the last round found going on.
+    pub activity: Activity,
+    /// Each machine is to say how idle it has been.
+    pub wants_slacks: bool,
+}
+
+/// Comes back up the tree. Each field is the most that any machine says.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RoundReply {
+    /// One more than the latest stamp of any outcome.
+    pub outcomes_below: Stamp,
+    /// A rank has yet to catch up.
+    pub replaying: bool,
+    /// A rank has yet to write all that its receivers have, or to come to the end of its journal; or its replay has failed.
+    pub unreplayed: bool,
+    /// Among that are messages. Mere output may come from another thread or a child while the rank waits.
+    pub owes_messages: bool,
+    /// A rank is being restored, is starting or is moving.
+    pub unsettled: bool,
+    /// A rank lacks a holder.
+    pub insecure: bool,
+    /// A rank is being restored from the only replica of its determinant log, which it will give to a second.
+    pub unreplicated: bool,
+    /// A rank has no snapshot for the ordered generation.
+    pub unpledged: bool,
+    /// And has failed to take one.
+    pub unsavable: bool,
+    /// A rank's checkpoint of that generation is not at its holders yet.
+    pub unsealed: bool,
+    /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
+    pub wants_generation: bool,
+    /// A rank needs no other for now, or is being restored or repaired. So the job is not deadlocked.
+    pub computing: bool,
+    /// A rank that computes has much to read, so full logs may be waiting for it.
+    pub backlogged: bool,
+    pub urgency: Urgency,
+    /// What the last checkpoint cost a core.
+    pub cost: Millis,
+    /// The size of a rank's image.
+    pub image_bytes: u64,
+    pub ranks_a_core: u32,
+    /// The thousandths of a core that a rank takes.
+    pub busiest_rank: u32,
+    /// The last generation held the job up although it gave way.
+    pub wants_haste: bool,
+    /// Only if the call wants them.
+    pub slacks: Slacks,
+    /// What has been sent is summed.
+    pub progress: Progress,
+}
+
+/// Who waits for the next roll call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    #[default]
+    Nobody,
+    Somebody,
+    /// A rank that is blocked in a file call until output is committed.
+    FileCall,
+}
+
+impl RoundReply {
+    pub(crate) fn merge(&mut self, other: &RoundReply) {
+        self.outcomes_below = self.outcomes_below.max(other.outcomes_below);
+        self.replaying |= other.replaying;
+        self.unreplayed |= other.unreplayed;
+        self.owes_messages |= other.owes_messages;
+        self.unsettled |= other.unsettled;
+        self.insecure |= other.insecure;
+        self.unreplicated |= other.unreplicated;
+        self.unpledged |= other.unpledged;
+        self.unsavable |= other.unsavable;
+        self.unsealed |= other.unsealed;
+        self.wants_generation |= other.wants_generation;
+        self.computing |= other.computing;
+        self.backlogged |= other.backlogged;
+        self.urgency = self.urgency.max(other.urgency);
+        self.cost = self.cost.max(other.cost);
+        self.image_bytes = self.image_bytes.max(other.image_bytes);
+        self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
+        self.busiest_rank = self.busiest_rank.max(other.busiest_rank);
+        self.wants_haste |= other.wants_haste;
+        self.slacks.merge(&other.slacks);
+        self.progress.sent = self.progress.sent.saturating_add(other.progress.sent);
+        self.progress.activity = self.progress.activity.max(other.progress.activity);
+    }
+}
+
+/// What a holder has of a rank that runs nowhere.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replica {
+    /// None unless it could be restored with the journal.
+    pub checkpoint: Option<Manifest>,
+    pub journal: Journal,
+    /// As in a [`Claim`](crate::cluster::Claim).
+    pub settled: Stamp,
+    pub relied_on: Stamp,
+    /// The rank could start from this, with all of its outcomes.
+    pub is_whole: bool,
+}
+
+/// The copies that a machine has, and how many more it could take.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stock {
+    /// Each with how far its log is settled, and how much of that it knows to have been relied on.
+    pub ranks: Vec<(Rank, Stamp, Stamp)>,
+    pub room: u32,
+    /// Machines that wait to join: the sender, if it does, and some that it hears from.
+    pub unjoined: Vec<Arc<MachineSpec>>,
+}
+
+/// A rank's checkpoints, and its journal as far as that is settled.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hint {
+    pub rank: Rank,
+    pub checkpoints: Checkpoints,
+    pub journal: Journal,
+    /// As in a [`Claim`](crate::cluster::Claim).
+    pub settled: Stamp,
+    pub relied_on: Stamp,
+    pub provenance: Provenance,
+}

@@ -1,0 +1,142 @@
+//! What each of a rank's holders has been sent, and has.
+
+use std::collections::BTreeMap;
+
+use crate::determinants::gate::Gate;
+use crate::io::frame::{HostFrame, JobFrame};
+use crate::marks::mark;
+use crate::membership::context::Context;
+use crate::types::determinant_log::{Journal, Mark, Piece};
+use crate::types::ids::*;
+use crate::types::manifest::{Manifest, Parcel};
+
+const RETRY: Millis = 500;
+
+#[derive(Default)]
+struct Copy {
+    /// How much of the journal it has been sent, and the first batch that had any.
+    told: Option<(Mark, Batch)>,
+    offered: Option<Parcel>,
+    /// The seal that it was last sent, and whether it has acknowledged that.
+    seal: Option<(u32, bool)>,
+    failures: u32,
+    /// As `failures`, but of any targets since the last seal that it took.
+    failures_in_a_row: u32,
+    retry_at: Millis,
+}
+
+/// A checkpoint that holders should have.
+pub(super) struct Target<'a> {
+    pub manifest: &'a Manifest,
+    /// Where its parcels are.
+    pub sources: &'a [MachineId],
+    pub generation: Option<Generation>,
+}
+
+pub(super) struct Copies {
+    rank: Rank,
+    epoch: Epoch,
+    copies: BTreeMap<MachineId, Copy>,
+    seals: u32,
+}
+
+impl Copies {
+    /// Ready holders have the journal that the rank was started with.
+    pub fn new(context: &Context, rank: Rank, epoch: Epoch, journal: &Journal) -> Copies {
+        let copy = |holder| (holder, Copy { told: Some((journal.tip(), 0)), ..Copy::default() });
+        Copies { rank, epoch, copies: context.post(rank).sources(context.members).map(copy).collect(), seals: 0 }
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.keys().copied()
+    }
+
+    pub fn follow_layout(&mut self, context: &Context, gate: &mut Gate) {
+        let live = || context.post(self.rank).live_holders(context.members).map(|holder| holder.machine);
+        self.copies.retain(|machine, _| live().any(|holder| holder == *machine));
+        let is_wanted = |holder| context.post(self.rank).wanted_holders().any(|wanted| wanted == holder);
+        for (holder, copy) in &mut self.copies {
+            copy.failures_in_a_row *= u32::from(is_wanted(*holder) && !context.members.has_full_disk(*holder));
+        }
+        for holder in live() {
+            if self.copies.entry(holder).or_default().told.is_none() {
+                gate.update_holders();
+            }
+        }
+    }
+
+    /// Adds what each holder lacks of the journal to batch number `batch`.
+    pub fn fill_batch(
+        &mut self,
+        journal: &Journal,
+        batch: Batch,
+        pieces: &mut BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>,
+    ) {
+        for (holder, copy) in &mut self.copies {
+            let piece = journal.piece_after(copy.told.map(|(tip, _)| tip));
+            pieces.entry(*holder).or_default().extend(piece.map(|piece| (self.rank, self.epoch, piece)));
+            copy.told = Some((journal.tip(), copy.told.map_or(batch, |(_, first)| first)));
+        }
+    }
+
+    pub fn offer(&mut self, context: &mut Context, image: Parcel) {
+        for holder in context.post(self.rank).wanted_holders() {
+            if self.copies.get_mut(&holder).is_some_and(|copy| copy.offered.replace(image) != Some(image)) {
+                context.send(
+                    holder,
+                    JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame: HostFrame::Offer(image) },
+                );
+            }
+        }
+    }
+
+    /// The target has changed, so no earlier seal counts.
+    pub fn forget_seals(&mut self) {
+        self.copies.values_mut().for_each(|copy| (copy.seal, copy.failures, copy.retry_at) = (None, 0, 0));
+    }
+
+    pub fn failing(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.iter().filter(|(_, copy)| copy.failures_in_a_row > 1).map(|(holder, _)| *holder)
+    }
+
+    pub fn most_failures(&self) -> u32 {
+        self.copies.values().map(|copy| copy.failures).max().unwrap_or(0)
+    }
+
+    /// Works towards `holders` having the target and the journal after it. True once all do.
+    pub fn seal(
+        &mut self,
+        context: &mut Context,
+        gate: &Gate,
+        holders: impl Iterator<Item = MachineId>,
+        target: Target,
+    ) -> bool {
+        let mut all_have = true;
+        for holder in holders {
+            let copy = self.copies.entry(holder).or_default();
+            let has_journal = copy.told.is_some_and(|(_, first)| gate.has_passed(first));
+            if has_journal && copy.seal.is_none() && context.now >= copy.retry_at {
+                self.seals += 1;
+                copy.seal = Some((self.seals, false));
+                let turn = (self.rank.0 + copy.failures) as usize;
+                let source = target.sources.get(turn % target.sources.len().max(1)).copied().unwrap_or(context.me);
+                let manifest = Box::new(target.manifest.clone());
+                let frame = HostFrame::Seal { number: self.seals, manifest, source, generation: target.generation };
+                context.send(holder, JobFrame::FromHost { rank: self.rank, epoch: self.epoch, frame });
+            }
+            all_have &= matches!(copy.seal, Some((_, true)));
+        }
+        all_have
+    }
+
+    pub fn handle_sealed(&mut self, holder: MachineId, number: u32, done: bool, now: Millis) {
+        if let Some(copy) = self.copies.get_mut(&holder).filter(|copy| copy.seal == Some((number, false))) {
+            copy.seal = done.then_some((number, true));
+            copy.failures_in_a_row = if done { 0 } else { copy.failures_in_a_row + 1 };
+            if !done {
+                (copy.failures, copy.retry_at) = (copy.failures + 1, now + RETRY);
+                mark("a seal fails");
+            }
+        }
+    }
+}

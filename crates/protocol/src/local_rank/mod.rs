@@ -1,0 +1,494 @@
+//! A rank on the machine that runs it, for one epoch.
+
+pub(crate) mod admission;
+pub(crate) mod copies;
+pub(crate) mod migration;
+pub(crate) mod restore;
+pub(crate) mod save;
+
+pub(crate) use restore::Restore;
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crate::channel::Streams;
+use crate::cluster::{Crash, JobLogEntry, LauncherState, Origin, Protect, ReplayFailure};
+use crate::determinants::gate::Gate;
+use crate::io::event::{Activity, Progress, RankEvent};
+use crate::io::frame::{Call, JobFrame, Reply, RoundReply};
+use crate::io::host::JobHost;
+use crate::marks::mark;
+use crate::membership::context::Context;
+use crate::replica::ReplicaStore;
+use crate::types::determinant_log::{Journal, Piece};
+use crate::types::ids::*;
+use crate::types::manifest::{Manifest, Parcel, Snapshot};
+use crate::types::piggyback::Entry;
+use copies::Copies;
+use migration::Move;
+use save::Packed;
+
+const SNAPSHOT_RETRY: Millis = 1_000;
+const REPLAY_RETRY: Millis = 200;
+/// How long a crash that ends the job is left to the launcher, and how often that is told.
+const FAILING_TIME: Millis = 15_000;
+const FAILING_RETRY: Millis = 100;
+
+/// The parts of a machine that its ranks share.
+pub(crate) struct ShardContext<'a> {
+    pub host: &'a mut dyn JobHost,
+    pub streams: &'a mut Streams,
+    pub gate: &'a mut Gate,
+    pub keep: &'a ReplicaStore,
+    pub call: Call,
+    pub durable: Stamp,
+    /// Some rank of this machine has yet to catch up.
+    pub replaying: bool,
+    /// A generation has been ordered, in this layout or an earlier one, and none committed since.
+    pub in_generation: bool,
+    /// Set by a rank that waits for roll calls.
+    pub hurry: bool,
+    /// Set by a rank that has just been saved.
+    pub saved: bool,
+    /// Ranks, with their tenures, whose wanted holders have all that they need.
+    pub secured: Vec<(Rank, u32, Generation)>,
+}
+
+impl ShardContext<'_> {
+    /// Whether a rank that `depends` on determinants below this may get a new process (`cluster/recovery/stability.rs`). If not, the
+    /// roll calls are hurried.
+    fn await_stable(&mut self, context: &Context, depends: Stamp) -> bool {
+        let is_stable = context.job.spec.protect != Protect::Log || depends <= self.streams.relied_on;
+        self.hurry |= !is_stable;
+        is_stable
+    }
+}
+
+enum Life {
+    /// The process has not reached the library yet. The event is for when it does.
+    Starting(Origin, CheckpointId),
+    Running,
+    Exited {
+        aborted: bool,
+    },
+    /// It is replaced once the batch with its last outcomes is held, and those below the stamp are stable.
+    Crashed(JobLogEntry, Batch, Stamp),
+}
+
+/// A snapshot that is not saved yet.
+struct Draft {
+    snapshot: Snapshot,
+    image: Option<Parcel>,
+    /// The batch and the stamp that cover the outcomes before it.
+    barrier: Batch,
+    stamp: Stamp,
+    /// What the rank depends on there is stamped below this.
+    depends: Stamp,
+    /// The [demands](crate::io::host::Processes::demands) that came before it.
+    demands: u32,
+    /// The generation whose other ranks have been told to count on it.
+    pledged: Option<Generation>,
+    packed: Option<Packed>,
+    sealed: bool,
+    /// The holders that last had all of it. A commit may itself name others, as when it lends the rank to a holder.
+    sealed_at: Vec<MachineId>,
+    taken_at: Millis,
+    waiting_since: Millis,
+}
+
+pub(crate) struct LocalRank {
+    rank: Rank,
+    pub epoch: Epoch,
+    life: Life,
+    /// When the launcher was first and last told that the job ends by this process's crash.
+    failing: Option<(Millis, Millis)>,
+    pub caught_up: bool,
+    /// Its process serves no message out of turn, since some rank of the job may still be replaying.
+    keeps_to_turn: bool,
+    pub journal: Journal,
+    /// The most choices that this process has said its messages may depend on.
+    vouched: u64,
+    /// Where the journal ended when this process began. A holder may have a checkpoint of an earlier epoch that is as far
+    /// on as that, and no outcomes from before it.
+    replay_end: Offset,
+    /// The last saved checkpoint, or a later one that a holder has.
+    base: Manifest,
+    /// When that was saved, or else when this process began.
+    pub saved_at: Millis,
+    /// The replica-set version whose wanted holders have that checkpoint, if it was saved in a generation.
+    committed_in: Option<u32>,
+    copies: Copies,
+    /// None while a snapshot has been asked for; otherwise, when one may be.
+    snapshot_after: Option<Millis>,
+    draft: Option<Draft>,
+    /// The generation that this rank has a snapshot for, and whether that is at its holders.
+    pledge: Option<(Generation, bool)>,
+    moving: Option<Move>,
+    /// The machine to which a move has last failed, and when that one may be tried again.
+    failed_move: Option<(MachineId, Millis)>,
+    /// It has been saved since it was given another home, so its log is as short as it will get.
+    saved_away: bool,
+    parcels: u32,
+    image_bytes: u64,
+    /// Until then that size is the largest of the job's.
+    has_snapshotted: bool,
+    warned: Option<String>,
+}
+
+impl LocalRank {
+    /// A rank whose process has just been started from `manifest`.
+    pub fn new(
+        context: &mut Context,
+        rank: Rank,
+        origin: Origin,
+        manifest: &Manifest,
+        base: Manifest,
+        journal: Journal,
+    ) -> LocalRank {
+        let epoch = context.post(rank).epoch;
+        let mut local_rank = LocalRank {
+            rank,
+            epoch,
+            life: Life::Starting(origin, manifest.id),
+            failing: None,
+            caught_up: matches!(origin, Origin::Launch | Origin::Move),
+            keeps_to_turn: LocalRank::replays(context, epoch),
+            copies: Copies::new(context, rank, epoch, &journal),
+            replay_end: journal.end(),
+            journal,
+            vouched: 0,
+            base,
+            saved_at: context.now,
+            committed_in: None,
+            snapshot_after: Some(0),
+            draft: None,
+            pledge: None,
+            moving: None,
+            failed_move: None,
+            saved_away: false,
+            parcels: 0,
+            image_bytes: context.job.image_bytes,
+            has_snapshotted: false,
+            warned: None,
+        };
+        if manifest.exited {
+            local_rank.handle_running(context, 0);
+            local_rank.life = Life::Exited { aborted: false };
+        }
+        local_rank
+    }
+
+    /// As [`Start::replays`](crate::io::host::Start::replays). A rank that has moved may have been replaying.
+    pub fn replays(context: &Context, epoch: Epoch) -> bool {
+        context.job.spec.protect != Protect::None && (epoch != Epoch(0) || context.job.spec.seeded)
+    }
+
+    /// The holders lack the journal that this rank was started with.
+    pub fn retell_journal(&mut self, context: &Context, around: &mut ShardContext) {
+        self.copies = Copies::new(context, self.rank, self.epoch, &Journal::default());
+        self.copies.follow_layout(context, around.gate);
+        self.piggyback_from(self.journal.start(), around);
+        around.gate.close();
+    }
+
+    /// Has the journal travel from `start` on as if this process had just recorded it.
+    pub fn piggyback_from(&mut self, start: Offset, around: &mut ShardContext) {
+        let (stamp, bytes, polled) = (around.streams.stamp, &self.journal.bytes_from(start), self.journal.tip().polled);
+        let entry = Entry { rank: self.rank, epoch: self.epoch, stamp, start, bytes, polled };
+        around.gate.record(entry, self.copies.holders());
+        around.gate.end_cut(stamp);
+    }
+
+    /// The machines that this rank needs, beside its peers.
+    pub fn needs(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.holders().chain(self.moving.as_ref().map(|moving| moving.to))
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.holders()
+    }
+
+    pub fn failing_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.failing()
+    }
+
+    /// Whether this process has done all that any survivor has seen the rank do.
+    pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
+        self.epoch == Epoch(0) || self.failing.is_some() || self.caught_up && streams.is_abreast(host, self.rank)
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    /// Whether no snapshot exists or is asked for that could need messages which the rank has read.
+    pub fn is_between_snapshots(&self) -> bool {
+        self.snapshot_after.is_some() && self.draft.is_none() && self.moving.is_none()
+    }
+
+    pub fn has_crashed(&self) -> bool {
+        matches!(self.life, Life::Crashed(..))
+    }
+
+    /// Takes in what the rank has recorded. True if that is anything.
+    pub fn record(&mut self, gate: &mut Gate, stamp: Stamp, bytes: &[u8], polled: u64) -> bool {
+        let (rank, epoch, start) = (self.rank, self.epoch, self.journal.end());
+        let is_news = self.journal.record(stamp, bytes, polled);
+        if is_news {
+            gate.record(Entry { rank, epoch, stamp, start, bytes, polled }, self.copies.holders());
+        }
+        // The journal may have the same from a snapshot, but only now do others come to depend on it.
+        let is_vouched = polled > self.vouched;
+        self.vouched = self.vouched.max(polled);
+        is_news || is_vouched
+    }
+
+    pub fn fill_batch(&mut self, batch: Batch, pieces: &mut BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>) {
+        self.copies.fill_batch(&self.journal, batch, pieces);
+    }
+
+    pub fn follow_layout(&mut self, context: &Context, around: &mut ShardContext) {
+        self.copies.follow_layout(context, around.gate);
+        self.break_off_generation(context, around);
+    }
+
+    /// No generation outlasts a change of layout, but the snapshot is kept for the next.
+    pub fn break_off_generation(&mut self, context: &Context, around: &mut ShardContext) {
+        self.pledge = None;
+        self.saved_away &= self.destination(context).is_some();
+        if !self.is_sealing_alone() {
+            self.unpack(around);
+            self.draft.iter_mut().for_each(|draft| draft.waiting_since = context.now);
+        }
+    }
+
+    pub fn close(mut self, around: &mut ShardContext) {
+        around.host.stop(self.rank);
+        self.drop_draft(around);
+        self.call_off_move(around);
+    }
+
+    pub fn handle_running(&mut self, context: &mut Context, pid: u32) {
+        let Life::Starting(origin, checkpoint) = self.life else { return };
+        self.life = Life::Running;
+        let event = match origin {
+            Origin::Launch => RankEvent::Started { pid },
+            Origin::Move => RankEvent::Moved { pid },
+            Origin::Failure | Origin::GlobalRollback => RankEvent::Restored { pid, checkpoint },
+        };
+        context.tell_launcher(self.rank, self.epoch, event);
+    }
+
+    /// A request for a snapshot dies with the process, and is made again.
+    pub fn handle_exited(&mut self, aborted: bool) {
+        (self.life, self.snapshot_after) = (Life::Exited { aborted }, Some(0));
+    }
+
+    /// The rank's outcomes must have been collected.
+    pub fn handle_crashed(&mut self, crash: Crash, around: &mut ShardContext) {
+        let depends = self.journal.outcomes_below();
+        let log_entry = JobLogEntry::Crashed { rank: self.rank, epoch: self.epoch, crash, depends };
+        self.life = Life::Crashed(log_entry, around.gate.barrier(), depends);
+    }
+
+    /// As after a crash, the rank's streams stay open until the log entry fences it, since peers go on sending till then.
+    pub fn handle_cannot_run(&mut self, context: &Context, reason: String, gate: &mut Gate) {
+        let log_entry = JobLogEntry::Unfit { machine: context.me, rank: Some((self.rank, self.epoch)), reason };
+        self.life = Life::Crashed(log_entry, gate.barrier(), 0);
+    }
+
+    fn request_snapshot(&mut self, context: &Context, around: &mut ShardContext) {
+        let can_stop = matches!(self.life, Life::Running | Life::Exited { aborted: false });
+        if self.snapshot_after.take_if(|after| can_stop && *after <= context.now).is_some() {
+            around.host.snapshot(self.rank);
+        }
+    }
+
+    /// The rank's outcomes must have been collected.
+    pub fn handle_snapshotted(&mut self, context: &mut Context, around: &mut ShardContext, snapshot: Snapshot) {
+        if self.journal.record_snapshot(around.streams.stamp, snapshot.polled, around.streams.depends) {
+            self.piggyback_from(self.journal.end(), around);
+        }
+        if self.moving.is_none() && snapshot.journal < self.replay_end {
+            mark("a snapshot is dropped since its rank has outcomes to replay");
+            self.snapshot_after = Some(context.now + REPLAY_RETRY);
+            return around.host.carry_on(self.rank);
+        }
+        around.streams.note_snapshot(context, around.host, &snapshot);
+        around.streams.cache_from(&snapshot.sent);
+        let image = snapshot.image_bytes.map(|_| self.next_parcel());
+        image.into_iter().for_each(|image| around.host.publish_image(image));
+        self.has_snapshotted = true;
+        (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));
+        let (barrier, stamp, waiting_since) = (around.gate.barrier(), around.streams.stamp, context.now);
+        let draft = Draft {
+            snapshot,
+            image,
+            barrier,
+            stamp,
+            depends: around.streams.depends,
+            demands: around.host.demands(self.rank),
+            pledged: None,
+            packed: None,
+            sealed: false,
+            sealed_at: Vec::new(),
+            taken_at: context.now,
+            waiting_since,
+        };
+        match &mut self.moving {
+            Some(moving) if moving.is_halting() => moving.draft = Some(draft),
+            // It was asked for before the move began, and the logs are pinned for that now.
+            Some(_) => {
+                image.into_iter().for_each(|image| around.host.withdraw(image));
+                around.host.carry_on(self.rank);
+            }
+            None => {
+                self.draft = Some(draft);
+                around.host.carry_on(self.rank);
+            }
+        }
+    }
+
+    pub fn handle_cannot_snapshot(&mut self, context: &mut Context, reason: String) {
+        self.snapshot_after = Some(context.now + SNAPSHOT_RETRY);
+        if self.warned.replace(reason.clone()).as_ref() != Some(&reason) {
+            let warning = format!("cannot be checkpointed now, and would replay from its last checkpoint: {reason}");
+            context.tell_launcher(self.rank, self.epoch, RankEvent::Warning(warning));
+        }
+    }
+
+    pub fn handle_reply(&mut self, around: &mut ShardContext, from: MachineId, reply: Reply, now: Millis) {
+        match reply {
+            Reply::Sealed { number, done } => self.copies.handle_sealed(from, number, done, now),
+            Reply::Received { number, done } => self.handle_received(around, number, done, now),
+            Reply::Cached(_) | Reply::StoredReplica(_) => {}
+        }
+    }
+
+    fn next_parcel(&mut self) -> Parcel {
+        self.parcels += 1;
+        Parcel { rank: self.rank, epoch: self.epoch, serial: self.parcels }
+    }
+
+    fn publish_owed(&mut self, around: &mut ShardContext, sent: &[(Stream, Range<Offset>)]) -> Option<Parcel> {
+        let owed = sent.iter().any(|(_, range)| !range.is_empty()).then(|| self.next_parcel())?;
+        around.host.publish_owed(owed, sent);
+        Some(owed)
+    }
+
+    /// Publishes what a draft owes, and describes the two.
+    fn manifest(
+        &mut self,
+        context: &Context,
+        around: &mut ShardContext,
+        draft: &Draft,
+        id: CheckpointId,
+        sent: Vec<(Stream, Range<Offset>)>,
+    ) -> Manifest {
+        Manifest {
+            epoch: self.epoch,
+            id,
+            stamp: draft.stamp,
+            generation: draft.stamp.max(draft.pledged.unwrap_or(0)).max(context.job.generation),
+            relied_on: around.streams.relied_on,
+            image: draft.image,
+            exited: draft.image.is_none(),
+            owed: self.publish_owed(around, &sent),
+            log_heads: around.streams.log_heads(around.host, &sent),
+            checksums: Vec::new(),
+            sent,
+            received: draft.snapshot.received.clone(),
+            journal: draft.snapshot.journal,
+        }
+    }
+
+    /// The log entry of the program's last crash would end the job at once, while what ranks have written is still on its way.
+    fn report_crash(&mut self, context: &mut Context, log_entry: JobLogEntry) {
+        let (rank, epoch, now) = (self.rank, self.epoch, context.now);
+        let ending = match &log_entry {
+            JobLogEntry::Crashed { crash, .. } if !crash.is_from_outside && !context.job.is_unverified() => {
+                context.job.ending_by(rank, crash)
+            }
+            _ => None,
+        };
+        let since = self.failing.map_or(now, |(since, _)| since);
+        match ending.filter(|_| context.job.launcher_state == LauncherState::Heard && now < since + FAILING_TIME) {
+            Some(_) if self.failing.is_some_and(|(_, told)| now < told + FAILING_RETRY) => {}
+            Some(ending) => {
+                self.failing = Some((since, now));
+                context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
+            }
+            None => context.propose(log_entry),
+        }
+    }
+
+    pub fn advance(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let (rank, epoch) = (self.rank, self.epoch);
+        around.streams.stop_summing(rank);
+        match &self.life {
+            Life::Crashed(..) if !around.streams.sum_before_leaving(around.host, rank) => return,
+            Life::Crashed(log_entry, barrier, depends) => {
+                // Nothing is called stable while a replay is unverified. Such a job syncs, so the log is on this disk.
+                let is_stable = context.job.is_unverified() || around.await_stable(context, *depends);
+                // An unprotected job sends no batches.
+                if is_stable && (context.job.spec.protect == Protect::None || around.gate.has_passed(*barrier)) {
+                    self.report_crash(context, log_entry.clone());
+                }
+                return;
+            }
+            Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),
+            // The library aborts a rank whose log does not fit what it does.
+            Life::Exited { aborted: true } if context.job.is_unverified() && self.keeps_to_turn => {
+                around.streams.failure.get_or_insert(ReplayFailure::Differs(format!("rank {rank} aborted on replay")));
+            }
+            _ => {}
+        }
+        // A rank whose peers were all lost with it cannot tell by itself how far it had come.
+        if !self.caught_up && around.call.all_caught_up {
+            self.caught_up = true;
+            context.tell_launcher(rank, epoch, RankEvent::CaughtUp);
+        }
+        if self.keeps_to_turn && around.call.all_replayed {
+            self.keeps_to_turn = false;
+            around.host.end_replay(rank);
+        }
+        if context.job.spec.protect != Protect::None {
+            self.advance_move(context, around);
+            self.advance_save(context, around);
+        }
+    }
+
+    /// This rank's answer to the roll call.
+    pub fn reply(&self, context: &Context, around: &mut ShardContext) -> RoundReply {
+        let post = context.post(self.rank);
+        let starting = matches!(self.life, Life::Starting(..));
+        let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
+        let activity = match self.life {
+            Life::Starting(Origin::Failure | Origin::GlobalRollback, _) | Life::Crashed(..) => Activity::Restore,
+            _ if !self.caught_up => Activity::Replay,
+            _ if self.draft.is_some() || around.call.order.is_some() => Activity::Checkpoint,
+            Life::Starting(Origin::Move, _) => Activity::Migration,
+            _ if self.moving.is_some() => Activity::Migration,
+            _ if !post.is_secure() => Activity::Repair,
+            _ => Activity::Quiet,
+        };
+        RoundReply {
+            progress: Progress { sent: 0, activity },
+            outcomes_below: self.journal.outcomes_below(),
+            replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
+            unreplayed: self.keeps_to_turn
+                && (!around.host.has_replayed(self.rank) || around.streams.lagging(around.host, self.rank).is_some()),
+            owes_messages: self.keeps_to_turn && around.streams.owes_messages(around.host, self.rank),
+            unsettled: starting || self.has_crashed() || self.moving.is_some(),
+            insecure: !post.is_secure() && !self.needs_generation(context, around),
+            unpledged: pledge.is_none(),
+            unsavable: pledge.is_none() && self.warned.is_some(),
+            unsealed: pledge.is_none_or(|(_, kept)| !kept),
+            wants_generation: self.needs_generation(context, around)
+                || self.needs_trim(context, around)
+                || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
+            image_bytes: self.image_bytes,
+            ..RoundReply::default()
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! From a snapshot to a saved checkpoint.
+//!
+//! A checkpoint is saved only with the log that it still owes. There are two ways to get there. *Alone*, it takes along
+//! all that its receivers' saved checkpoints lack, which can be more than the image. *In a generation*, every rank takes
+//! its snapshot at about the same moment, and each takes along only what the others' snapshots lack; then all are saved
+//! by one log entry. A rank that is kept waiting by a generation goes on alone, so none depends on another to be saved.
+
+use super::copies::Target;
+use super::{Draft, Life, LocalRank, ShardContext};
+use crate::cluster::{COPIES, Holder, Origin, Protect};
+use crate::io::event::RankEvent;
+use crate::io::frame::Unsaved;
+use crate::marks::mark;
+use crate::membership::context::Context;
+use crate::replica::Original;
+use crate::types::ids::*;
+use crate::types::manifest::{Manifest, Snapshot};
+
+/// Copying the last checkpoint to a new holder is given up for a fresh one after this many failures.
+const REPAIR_TRIES: u32 = 4;
+/// The holders take turns of this length at supplying a machine's own copy, since one of theirs may be damaged.
+const SOURCE_TURN: Millis = 5_000;
+/// That copy waits no longer for the rank to be at rest, since a replay or a pause may last for hours.
+const OWN_COPY_WITHIN: Millis = 10_000;
+
+/// On what terms a draft is being sealed.
+pub(super) struct Packed {
+    pub manifest: Manifest,
+    /// None if alone.
+    pub generation: Option<Generation>,
+}
+
+impl LocalRank {
+    pub fn unsaved(&self, context: &Context) -> Unsaved {
+        match self.pledge {
+            Some((generation, _)) if generation > context.job.generation => Unsaved::InGeneration,
+            _ if self.draft.is_some() => Unsaved::Alone,
+            _ => Unsaved::Nothing,
+        }
+    }
+
+    /// Whether new holders can be given the checkpoint that the old ones have.
+    fn can_repair(&self, context: &Context, around: &ShardContext) -> bool {
+        let post = context.post(self.rank);
+        // Where no fresh snapshot could be saved alone, this machine's own copy is passed on.
+        let needs_own = !context.job.unavailable.is_empty() || context.job.spec.protect == Protect::Global;
+        let has_source =
+            post.sources(context.members).next().is_some() || self.committed_in == Some(post.replica_set_version);
+        let has_source = has_source || needs_own && around.keep.has_parcels(&self.base);
+        (has_source || self.base.parcels().next().is_none()) && self.copies.most_failures() < REPAIR_TRIES
+    }
+
+    /// A global rollback must find every rank in the same generation. So under it no rank is ever saved alone, and one that
+    /// cannot repair its copies needs the next generation to do that.
+    pub(super) fn needs_generation(&self, context: &Context, around: &ShardContext) -> bool {
+        context.job.spec.protect == Protect::Global
+            && !context.post(self.rank).is_secure()
+            && (self.draft.as_ref().is_some_and(|draft| draft.packed.is_some()) || !self.can_repair(context, around))
+    }
+
+    /// The size of its latest image, if it has taken one here.
+    pub fn measured_image(&self) -> Option<u64> {
+        self.has_snapshotted.then_some(self.image_bytes)
+    }
+
+    /// What this machine's own copy is to have. At first no holder is asked for it while anything more pressing goes on.
+    pub fn original(&self, context: &Context) -> Original<'_> {
+        let (post, draft) = (context.post(self.rank), self.draft.as_ref());
+        let is_at_rest = self.caught_up && draft.is_none() && post.is_secure() && self.destination(context).is_none();
+        let is_overdue = context.now >= self.saved_at + OWN_COPY_WITHIN;
+        // A restored rank is not at rest before its replay is over, and losses tend to come together.
+        let is_due = is_at_rest || is_overdue || matches!(post.origin, Origin::Failure | Origin::GlobalRollback);
+        let turn = (self.rank.0 as usize + (context.now / SOURCE_TURN) as usize) % COPIES;
+        Original {
+            rank: self.rank,
+            epoch: self.epoch,
+            journal: &self.journal,
+            base: &self.base,
+            source: post.sources(context.members).take(turn + 1).last().filter(|_| is_due),
+            is_overdue,
+            image: draft.and_then(|draft| draft.image),
+            sealing: draft.and_then(|draft| draft.packed.as_ref()).map(|packed| (&packed.manifest, packed.generation)),
+        }
+    }
+
+    pub fn is_sealing_alone(&self) -> bool {
+        self.draft.as_ref().and_then(|draft| draft.packed.as_ref()).is_some_and(|packed| packed.generation.is_none())
+    }
+
+    pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let post = context.post(self.rank);
+        let may_go_alone = context.job.spec.protect != Protect::Global;
+        let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context, around);
+        let exposed = unrepaired && !self.can_repair(context, around);
+        if unrepaired && !exposed {
+            let mut sources: Vec<_> = post.sources(context.members).collect();
+            // A machine that is leaving needs its network for its own ranks.
+            let stays = |holder: &MachineId| !context.members.live[holder].draining;
+            if self.copies.most_failures() == 0 && sources.iter().any(stays) {
+                sources.retain(stays);
+            }
+            // A full disk may have been excused from roll calls, so it must write again before it replaces another.
+            let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
+            let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
+            let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
+            let target = Target { manifest: &self.base, sources: &sources, generation: None };
+            if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
+                around.secured.push((self.rank, post.replica_set_version, 0));
+            }
+        }
+        if self.moving.is_some() {
+            return;
+        }
+        let order = around.call.order;
+        let ordered = order.is_some_and(|order| self.pledge.is_none_or(|(of, _)| of != order.generation));
+        let interval = around.call.interval;
+        // Going alone takes a log entry, which every machine must hear, so the ranks of a large job wait longer.
+        let grace = context.job.turn_at_cluster_log();
+        // Nobody is said to have caught up until all have, which is never while losses come faster than replays end.
+        let is_late = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace;
+        let is_awaited = self.review_wait(context, around);
+        let overdue =
+            (is_late || is_awaited) && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
+        let Some(draft) = &mut self.draft else {
+            if ordered && !around.replaying || overdue && may_go_alone || exposed {
+                self.request_snapshot(context, around);
+            }
+            return self.snapshot_despite_pause(context, around, exposed && may_go_alone);
+        };
+
+        if let Some(order) = order.filter(|_| ordered) {
+            around.streams.announce_sent(context, &draft.snapshot.sent, order.generation);
+            around.streams.announce_cover(context, &draft.snapshot.received, order.generation);
+            (self.pledge, draft.pledged) = (Some((order.generation, false)), Some(order.generation));
+        }
+        if let Some(image) = draft.image {
+            self.copies.offer(context, image);
+        }
+        // Whatever is sealed may be restored after a power cut, so the outcomes before it must be on disk.
+        if !around.gate.has_passed(draft.barrier) || draft.stamp >= around.durable {
+            around.hurry = true;
+            return;
+        }
+        if !around.call.all_caught_up && draft.packed.is_none() {
+            draft.waiting_since = context.now;
+        }
+        let waited = (context.now - draft.waiting_since).saturating_sub(grace);
+        let impatient = match &draft.packed {
+            None => waited >= interval.max(2_000) || overdue && (order.is_none() || !around.call.all_caught_up),
+            Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
+        };
+        let unpacked = draft.packed.is_none();
+        // A checkpoint that is on its way alone stands in for a generation only if its manifest says so.
+        let mislabelled = draft.packed.as_ref().is_some_and(|packed| Some(packed.manifest.generation) < draft.pledged);
+        if mislabelled || (exposed || impatient && may_go_alone) && !self.is_sealing_alone() {
+            match () {
+                _ if mislabelled => mark("a checkpoint that goes alone joins a generation"),
+                _ if exposed => mark("a rank has lost all of its holders"),
+                _ => mark("a rank stops waiting for its generation"),
+            }
+            self.pack(context, around, None);
+        } else if let Some(order) =
+            order.filter(|order| order.pack && unpacked && self.pledge == Some((order.generation, false)))
+        {
+            self.pack(context, around, Some(order.generation));
+        }
+        self.seal_draft(context, around);
+    }
+
+    /// Whether the rank waits for a checkpoint. The wait is ended if that takes a generation, and none can be saved.
+    fn review_wait(&self, context: &Context, around: &mut ShardContext) -> bool {
+        if context.job.spec.protect == Protect::Global && around.call.unsavable {
+            around.host.end_wait_for_checkpoint(self.rank);
+        }
+        around.host.awaits_checkpoint(self.rank)
+    }
+
+    /// A pause may last for days, and the process of an exposed rank is all that there is of it. No snapshot could be saved
+    /// while another rank is unavailable.
+    fn snapshot_despite_pause(&self, context: &Context, around: &mut ShardContext, is_exposed: bool) {
+        let is_asked = self.snapshot_after.is_none() && matches!(self.life, Life::Running);
+        if is_exposed && is_asked && context.job.unavailable.is_empty() {
+            around.host.run_to_snapshot(self.rank);
+        }
+    }
+
+    fn pack(&mut self, context: &Context, around: &mut ShardContext, generation: Option<Generation>) {
+        self.unpack(around);
+        let id = CheckpointId(self.base.id.0 + 1);
+        let mut draft = self.draft.take().expect("only a draft is packed");
+        let Snapshot { sent, received, .. } = &draft.snapshot;
+        if let Some(checksums) = around.streams.checksums_for_snapshot(around.host, self.rank, received, generation) {
+            let sent = around.streams.pin_owed(sent, generation);
+            let manifest = Manifest { checksums, ..self.manifest(context, around, &draft, id, sent) };
+            draft.packed = Some(Packed { manifest, generation });
+        }
+        self.draft = Some(draft);
+        self.copies.forget_seals();
+    }
+
+    /// Takes back the terms of a draft, which stays.
+    pub(super) fn unpack(&mut self, around: &mut ShardContext) {
+        let Some(draft) = &mut self.draft else { return };
+        draft.sealed = false;
+        if let Some(packed) = draft.packed.take() {
+            packed.manifest.owed.into_iter().for_each(|owed| around.host.withdraw(owed));
+            around.streams.unpin(around.host, self.rank);
+            self.copies.forget_seals();
+        }
+    }
+
+    pub(super) fn drop_draft(&mut self, around: &mut ShardContext) -> Option<Draft> {
+        self.unpack(around);
+        let draft = self.draft.take()?;
+        draft.image.into_iter().for_each(|image| around.host.withdraw(image));
+        self.pledge = self.pledge.filter(|(_, kept)| *kept);
+        Some(draft)
+    }
+
+    fn seal_draft(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let post = context.post(self.rank);
+        let Some(draft) = &mut self.draft else { return };
+        let Some(Packed { manifest, generation }) = &draft.packed else { return };
+        let target = Target { manifest, sources: &[], generation: *generation };
+        if !self.copies.seal(context, around.gate, post.wanted_holders(), target)
+            || !draft.sealed && around.keep.awaits_own_copy(context, self.rank, manifest)
+        {
+            return;
+        }
+        draft.sealed_at = post.wanted_holders().collect();
+        if !std::mem::replace(&mut draft.sealed, true) {
+            draft.waiting_since = context.now;
+        }
+        if let Some((_, kept)) = self.pledge.as_mut().filter(|(of, _)| draft.pledged == Some(*of)) {
+            *kept = true;
+        }
+        match generation {
+            // A holder that is on its way out has an older checkpoint, and must be struck off first. And the cluster log
+            // must know, or an old disk could pass for a current one.
+            None if !post.is_secure() || post.saved < manifest.generation => {
+                around.secured.push((self.rank, post.replica_set_version, manifest.generation))
+            }
+            None => self.saved(context, around),
+            Some(_) => {}
+        }
+    }
+
+    pub fn committed(&mut self, context: &mut Context, around: &mut ShardContext, generation: Generation) {
+        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
+        if packed.is_some_and(|packed| packed.generation == Some(generation)) {
+            let post = context.post(self.rank);
+            let has_it = |holder| self.draft.as_ref().is_some_and(|draft| draft.sealed_at.contains(&holder));
+            self.committed_in = post.wanted_holders().all(has_it).then_some(post.replica_set_version);
+            self.saved(context, around);
+        }
+    }
+
+    fn saved(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
+        self.base = packed.expect("only what is packed is saved").manifest.clone();
+        let Draft { snapshot, demands, taken_at, sealed_at: mut holders, .. } =
+            self.drop_draft(around).expect("seen above");
+        self.journal.trim(self.base.journal, self.base.stamp);
+        around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
+        (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
+        around.saved = true;
+        around.host.meet_demands(self.rank, demands);
+        holders.retain(|holder| *holder != context.me);
+        if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
+            let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
+            let age = context.now - taken_at;
+            let saved = RankEvent::Saved { checkpoint: self.base.id, holders, image_bytes, logged_bytes, age };
+            context.tell_launcher(self.rank, self.epoch, saved);
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! When a holder fetches a parcel. It keeps two checkpoints of a rank, so a third waits until the first is deleted.
+
+use std::collections::BTreeSet;
+
+use super::{OwnCopy, ReplicaStore, StoredReplica};
+use crate::io::host::Storage;
+use crate::marks::mark;
+use crate::membership::context::Context;
+use crate::types::ids::*;
+use crate::types::manifest::Parcel;
+
+/// A parcel that is wanted, and waits for room.
+pub(super) struct Deferred {
+    from: MachineId,
+    is_pressed: bool,
+}
+
+impl StoredReplica {
+    fn wants_three_images(&self) -> bool {
+        let manifests = self.manifests().filter_map(|manifest| manifest.image);
+        manifests.chain(self.offered).collect::<BTreeSet<_>>().len() > 2
+    }
+
+    /// A stale copy may be repaired while the rank is being saved. The repair comes first, and the next seal fetches the rest.
+    /// True if the records have changed.
+    pub(super) fn keep_to_two_images(&mut self) -> bool {
+        self.offered = self.offered.filter(|_| !self.wants_three_images());
+        self.wants_three_images() && self.checkpoints.provisional.take().is_some()
+    }
+}
+
+impl ReplicaStore {
+    pub fn handle_offer(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        rank: Rank,
+        from: MachineId,
+        parcel: Parcel,
+    ) {
+        if let Some(stored_replica) =
+            self.stored_replicas.get_mut(&rank).filter(|stored_replica| stored_replica.host.is_some())
+        {
+            // A rank gives up a snapshot only when its generation can no longer be committed.
+            let abandoned =
+                stored_replica.checkpoints.provisional.take_if(|(_, manifest)| manifest.image != Some(parcel));
+            self.reshaped |= abandoned.is_some();
+            (stored_replica.offered, self.tidy) = (Some(parcel), false);
+            self.reshaped |= stored_replica.keep_to_two_images();
+            if stored_replica.offered.is_some() {
+                self.store(context, storage, parcel, from, false);
+            }
+        }
+    }
+
+    pub(super) fn store(
+        &mut self,
+        context: &Context,
+        storage: &mut dyn Storage,
+        parcel: Parcel,
+        from: MachineId,
+        is_pressed: bool,
+    ) {
+        let is_pressed = is_pressed | self.deferred.remove(&parcel).is_some_and(|it| it.is_pressed);
+        let is_new = !self.stored.contains(&parcel) && !self.storing.contains(&parcel);
+        let source = context.members.spec(from).or_else(|| context.unjoined().get(from).map(|spec| &**spec));
+        if let Some(source) = source.filter(|_| is_new) {
+            if self.has_obsolete_parcel(parcel.rank) {
+                mark("a parcel waits until an older one is deleted");
+                // While the records cannot be written nothing will be deleted, so its seal fails.
+                self.deferred.extend(self.can_write().then_some((parcel, Deferred { from, is_pressed })));
+                return;
+            }
+            self.storing.insert(parcel);
+            storage.store(parcel, source);
+        }
+        if is_pressed {
+            storage.press(parcel);
+        }
+    }
+
+    pub(super) fn is_coming(&self, parcel: Parcel) -> bool {
+        self.storing.contains(&parcel) || self.deferred.contains_key(&parcel)
+    }
+
+    fn has_obsolete_parcel(&self, rank: Rank) -> bool {
+        let first = Parcel { rank, ..Parcel::default() };
+        let parcels = [&self.stored, &self.storing].map(|all| all.range(first..).take_while(|it| it.rank == rank));
+        parcels.into_iter().flatten().any(|parcel| !self.wants(*parcel))
+    }
+
+    fn wants(&self, parcel: Parcel) -> bool {
+        let own = self.own_copies.get(&parcel.rank).into_iter().flat_map(OwnCopy::parcels);
+        let held = self.stored_replicas.get(&parcel.rank).into_iter().flat_map(StoredReplica::parcels);
+        held.chain(own).any(|wanted| wanted == parcel)
+    }
+
+    /// Deletes the parcels that are no longer wanted, and fetches those that have waited for that.
+    pub(super) fn tidy_parcels(&mut self, context: &Context, storage: &mut dyn Storage) {
+        // A parcel may go only when no manifest on disk names it.
+        let tidies = !self.reshaped && self.is_durable(self.replacing) && !std::mem::replace(&mut self.tidy, true);
+        if tidies {
+            let obsolete = Vec::from_iter(self.stored.union(&self.storing).copied().filter(|it| !self.wants(*it)));
+            for parcel in obsolete {
+                self.stored.remove(&parcel);
+                self.storing.remove(&parcel);
+                storage.remove(parcel);
+            }
+        }
+        if tidies || !self.can_write() {
+            for (parcel, Deferred { from, is_pressed }) in std::mem::take(&mut self.deferred) {
+                if self.wants(parcel) {
+                    self.store(context, storage, parcel, from, is_pressed);
+                }
+            }
+        }
+    }
+}

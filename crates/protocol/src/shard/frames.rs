@@ -1,0 +1,125 @@
+//! Handing each of a job's frames to the part of the machine that it is for.
+
+use super::JobShard;
+use crate::cluster::ReplicaReport;
+use crate::io::frame::{HostFrame, JobFrame, Reply, StreamFrame};
+use crate::io::host::JobHost;
+use crate::local_rank::admission;
+use crate::membership::context::Context;
+use crate::types::ids::*;
+
+impl JobShard {
+    pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
+        let is_traffic = matches!(
+            frame,
+            JobFrame::Stream { .. }
+                | JobFrame::Outcomes { .. }
+                | JobFrame::OutcomesHeld(_)
+                | JobFrame::Piggybacks(_)
+                | JobFrame::Untold(_)
+                | JobFrame::Writes(_)
+        );
+        self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.piggyback_collection.is_some();
+        match frame {
+            JobFrame::Stream { stream, epochs, frame } => {
+                if let StreamFrame::Data { depends, .. } = frame {
+                    self.count_dependencies(host, depends);
+                }
+                self.streams.handle(context, host, from, (stream, epochs), frame)
+            }
+            JobFrame::FromHost { rank, epoch, frame } if context.is_current(rank, epoch, from) => {
+                self.handle_host_frame(context, host, (rank, epoch, from), frame);
+            }
+            JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
+                match (self.restores.get_mut(&rank), frame) {
+                    (Some(restore), Reply::StoredReplica(stored_replica)) => {
+                        restore.handle_stored_replica(context, host, from, stored_replica);
+                        if let Some(journal) = restore.journal().cloned() {
+                            self.sync_arrival(context, host, rank, epoch, &journal);
+                        }
+                    }
+                    (Some(_), Reply::Cached(cached)) => self.streams.prefetch(context, rank, cached),
+                    (_, reply) => self.with_local_rank(context, host, rank, |local_rank, context, around| {
+                        local_rank.handle_reply(around, from, reply, context.now);
+                    }),
+                }
+            }
+            JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {
+                let replica_report = ReplicaReport { batch, recipients, warning, received_as: context.me };
+                self.keep.handle_outcomes(context, from, replica_report, stamp, pieces);
+            }
+            JobFrame::OutcomesHeld(batch) => self.gate.acknowledged(from, batch),
+            JobFrame::Piggybacks(piggybacks) => self.causal_log.handle_piggybacks(context, from, &piggybacks),
+            JobFrame::Untold(below) => self.causal_log.lack(below),
+            JobFrame::Writes(writes) => self.write_numbers.hear(&writes),
+            JobFrame::PiggybacksCollected { tree_version, piggybacks } => {
+                self.piggyback_collection.iter_mut().for_each(|it| it.handle_answer(from, tree_version, &piggybacks))
+            }
+            JobFrame::Lend { global_rollback, rank, settled, journal } => {
+                self.keep.handle_loan(context, global_rollback, rank, settled, journal)
+            }
+            JobFrame::QueryReplica { rank, epoch } => self.keep.answer_replica_query(context, from, rank, epoch),
+            JobFrame::Replica { rank, epoch, replica } => {
+                self.keep.handle_replica(context, host, (rank, epoch, from), *replica)
+            }
+            JobFrame::Stock(stock) => self.keep.handle_stock(context.now, from, *stock),
+            JobFrame::Hint(hint) => self.keep.handle_hint(context, host, from, *hint),
+            JobFrame::Call(call) => self.roll_call.handle_call(context, call),
+            JobFrame::Answer { number, reply } => self.roll_call.handle_answer(from, number, &reply),
+            JobFrame::Hurry(urgency) => self.roll_call.hurry(context, urgency),
+            JobFrame::Sound { rank, epoch, serial } => {
+                let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch);
+                if local_rank.is_some_and(|local_rank| local_rank.is_abreast(&self.streams, host)) {
+                    let end = self.urge_files(host, rank);
+                    context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
+                }
+            }
+            JobFrame::ChildAnswer { rank, epoch, serial } => {
+                _ = self.children.handle_answer(rank, epoch, serial).then(|| host.answer_child(rank))
+            }
+            JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::ChildRequest(_) => {}
+            JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } => {}
+        }
+    }
+
+    /// Before bytes are delivered: tells the ranks if anything has changed that goes ahead of their own bytes, or in the
+    /// frames with them. None of that travels on the direct path.
+    fn count_dependencies(&mut self, host: &mut dyn JobHost, depends: Stamp) {
+        let (causal_log, depends) = (&self.causal_log, self.streams.depends.max(depends));
+        let now = [self.layout, depends, causal_log.untold, causal_log.news, self.write_numbers.news];
+        if std::mem::replace(&mut self.dependencies, now) != now {
+            host.count_dependency();
+        }
+    }
+
+    fn handle_host_frame(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        (rank, epoch, from): (Rank, Epoch, MachineId),
+        frame: HostFrame,
+    ) {
+        match frame {
+            HostFrame::Offer(parcel) => self.keep.handle_offer(context, host, rank, from, parcel),
+            HostFrame::Seal { number, manifest, source, generation } => {
+                self.keep.handle_seal(context, host, rank, (number, source), *manifest, generation);
+            }
+            HostFrame::Cache(cached) => {
+                let epoch_of = |sender| context.job.post(sender).map(|post| post.epoch);
+                let unfenced = cached.into_iter().filter(|(epoch, run)| epoch_of(run.stream.from) == Some(*epoch));
+                self.keep.handle_cached(rank, unfenced.map(|(_, run)| run).collect());
+            }
+            HostFrame::Query => {
+                if let Some(cached) = self.keep.cached(rank) {
+                    context.send(from, JobFrame::ToHost { rank, epoch, frame: Reply::Cached(cached) });
+                }
+                context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
+            }
+            HostFrame::Knock { number, log, base } => {
+                self.door.handle_knock(context, host, rank, (epoch, from), number, *log);
+                base.into_iter().for_each(|base| admission::fetch_base(context, host, rank, base));
+            }
+            HostFrame::Handover(handover) => self.door.handle_handover(context, host, rank, handover),
+        }
+    }
+}

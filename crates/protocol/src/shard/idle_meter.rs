@@ -1,0 +1,95 @@
+//! Measures how much time this machine has to spare.
+
+use std::collections::BTreeMap;
+
+use crate::io::host::Processes;
+use crate::types::ids::*;
+
+/// A machine's speed wavers within seconds, but over a minute the slow stay slow (journal/balancing.md).
+const LEAST_SEEN: f64 = 10_000.0;
+const REMEMBERED: f64 = 90_000.0;
+const SAMPLE_EVERY: Millis = 1_000;
+
+/// How busy each rank has lately kept one machine, between recoveries and generations.
+#[derive(Default)]
+pub(crate) struct SlackMeter {
+    seen: f64,
+    /// The time for which the cores were busy, over the number of ranks then.
+    busy_a_rank: f64,
+    /// When the last sample was taken, and the idle time until then.
+    sampled: Option<(Millis, Millis)>,
+    ranks: BTreeMap<Rank, RankLoad>,
+}
+
+/// How much of a core one rank takes.
+#[derive(Default)]
+struct RankLoad {
+    /// Its processor time at the last sample.
+    computed_so_far: Millis,
+    computed: f64,
+    seen: f64,
+}
+
+impl SlackMeter {
+    /// `ranks` is empty while the runtime disturbs the job, since that time says nothing of the program.
+    pub fn sample(&mut self, now: Millis, ranks: impl ExactSizeIterator<Item = Rank>, host: &dyn Processes) {
+        let count = ranks.len();
+        if !self.sampled.map_or(count > 0, |(at, _)| count != self.ranks.len() || now >= at + SAMPLE_EVERY) {
+            return;
+        }
+        let idle = host.idle_time();
+        if let Some((at, before)) = self.sampled.filter(|(at, _)| *at < now) {
+            self.note(now - at, idle.saturating_sub(before), self.ranks.len());
+        }
+        let elapsed = self.sampled.map(|(at, _)| (now - at) as f64);
+        self.sampled = (count > 0).then_some((now, idle));
+        if count == 0 {
+            return;
+        }
+        let mut before = std::mem::take(&mut self.ranks);
+        for rank in ranks {
+            let (known, so_far) = (before.remove(&rank), host.rank_time(rank));
+            let elapsed = elapsed.filter(|_| known.is_some());
+            let load = self.ranks.entry(rank).or_insert(known.unwrap_or_default());
+            let computed = so_far.saturating_sub(std::mem::replace(&mut load.computed_so_far, so_far));
+            if let Some(elapsed) = elapsed {
+                let kept = (1.0 - elapsed / REMEMBERED).max(0.0);
+                (load.computed, load.seen) = (load.computed * kept + computed as f64, load.seen * kept + elapsed);
+            }
+        }
+    }
+
+    /// The thousandths of a core that the busiest rank takes.
+    pub fn busiest_rank(&self) -> u32 {
+        let known = self.ranks.values().filter(|load| load.seen >= LEAST_SEEN);
+        known.map(|load| (1000.0 * load.computed / load.seen) as u32).max().unwrap_or(0)
+    }
+
+    fn note(&mut self, elapsed: Millis, idle: Millis, ranks: usize) {
+        let kept = ((REMEMBERED - elapsed as f64) / self.seen.max(1.0)).clamp(0.0, 1.0);
+        self.seen = self.seen * kept + elapsed as f64;
+        self.busy_a_rank = self.busy_a_rank * kept + elapsed.saturating_sub(idle) as f64 / ranks as f64;
+    }
+
+    /// The slack to expect with so many ranks.
+    pub fn with(&self, ranks: usize) -> Option<u8> {
+        let busy = self.busy_a_rank * ranks as f64 / self.seen;
+        (self.seen >= LEAST_SEEN && ranks > 0).then(|| (100.0 * (1.0 - busy)).round() as u8)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_does_not_make_its_host_look_slow_and_old_times_are_forgotten() {
+        let mut meter = SlackMeter::default();
+        meter.note(5_000, 1_000, 4);
+        assert_eq!(meter.with(4), None);
+        meter.note(5_000, 0, 5);
+        assert_eq!([4, 2, 6].map(|ranks| meter.with(ranks)), [Some(20), Some(60), Some(0)]);
+        meter.note(90_000, 45_000, 4);
+        assert_eq!(meter.with(4), Some(50));
+    }
+}

@@ -1,0 +1,5 @@
+//! Sizes, as messages give them.
+
+pub(crate) fn mebibytes(bytes: u64) -> String {
+    format!("{} MiB", bytes.div_ceil(1 << 20))
+}
