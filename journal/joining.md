@@ -63,3 +63,6 @@ Somebody who wrote none of it ran 33 scripts and wrappers against MPICH, most al
 
 A helper that is linked against MPI still takes the place, as it did before; the error now names the remedy (`linked-helper-takes-rank.py`). A replay of `setsid -w` fails in that tool.
 The lost wrapper, the repeated append and M131 each gave code 1 and their cause. The first says so only when the program ends, and `make` and `asyncio` met it even with no checkpoint due.
+
+**The refusal was too wide.** `private-files-are-readable.py` has a script's program that writes a file anew before `MPI_Init`, as any that opens its log does, and was refused.
+Emptying a file that the process has never named before is now allowed, since a second run makes the same of it. A program that chooses the name from a listing of the folder leaves one file too many.

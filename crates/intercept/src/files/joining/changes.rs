@@ -6,7 +6,7 @@ use rustix::fs::{MemfdFlags, OFlags};
 use rustix::io::Result;
 use std::os::fd::IntoRawFd;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use super::{own_id, processes, write_file};
 use crate::files::decode::{Call, decode};
@@ -65,15 +65,29 @@ fn is_lasting(path: &[u8], operation: &NameOperation) -> bool {
 /// The arguments must be valid for the call.
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
     // SAFETY: the caller says so.
-    let (result, call) = unsafe { (kernel::call(number, arguments)?, decode(number, arguments)) };
-    if let Some(Call::OnName(name, operation)) = call
-        && operation.changes_something()
-        && let Some(path) = path_of(name).filter(|path| is_lasting(path, &operation))
-    {
+    let (result, call) = unsafe { (kernel::call(number, arguments), decode(number, arguments)) };
+    let Some(Call::OnName(name, operation)) = call else { return result };
+    let Some(path) = path_of(name) else { return result };
+    let is_first_use = note_use(&path);
+    if result.is_ok() && operation.changes_something() && is_lasting(&path, &operation) {
+        // A process that empties a file before it has looked at it will make the same of it again. Its ancestors may have looked.
+        let is_repeatable = is_first_use
+            && matches!(operation, NameOperation::Open { flags, .. } if flags & (libc::O_EXCL | libc::O_TRUNC) == libc::O_TRUNC);
         IS_ON.store(false, Relaxed);
-        for note in holdfast_rank::ancestry(own_id()).filter_map(note_of) {
+        for note in holdfast_rank::ancestry(own_id()).filter(|it| !is_repeatable || *it != own_id()).filter_map(note_of)
+        {
             write_file(Path::new(&note), OFlags::APPEND, &[&path[..], b"\n"].concat()).ok();
         }
+        IS_ON.store(is_repeatable, Relaxed);
     }
-    Ok(result)
+    result
+}
+
+/// Whether this process has certainly not used the path before. A Bloom filter needs no lock, which a handler or a fork could meet.
+fn note_use(path: &[u8]) -> bool {
+    static USED: [AtomicU64; 1 << 14] = [const { AtomicU64::new(0) }; 1 << 14];
+    let hash = crate::random::mix(path);
+    let was_clear =
+        |bits: u64| USED[(bits / 64) as usize % USED.len()].fetch_or(1 << (bits % 64), Relaxed) >> (bits % 64) & 1 == 0;
+    was_clear(hash) | was_clear(hash >> 20) | was_clear(hash >> 40)
 }
