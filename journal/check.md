@@ -33,5 +33,5 @@ Four ranks on three cores of a shared host, with no `--ignore`. The slowdown is 
   Ranks are now killed in two halves.
 - *A line on which three undisturbed runs agree is steady.* `xdsep` sums in the order of its wildcard receives, and was
   condemned. Lines with the same words as a varying line now count as varying, and a program with wildcards is never
-  condemned for its output alone. Nor is it [called safe](h10-check-excuses-results.md) until the user has left those lines out.
+  condemned for its output alone. Nor is it [called safe](bugs/h10-check-excuses-results.md) until the user has left those lines out.
 - *A run of three seconds has time for a checkpoint.* FT did not, so ranks run a quarter of the time until the first is saved.

@@ -13,7 +13,7 @@ We had a barrier only before a collective access, so a slow rank's fill landed o
 | Non-blocking collectives stay independent | ROMIO's complete only when all ranks have taken part. Ours are now tasks: a barrier, the access, a barrier |
 | A barrier in `MPI_File_sync` | Left out. ROMIO's usual driver has none, so a program that syncs on one rank works there, and would hang here |
 
-**Wrong guess,** twice: that what the standard promises is enough. [M10](m10-mpi-io-order.md) was the first time.
+**Wrong guess,** twice: that what the standard promises is enough. [M10](bugs/m10-mpi-io-order.md) was the first time.
 
 **Cost.** One more barrier for each collective access, and one for each view. Neither waits for the launcher, unless the rank has writes that it has not confirmed.
 

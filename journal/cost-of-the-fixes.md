@@ -10,7 +10,7 @@ Each figure is the median of three runs, which alternated with dcc7773 on one id
 | `fine` | 35.8 s (35.6 to 35.9) | 37.3 s (37.2 to 38.1) | 1.04 | 7 or 8 |
 | `main` on four machines | 40.5 s (39.3 to 49.0) | 44.8 s (43.3 to 46.9) | 1.11, within the first range | 2 |
 
-At 0e4cb30, before machines kept [copies of their own ranks](s11-last-checkpoint.md#the-restart), the ratios were 1.01 and 0.98, with other options.
+At 0e4cb30, before machines kept [copies of their own ranks](bugs/s11-last-checkpoint.md#the-restart), the ratios were 1.01 and 0.98, with other options.
 
 **What failed.** `main` on its 24 machines, which shared one disk, with a checkpoint every 20 s. dcc7773 ended once, in 157 s with three false alarms, and then stalled.
 7430cf1 had not ended after the 170 s that it was given, and next could not found its pool. The last runs found the disk full, perhaps of what those had left. So there is no ratio at that size.

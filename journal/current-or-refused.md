@@ -5,7 +5,7 @@ Each had a script that ended with 0 and a wrong file. Now it finds out where it 
 
 ## M473: the same folder, the same file
 
-`attach` took whatever had the name of a rank's [working directory](m473-working-directory-renamed.md), and likewise of an open file.
+`attach` took whatever had the name of a rank's [working directory](bugs/m473-working-directory-renamed.md), and likewise of an open file.
 Every open file is now known by its inode and time of birth. One that was renamed within the job's directory is followed. If another has its
 name, or the working directory is gone, `attach` refuses until it is back or `--force` is given (`files/src/service/reopening.rs`).
 
@@ -17,7 +17,7 @@ Tests: `attach-refuses-moved-folder.py`, and `handover/tests.rs`. `attach-misses
 
 ## M11: a lock that has lapsed
 
-[No lock outlives its computer](m11-file-locks.md). Each commit now has the size and time of the locked files that it touches. A launcher that gets no
+[No lock outlives its computer](bugs/m11-file-locks.md). Each commit now has the size and time of the locked files that it touches. A launcher that gets no
 lock from a keeper takes it again and then compares. If the file has changed, or somebody has the lock, it refuses (`locking.rs`).
 It starts its own keeper only after that, or a second `attach` would take the lock for one that never lapsed.
 
@@ -28,7 +28,7 @@ Tests: `attach-refuses-change-under-lapsed-lock.sh`, `broken-lock-goes-unseen.py
 
 ## L821: a disk that is mounted anew
 
-A new mount has no error to report, so [a command's lost writes](l821-disk-fails-without-a-launcher.md) passed the sync after it, with a launcher or without.
+A new mount has no error to report, so [a command's lost writes](bugs/l821-disk-fails-without-a-launcher.md) passed the sync after it, with a launcher or without.
 
 | Option | Why not |
 | --- | --- |
@@ -47,7 +47,7 @@ Tests: `disk-fails-without-a-launcher.py`, `disk-fails-amid-a-command.sh`.
 
 ## L40: whose bytes a rollback cuts
 
-[Nothing tells](l40-restart-repeats-commands.md) a command's appends from those of another program at the same time. `restart` now copies all that it cuts
+[Nothing tells](bugs/l40-restart-repeats-commands.md) a command's appends from those of another program at the same time. `restart` now copies all that it cuts
 from such a file before it changes anything, and names the files and the copy (`undo/appended.rs`). No byte is destroyed, but the other program's are then only in the copy.
 To refuse, or to end with 1 if the bytes do not come back, would fail every job that runs `date >> log`. The cost is that copy, and one more dry run.
 
@@ -55,7 +55,7 @@ Test: `restart-keeps-what-it-cuts.sh`. `restart-cuts-appends-amid-command.py` as
 
 ## L10: damage to the undo log
 
-A [removed file](l10-undo-log-unchecked.md) with several hard links now gets a checksum and parity like any other, at the cost of reading it once. While it has another name or is
+A [removed file](bugs/l10-undo-log-unchecked.md) with several hard links now gets a checksum and parity like any other, at the cost of reading it once. While it has another name or is
 open, it may rightly be written, so the checksum counts only if its size and time are unchanged. It is repaired if all of its names are the undo log's. Otherwise it is somebody's
 file, in which an edit that has kept the time looks the same, so `restart` names it and refuses.
 
@@ -73,7 +73,7 @@ Tests: `damage_to_a_file_with_hard_links_is_found_and_is_repaired_unless_somebod
 
 ## M40
 
-[A shared mapping](m40-mapping-misses-writes.md) beyond the 80th, or of a thread without MPI, kept its old bytes, and the job ended with 0.
+[A shared mapping](bugs/m40-mapping-misses-writes.md) beyond the 80th, or of a thread without MPI, kept its old bytes, and the job ended with 0.
 
 A rank tells the launcher of each shared mapping that it will not refresh, and of its `munmap`, which the library now sees. The launcher has `inotify` watch the file, which takes no descriptor, and looks before each
 request and each command's result (`files/src/service/unfollowed.rs`). A writer of such a file counts as sharing it, so its next message waits for the launcher, and after a write it gets no answer.
@@ -93,7 +93,7 @@ After a barrier and 3 s the first still saw the old byte. When it had mapped the
 
 ## M53: a child's writes that its rank still holds
 
-A child has a pipe in place of its rank's open file, and the rank passes the bytes on at a point that a replay repeats ([M53](m53-child-and-open-files.md)). Another rank that was told to read the file found it without them.
+A child has a pipe in place of its rank's open file, and the rank passes the bytes on at a point that a replay repeats ([M53](bugs/m53-child-and-open-files.md)). Another rank that was told to read the file found it without them.
 
 | Option | Result |
 | --- | --- |

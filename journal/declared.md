@@ -2,9 +2,9 @@
 
 ## The problem
 
-[M5](m5-wrong-files.md), [M47](m47-shared-name-with-a-zero.md), [M32](m32-two-jobs-share-shm.md) and [X643](x643-system-v-memory.md) each have two programs that make the same calls and need different answers.
+[M5](bugs/m5-wrong-files.md), [M47](bugs/m47-shared-name-with-a-zero.md), [M32](bugs/m32-two-jobs-share-shm.md) and [X643](bugs/x643-system-v-memory.md) each have two programs that make the same calls and need different answers.
 Every guess that mended one broke the other, with code 0. So the user says which is meant, and a job that meets the question without an answer stops.
-[X111](x111-later-hidden-file-in-home.md) and [L17](l17-nobody-fences.md) are risks that cannot be removed, and now take consent.
+[X111](bugs/x111-later-hidden-file-in-home.md) and [L17](bugs/l17-nobody-fences.md) are risks that cannot be removed, and now take consent.
 
 ## What stock MPICH does
 
@@ -34,9 +34,9 @@ Ranks tell it, without waiting, what the program has learnt of its node. Two ran
   `inotify` does not say who wrote, and a preloaded library misses static programs.
 - **Other jobs.** A job locks each temporary name that it has written, as it did in `/dev/shm`. `keep-locks` keeps those locks without a launcher, so each job has a byte of its own for a name, and no launcher meets its forerunner's.
 
-**Cost.** A process for each running command or script, a wait for each call of theirs that changes a file, and [L112](l112-command-calls-interrupted.md) without an archive too. Only `--tmp` with `--allow-ipc` spares that.
+**Cost.** A process for each running command or script, a wait for each call of theirs that changes a file, and [L112](bugs/l112-command-calls-interrupted.md) without an archive too. Only `--tmp` with `--allow-ipc` spares that.
 On a host with three times as much load as cores, `system("true")` took 26 to 38 ms, against 27 to 32 before, and a shell's `: > f` 68 to 147 µs, against 27 to 42.
-The supervisor first took two of the launcher's descriptors, which brought [M790](m790-filters-use-up-descriptors.md) back; its thread now has a table of its own.
+The supervisor first took two of the launcher's descriptors, which brought [M790](bugs/m790-filters-use-up-descriptors.md) back; its thread now has a table of its own.
 The kernel searches the locks in a list, so a job that keeps tens of thousands of temporary files should take `--tmp rank`. A common log in `/tmp` needs `--tmp shared` once its writers have asked for their node.
 Ranks' children are [judged too](seccomp-filter.md#attacked).
 
@@ -49,7 +49,7 @@ And translating paths in the rank, which cannot see that a link in the job's dir
 
 ## System V objects
 
-Namespaces had [failed twice](x643-system-v-memory.md), since they turn another's key into a new, empty object without a word. Now the supervisors that ranks and commands have anyway judge these calls (`sandbox/src/system_v.rs`).
+Namespaces had [failed twice](bugs/x643-system-v-memory.md), since they turn another's key into a new, empty object without a word. Now the supervisors that ranks and commands have anyway judge these calls (`sandbox/src/system_v.rs`).
 They carry out each `get` themselves, first with `IPC_EXCL`, which tells whether the job has made the object. Any other id that exists stops the job and names `--allow-ipc`. So both programs that the namespaces spoilt are right or loud.
 
 The ids are kept in the agent's and the launcher's memory. Locks on `/dev/shm` would have joined those two, but a job can take such locks itself; and only segments name their maker.
@@ -60,6 +60,6 @@ The ids are kept in the agent's and the launcher's memory. Locks on `/dev/shm` w
 
 Ten Python programs that use temporary names or System V objects ran under MPICH, f0bf633c and this rule. None gave a wrong answer. An election by `mkdir` after `MPI_Comm_split_type` has one winner, as under MPICH on two nodes that share the folder.
 Four that used to work now stop, and name their option: a cache that each rank renames into place, a stamp that each one's command touches, a common SQLite file, and a command that removes its rank's segment.
-A rank's `semctl` under a timer failed with `EINTR`, which is [mended](l112-command-calls-interrupted.md).
+A rank's `semctl` under a timer failed with `EINTR`, which is [mended](bugs/l112-command-calls-interrupted.md).
 
 MPICH's results for `probed`, `appended` and `elected` on one and four nodes were found again (M47). And of two jobs under MPICH, the first found the byte that the second's child had appended to its temporary file (M32).

@@ -1,7 +1,7 @@
 # An episode of children ends in a record or a checkpoint
 
-**The problem.** A replay skips a child only if it has a transcript of all that the rank heard from it ([M12](m12-children.md)). Any other child ran again under a guard, however long ago it had ended, and the job mostly stopped.
-Each new way to miss a transcript was a new bug: [renewed workers](m770-renewed-workers.md), [threads' children](m420-threads-children.md), a handler of `SIGCHLD`.
+**The problem.** A replay skips a child only if it has a transcript of all that the rank heard from it ([M12](bugs/m12-children.md)). Any other child ran again under a guard, however long ago it had ended, and the job mostly stopped.
+Each new way to miss a transcript was a new bug: [renewed workers](bugs/m770-renewed-workers.md), [threads' children](bugs/m420-threads-children.md), a handler of `SIGCHLD`.
 And a child that left work in the background was taken for over (W5). Its rank was checkpointed and lost, and the job ended with 0 and half a file.
 
 **The rule.** An *episode* lasts from a child's start until the rank's process tree has no other process. No snapshot is taken amid one. If its transcript is whole, that closes it.
@@ -45,7 +45,7 @@ In `tests/bugs/process`: `unrecorded-children-run-twice.py` and `background-work
 ## Attacked
 
 Python programs ran under MPICH, undisturbed, and with their rank killed. Background work that had ended, 40 children in a row under a handler of `SIGCHLD`, the resource tracker of `multiprocessing`,
-and settings in a replay from the start gave MPICH's output. Children beside a socket, and a living `Pool` that appends, stopped the job by name. A replay from the start on a stricter machine [fails](m761-settings-after-a-restore.md).
+and settings in a replay from the start gave MPICH's output. Children beside a socket, and a living `Pool` that appends, stopped the job by name. A replay from the start on a stricter machine [fails](bugs/m761-settings-after-a-restore.md).
 
 A move amid the wait ended it, and counted as a failed snapshot. So the rank published, and a loss then stopped the job. The wait now goes on at the new machine (`tests/bugs/histories/child-after-a-move.py`).
 The first guess was that a moved rank counts as a replay for a while; waiting that out changed nothing.

@@ -42,7 +42,7 @@ system test fails if either rule is taken out. Its first version passed without 
 writer happened to make a round trip of its own; it now writes 5 MB and sends at once.
 
 A restored owner is asked only once it has caught up, and it learns how far that is from its receivers. At first it had
-100 ms to hear from them; now the roll call waits until it has ([R11](r11-restored-owner.md)).
+100 ms to hear from them; now the roll call waits until it has ([R11](bugs/r11-restored-owner.md)).
 
 ## The cost of a round trip
 
@@ -70,7 +70,7 @@ too; when it was made to claim this falsely, 7 of 10,000 seeds failed.
 The library is preloaded into wrapper scripts too, and only one process a rank may attach. A process that names an MPI
 library in `DT_NEEDED`, or a Python whose script imports mpi4py, attaches as it loads. "Any Python" would break wrappers
 written in Python. Any other Python gets seeds derived from the job, so that it can still attach later and replay,
-and reads the job's directory at the launcher ([M13](m13-replay-reads-newer-files.md)).
+and reads the job's directory at the launcher ([M13](bugs/m13-replay-reads-newer-files.md)).
 
 ## Scripts
 

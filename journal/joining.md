@@ -3,9 +3,9 @@
 ## The problem
 
 A process that was not seen to be the MPI program joined only in `MPI_Init`. About 1,600 lines served its earlier reads, adopted its open files,
-and guessed from files' times what a replay had done already. [R41](r41-calls-that-bypass-the-launcher.md), [M13](m13-replay-reads-newer-files.md),
-[M411](m411-replay-reads-own-early-write.md) and [M132](m132-early-store-updated-twice.md) were wrong answers of that, [S40](s40-early-file-voids-checkpoint.md)
-made checkpoints useless, and [M46](m46-early-habits-stop-replay.md) and [M346](m346-harmless-rewrite-stops-replay.md) stopped replays. M411 shows that no guess serves every program.
+and guessed from files' times what a replay had done already. [R41](bugs/r41-calls-that-bypass-the-launcher.md), [M13](bugs/m13-replay-reads-newer-files.md),
+[M411](bugs/m411-replay-reads-own-early-write.md) and [M132](bugs/m132-early-store-updated-twice.md) were wrong answers of that, [S40](bugs/s40-early-file-voids-checkpoint.md)
+made checkpoints useless, and [M46](bugs/m46-early-habits-stop-replay.md) and [M346](bugs/m346-harmless-rewrite-stops-replay.md) stopped replays. M411 shows that no guess serves every program.
 
 ## The rule
 
@@ -29,7 +29,7 @@ Descriptors go over a Unix socket, since `pidfd_getfd` needs the right to trace 
 - A replay from the start runs the rest of the wrapper again. It may write files anew. The job stops before it appends, renames or starts a child.
 - Under a shell script, a program that is first known by `MPI_Init` runs up to there twice. It is now refused if it or a child has changed a file by then.
   Moving every Python of a script to the rank would be right for that one, but would deadlock `python make_input.py | ./model`.
-- [M131](m131-early-file-cannot-be-mapped.md): a file that is mapped for writing still goes to the machine. It now bars checkpoints while it is open, which replaces the checks after a restore.
+- [M131](bugs/m131-early-file-cannot-be-mapped.md): a file that is mapped for writing still goes to the machine. It now bars checkpoints while it is open, which replaces the checks after a restore.
 
 ## Cost
 

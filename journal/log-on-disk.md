@@ -18,7 +18,7 @@
 
 A block of memory is freed once no reader can be in it. A rank already reports how far it has read, and now does so every 128 KiB, so that costs it nothing.
 What was read on the same machine goes first, since it is needed only if a single process crashes; then what has been sent; then the rest.
-After a loss another thread reads 4 MiB ahead, and the event loop sends only what is there. The replay of a crashed process is checked against [all of its logs](r12-replay-unchecked-on-disk.md).
+After a loss another thread reads 4 MiB ahead, and the event loop sends only what is there. The replay of a crashed process is checked against [all of its logs](bugs/r12-replay-unchecked-on-disk.md).
 
 The agent never waits: it takes memory beyond the budget, and gives it back later.
 

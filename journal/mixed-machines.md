@@ -15,7 +15,7 @@ differing bits. Under the environment of `crates/platform` they agree; the tests
 | Hold each library to the pool's common level by its own variable | Uses the whole pool | Reaches only libraries that have one |
 
 The third was the rule, and the second the fallback for programs that were known to need it. But nothing shows whether a program asks `cpuid` itself, or a module that it
-loads later does. So since [R12](r12-replay-unchecked-on-disk.md#processors) a job gets both, and with `--any-processor` the third alone.
+loads later does. So since [R12](bugs/r12-replay-unchecked-on-disk.md#processors) a job gets both, and with `--any-processor` the third alone.
 
 - glibc: `glibc.cpu.hwcaps` masks all above the level, and always RTM, whose `xtest` is in the string functions.
 - `LD_BIND_NOW`: lazy binding saves registers in as much stack as the first processor needed, with its instruction.
@@ -56,6 +56,6 @@ Xeon. The other direction, and a pool that has both at once, were not tried.
 ## Limits
 
 - What a program loads later (Python modules), or a script starts, is not in the fingerprint. The restorer checks every
-  mapped file, and a replay [those that it reads again](r12-replay-unchecked-on-disk.md#installed-files). A rank that is moved to such a machine
+  mapped file, and a replay [those that it reads again](bugs/r12-replay-unchecked-on-disk.md#installed-files). A rank that is moved to such a machine
   goes back to its checkpoint.
 - Under `--any-processor`, a program's own use of `cpuid`, of `-march=native`, or of approximate reciprocals under `-ffast-math`, is not detected.

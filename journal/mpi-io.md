@@ -20,6 +20,6 @@ the launcher lasts until a round of output commit has passed. Microseconds for a
 | `MPI_File_read_at_all` after a barrier | 392 | 11,919 |
 | `MPI_File_write_shared`, no messages | 2,102 | 916 |
 
-For a while there was a barrier only where the direction changed, or the view between two writes. That [gave wrong answers](m10-mpi-io-order.md), so each has one again,
+For a while there was a barrier only where the direction changed, or the view between two writes. That [gave wrong answers](bugs/m10-mpi-io-order.md), so each has one again,
 and MPICH's `writeall*` tests [take too long](mpi.md#the-suites-at-afc5812).
 Its `writeord*` and `writesh*` tests need a message before each of their many small accesses, and still take over 3 minutes on three machines.

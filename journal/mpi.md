@@ -149,7 +149,7 @@ Each test had three local machines, and up to nine ran at once on four cores of 
 Stock MPICH ran only tests that failed here. No test that had passed gave a wrong answer.
 
 **The 20 forms of `writeall` and `writeatall` in Fortran and C++ did not fit the suite's 180 s.** They had passed, and the last run left their folders out. Each makes 24,000 small collective accesses,
-and since [M10](m10-mpi-io-order.md) each of those has a barrier, and then waits for output commit. Two were stopped at 180 s. Two were given longer, and passed in 553 s. The rest were not run.
+and since [M10](bugs/m10-mpi-io-order.md) each of those has a barrier, and then waits for output commit. Two were stopped at 180 s. Two were given longer, and passed in 553 s. The rest were not run.
 Milliseconds for `MPI_File_write_at_all` of 4 bytes on 4 ranks, on an idle host, as medians of three runs:
 
 | | 1 machine | 3 machines |
@@ -158,8 +158,8 @@ Milliseconds for `MPI_File_write_at_all` of 4 bytes on 4 ranks, on an idle host,
 | ed641db, with a barrier before each | 0.47 | 13.6 |
 | dafdccf | 13.0 | 15.6 |
 
-Reading takes as long now. By the code, one machine pays too because of [R14](r14-silent-launcher.md): a file request takes the count of the rank's waits along, which must be durable first.
-Both fixes stay, and the tests fit again since [M410](m410-collective-access-waits.md) was fixed. Two other ways out were considered, and neither was built:
+Reading takes as long now. By the code, one machine pays too because of [R14](bugs/r14-silent-launcher.md): a file request takes the count of the rank's waits along, which must be durable first.
+Both fixes stay, and the tests fit again since [M410](bugs/m410-collective-access-waits.md) was fixed. Two other ways out were considered, and neither was built:
 
 - Ordering only accesses that overlap would let an independent access overtake another rank's last collective write, which is M10 again.
 - Letting output wait for `Streams::depends` instead of `Streams::exposed` changes output commit, and R14's count would still have to be durable.

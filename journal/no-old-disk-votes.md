@@ -1,8 +1,8 @@
 # The cluster log never forks: every coordinator answers, or is declared destroyed (R10, S5, R6)
 
 **The problem.** Three open bugs had one cause: some machines went on while others, unheard, knew more.
-An old disk made a majority with a seat that had been off ([R10](r10-answers-from-an-old-disk.md)). And `rebuild` on the far side of a cut superseded
-the side that ran the job ([S5](s5-copies-of-another-history.md), [R6](r6-spliced-output.md)).
+An old disk made a majority with a seat that had been off ([R10](bugs/r10-answers-from-an-old-disk.md)). And `rebuild` on the far side of a cut superseded
+the side that ran the job ([S5](bugs/s5-copies-of-another-history.md), [R6](bugs/r6-spliced-output.md)).
 
 **The rule** (`protocol/src/resumption.rs`). Once no majority lives, a restarted seat votes, and `rebuild` acts, only when every seat has answered or the user has declared it destroyed.
 An answer brings that seat's decrees, which may name further seats to wait for. Seats that were only paused or cut off keep their votes, as before.

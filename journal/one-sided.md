@@ -25,7 +25,7 @@ wait, it would read the put too soon. `tests/programs/overtaken.c` does this.
 | Make every wait a determinant while a window exists | Safe, but a halo by put and fence would pay for determinants at every step |
 | **The same, except in a fence** | A lock request names the fences that its origin has passed, and is held until the target has too. Its origin waits for the grant, so the first run cannot have passed a fence without serving it. Once a rank has been locked, its fences are determinants as well |
 
-Since [R1](r1-replay-out-of-turn.md), every wait is a determinant, in a fence too. Before that, with either half of the last switched off, `a_replay_serves_no_request_before_what_caused_it` fails: the replay sends another value.
+Since [R1](bugs/r1-replay-out-of-turn.md), every wait is a determinant, in a fence too. Before that, with either half of the last switched off, `a_replay_serves_no_request_before_what_caused_it` fails: the replay sends another value.
 
 ## What a fence costs
 

@@ -53,7 +53,7 @@ P30 to P37, P40 to P42, P45, P51 and P52. It had 69 faults in long jobs, 12 shor
 passed stock MPICH, and noticed 46 of 46 forged records.
 
 Most kinds of fault struck once or twice, so this says little about rare timings. The longest stall was 42 s, in the job that met `no_majority` and `drain_everything`.
-[The known issues](../README.md#known-issues) still break several of these promises, with requests and faults that this check does not make.
+[The known issues](../docs/known-issues.md) still break several of these promises, with requests and faults that this check does not make.
 
 ### Promises that are weaker than at dcc7773
 
@@ -61,20 +61,20 @@ The words of [the list](../tests/PROMISES.md) are unchanged. This is where the s
 
 | Promise | What changed | Since |
 | --- | --- | --- |
-| P31 | Where an origin fetches after `MPI_Win_start`, and a rank on the way polls or has threads, a wildcard or a lock, the order may depend on timing. It is recorded. | [M2](m2-fetch-after-start.md) |
-| P17 | Every wait is a determinant, so a job with no clocks and no wildcards can halt too. | [R1](r1-replay-out-of-turn.md) |
-| P23 | Ranks on different machines share `/dev/shm`, and after `MPI_Comm_split_type` some temporary files that ranks mean to share are split. Each can give a wrong answer that it did not give before. | [M5](m5-wrong-files.md), [M47](m47-shared-name-with-a-zero.md) |
-| P25, P36 | In a replay of threads a clock may go back, and different threads' readings may lose their order. | [M76](m76-clock-goes-back-in-a-replay.md), [M77](m77-order-of-threads-clocks.md) |
-| P7 | A child that must run again may stop its job, also where repeating it did no harm. One that waits for its rank's end holds the job. Appending to a scratch file that is named by the rank on the node gives code 1. | [M12](m12-children.md), [M52](m52-child-awaits-its-rank.md), [M47](m47-shared-name-with-a-zero.md) |
-| P40 | A command that is open by `popen(…, "w")` is lost with its launcher, and the code is 1. | [M24](m24-filters-run-late.md) |
-| P45 | No set is archived while a file is open for writing that has lost its name, and has others only where the job may not write. | [L55](l55-lost-name-stops-archive.md) |
-| P50 | `check` says "cannot tell", where it said "safe", if the order of wildcard receives or of lines shows in the output, or if messages vary and the logs are too long for a whole replay. | [H10](h10-check-excuses-results.md) |
+| P31 | Where an origin fetches after `MPI_Win_start`, and a rank on the way polls or has threads, a wildcard or a lock, the order may depend on timing. It is recorded. | [M2](bugs/m2-fetch-after-start.md) |
+| P17 | Every wait is a determinant, so a job with no clocks and no wildcards can halt too. | [R1](bugs/r1-replay-out-of-turn.md) |
+| P23 | Ranks on different machines share `/dev/shm`, and after `MPI_Comm_split_type` some temporary files that ranks mean to share are split. Each can give a wrong answer that it did not give before. | [M5](bugs/m5-wrong-files.md), [M47](bugs/m47-shared-name-with-a-zero.md) |
+| P25, P36 | In a replay of threads a clock may go back, and different threads' readings may lose their order. | [M76](bugs/m76-clock-goes-back-in-a-replay.md), [M77](bugs/m77-order-of-threads-clocks.md) |
+| P7 | A child that must run again may stop its job, also where repeating it did no harm. One that waits for its rank's end holds the job. Appending to a scratch file that is named by the rank on the node gives code 1. | [M12](bugs/m12-children.md), [M52](bugs/m52-child-awaits-its-rank.md), [M47](bugs/m47-shared-name-with-a-zero.md) |
+| P40 | A command that is open by `popen(…, "w")` is lost with its launcher, and the code is 1. | [M24](bugs/m24-filters-run-late.md) |
+| P45 | No set is archived while a file is open for writing that has lost its name, and has others only where the job may not write. | [L55](bugs/l55-lost-name-stops-archive.md) |
+| P50 | `check` says "cannot tell", where it said "safe", if the order of wildcard receives or of lines shows in the output, or if messages vary and the logs are too long for a whole replay. | [H10](bugs/h10-check-excuses-results.md) |
 
 ### Tests that changed
 
 These were compared by reading, with their forms at dcc7773 and with the scripts that first showed the bugs.
 
-- `files_return_to_the_start_of_each_log` accepted any checkpoint that was refused for a lost name. It now asks whether one was lost, which found [L42](l42-log-link-stops-archive.md).
+- `files_return_to_the_start_of_each_log` accepted any checkpoint that was refused for a lost name. It now asks whether one was lost, which found [L42](bugs/l42-log-link-stops-archive.md).
 - `power/renamed-machine-deletes-copies.py` brings back a second disk in one layout, where no system could pass without it. The renamed disk is still needed.
 - `stopwatches.c`, which two older tests use, reads five clocks in place of one, as often in all.
 - This check harmed each workload for 40 s in place of 60 s. It is 60 s again, and half that for the workloads above.
@@ -85,9 +85,9 @@ These changed later. Each was judged, by reading, by somebody who had not made t
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `tmp-name-made-in-any-way.py` | Its case `appended` needs the right sum, and now code 1. | **Less strict,** and the old demand was right. It stays in `tmp-name-appended-fails.py`, as the open [M47](m47-shared-name-with-a-zero.md). |
-| `three-images.py`, `a_holder_keeps_two_images_…` | They count by rank, and allow six images with [own copies](s62-own-copies-beyond-the-total.md). | **Less strict in all,** as own copies require. The script still allows four for 70 s, but under a `--log-budget` that leaves no room for those. |
-| `pause-cuts-stdout.py` | It runs with `--sync-files never`, as when it showed R7. | As strict for R7. Only `cut-in-a-flood.py` has a flood under the default ([L18](l18-pipe-at-the-speed-of-syncs.md)). |
+| `tmp-name-made-in-any-way.py` | Its case `appended` needs the right sum, and now code 1. | **Less strict,** and the old demand was right. It stays in `tmp-name-appended-fails.py`, as the open [M47](bugs/m47-shared-name-with-a-zero.md). |
+| `three-images.py`, `a_holder_keeps_two_images_…` | They count by rank, and allow six images with [own copies](bugs/s62-own-copies-beyond-the-total.md). | **Less strict in all,** as own copies require. The script still allows four for 70 s, but under a `--log-budget` that leaves no room for those. |
+| `pause-cuts-stdout.py` | It runs with `--sync-files never`, as when it showed R7. | As strict for R7. Only `cut-in-a-flood.py` has a flood under the default ([L18](bugs/l18-pipe-at-the-speed-of-syncs.md)). |
 | `local-restart-doubles-pipe.py` | The 4 KiB that `restart` names as in doubt may come twice. | The old one demanded what no launcher can know. |
 | `module-differs-between-machines.py` | A pause that names the module passes. | The old one could not pass with machines passed over. `like-machines-passed-over.py` guards against a needless pause. |
 | `drain-and-short-cut.py`, `killed-on-arrival.py`, `local-halt-ends-job.py` | A fault that has missed its moment is made again. | As strict. A miss gave no verdict before either, and the first fault that lands is judged. |
@@ -111,7 +111,7 @@ All runs shared four cores, three at a time. Every seed was fresh, and these are
 | `make independent-check`: random; aimed; zones on one disk; without outcomes | 809861; 60421; 994397; 376629 | Held |
 | Halts; consented; feigned loans; archives | 412425; 755037; 988265; 386518 | Held. One of eight loans did not come within 40 s. |
 | Disks; with a site's etcd; ledgers with a site's etcd | 32019; 818170; 898236 | Held |
-| Ledgers | 509864 | **Broken: P7, P9 and P19.** After a power cut both holders of two ranks came back empty, and the job waited for good ([S11](s11-last-checkpoint.md)). It named all ranks ([H42](h42-pause-names-every-rank.md)). |
+| Ledgers | 509864 | **Broken: P7, P9 and P19.** After a power cut both holders of two ranks came back empty, and the job waited for good ([S11](bugs/s11-last-checkpoint.md)). It named all ranks ([H42](bugs/h42-pause-names-every-rank.md)). |
 | Ledgers again, since that job's records could not be checked | 286156 | Held |
 
 Seed 17192 was started three times, since the check itself was wrong twice:
@@ -151,7 +151,7 @@ panicked on reading its determinant log. Two kills at those moments show it with
 
 ## 1d3c172
 
-It has the fix of [R73](r73-script-replayed-then-restored.md), the bug above. These runs shared four cores of a busy host, up to six at a time. The seeds were fresh, but for 507953.
+It has the fix of [R73](bugs/r73-script-replayed-then-restored.md), the bug above. These runs shared four cores of a busy host, up to six at a time. The seeds were fresh, but for 507953.
 
 | Run | Verdict |
 | --- | --- |
@@ -181,7 +181,7 @@ These are all the runs that were made, up to ten at a time on four saturated cor
 - **882807.** Three seats had been lost in 7 s, and were still being refilled when `kill_during_a_save` destroyed two more for good. By the agents' logs that left no majority. The job paused and said so,
   as P6 asks, but the fault demands that it go on. Unlike some others, it does not ask `leaves_a_majority`.
 - **549399.** With no room anywhere, saves went on for 6.4 s, and the third etcd stopped after 9.4 s. The job paused 6 s after that, while its ranks still ran, and 0.4 s after the check had stopped waiting.
-  That keeps P10. But the pause named no disk, which breaks P20: [H200](h200-full-seats-not-named.md).
+  That keeps P10. But the pause named no disk, which breaks P20: [H200](bugs/h200-full-seats-not-named.md).
 - **18920.** A machine was given up just as a rank was restored on it. The launcher wrote `lost` 12 µs before that `restored`, so the checker took the rank's next restore for a survivor's. P4 held, and the output was right.
 
 The checks were left as they are, so the first and the last can recur.
@@ -191,13 +191,13 @@ locks, commands and children. They are not in this repository.
 
 | Commit | Faults | Jobs with the same bytes | The others stopped with code 1 |
 | --- | --- | --- | --- |
-| 64d145c | 202 kills of ranks and machines, 78 pauses, 71 drains, 46 kills of the launcher, 116 restarts from an archive | 72 of 77 | Three by [L200](l200-command-blocks-attach.md), which was new; two by [L40](l40-restart-repeats-commands.md) |
+| 64d145c | 202 kills of ranks and machines, 78 pauses, 71 drains, 46 kills of the launcher, 116 restarts from an archive | 72 of 77 | Three by [L200](bugs/l200-command-blocks-attach.md), which was new; two by [L40](bugs/l40-restart-repeats-commands.md) |
 | 64d145c | 97 real power cuts, ten of them followed by a restart | 19 of 20 | L200 |
 | 786106c | As in the first row | 5 of 5 | |
 | 5a0a0ee | The same | 22 of 23 | L40: a command had outlived its launcher |
 
 Two more jobs under power cuts got no verdict, since the disks' images had filled the test's memory. A cut just after a job's end brings back its `.holdfast-*` folder, which then stays.
-The check also found [H106](h106-job-0-has-0-ranks.md).
+The check also found [H106](bugs/h106-job-0-has-0-ranks.md).
 
 ## ca2202e and b761165
 
@@ -209,13 +209,13 @@ These are all the runs that were made, up to eight at a time on four saturated c
 | ca2202e | Random 264132, aimed 999375, archives 638983, without outcomes 186303, halts 876707, consented 898327, disks 633213 and 621697, ledgers 829615 and 599102, feigned loans 593905 | Held. Only 2 of 8 loans came in time. |
 | ca2202e | Zones 728383 | **Failed: P47;** see below. Under 812808, run since that job's records could not be checked, it held. |
 | ca2202e | `power/random-cuts.py`: 136542 | Held: 48 real power cuts in 8 jobs, and one more after each end |
-| ca2202e | The seven programs, against stock MPICH: 938727 and 466114 (81 kills of ranks and machines, 25 pauses, 20 drains, 14 kills of the launcher before `attach`, 46 restarts) | 25 of 28 jobs had the same bytes. In three, `restart` asked for `--force` after the launcher was killed amid a command ([L40](l40-restart-repeats-commands.md)). |
+| ca2202e | The seven programs, against stock MPICH: 938727 and 466114 (81 kills of ranks and machines, 25 pauses, 20 drains, 14 kills of the launcher before `attach`, 46 restarts) | 25 of 28 jobs had the same bytes. In three, `restart` asked for `--force` after the launcher was killed amid a command ([L40](bugs/l40-restart-repeats-commands.md)). |
 | ca2202e | Five of them under 25 real power cuts and 7 restarts: 470704 | All five had the same bytes. A cut just after the end still brings back the `.holdfast-*` folder. |
 | b761165 | Only `paused` and `damaged` of `make promise-check`, without the controls, 145721 (5 faults); archives 861843, halts 781744, consented 405835, disks 695193 | Held |
 
 **728383.** `kill_a_zone` came 14 s and 5 s after the loss of two other seats, and 25 s after a storm. By the agents' logs four seats served, the last for 1.3 s, and two of them were in that zone.
 The job paused and said that it had no majority, as P6 asks. So P47 holds only once the seats have been refilled, which its words do not say. That took 4 to 9 s for each seat on these cores, where
-[coordinators.md](../docs/coordinators.md) has a second or two. As under 882807, the fault does not ask `leaves_a_majority`, and it can recur. It is [H390](h390-zone-lost-while-seats-are-refilled.md).
+[coordinators.md](../docs/coordinators.md) has a second or two. As under 882807, the fault does not ask `leaves_a_majority`, and it can recur. It is [H390](bugs/h390-zone-lost-while-seats-are-refilled.md).
 
 **A changed test.** `command-precedes-first-set.sh` is to bring back the case that `restart-repeats-early-change.py` had at 64d145c. At ca2202e it left the order to chance, and in 8 of 8 timed runs the first set
 began before the command's change. Since f02a29d the command comes first by over 1.6 s (3 of 3), and the demand is the old one: code 0 and a count of 1. The script does not assert that order.
@@ -230,7 +230,7 @@ These are all the runs that were made, up to seven at a time on four saturated c
 | Random 25466, aimed 364519, zones 978886, without outcomes 613456, halts 401375, consented 744325, disks 858187 and 900328, ledgers 574085 and 453310, feigned loans 772193 | Held. All 8 loans came. |
 | Archives 747321 | **Failed, by the check's fault;** see below |
 | `power/random-cuts.py`: 9614 | Held: 36 real power cuts in 6 jobs, and one more after each end |
-| The seven programs, against stock MPICH: 393931 (80 kills of ranks and machines, 29 pauses, 26 drains, 21 kills of the launcher before `attach`, 86 restarts) | **Broken: P7 and P45.** 33 of 38 jobs had the same bytes. One restart stopped with code 1 ([L400](l400-set-amid-reading-child.md), which was new), and four asked for `--force` after the launcher was killed amid a command ([L40](l40-restart-repeats-commands.md)). |
+| The seven programs, against stock MPICH: 393931 (80 kills of ranks and machines, 29 pauses, 26 drains, 21 kills of the launcher before `attach`, 86 restarts) | **Broken: P7 and P45.** 33 of 38 jobs had the same bytes. One restart stopped with code 1 ([L400](bugs/l400-set-amid-reading-child.md), which was new), and four asked for `--force` after the launcher was killed amid a command ([L40](bugs/l40-restart-repeats-commands.md)). |
 | Five of them under 30 real power cuts and 4 restarts: 453129 | All six jobs had the same bytes. A cut just after the end still brings back the `.holdfast-*` folder. |
 
 **747321.** The relay runs until it finds the file `stop`, and the check takes it to have no outcomes. The second job printed a line in round 400. The third, from an earlier set, found `stop` in round 399,
@@ -286,7 +286,7 @@ These are all the runs that were made, up to five at a time on four cores of a b
 | The seven programs, against stock MPICH: 822000 and 413583 | All 13 jobs had the same bytes. |
 | `power/random-cuts.py`: 315771, 154978, 559189, 894604, 723320, 727657 | Held: 252 real power cuts in 42 jobs, and one more after each end |
 | The same in a pool of six, where a copyset's cut leaves survivors, and some jobs have the default checkpoint interval: 197566, 659061 | Held, with no halt: 125 cuts in 25 jobs |
-| Five of the seven programs under 122 real power cuts and 29 restarts: 663320, 775685, 107136, 54975, 325295 | 23 of 25 jobs had the same bytes. **Broken: P40,** once, by the open [L200](l200-command-blocks-attach.md): a cut amid a command made `attach` ask for `--force`. The other is below. Two more jobs got no verdict, since the disks' images had filled the test's memory. |
+| Five of the seven programs under 122 real power cuts and 29 restarts: 663320, 775685, 107136, 54975, 325295 | 23 of 25 jobs had the same bytes. **Broken: P40,** once, by the open [L200](bugs/l200-command-blocks-attach.md): a cut amid a command made `attach` ask for `--force`. The other is below. Two more jobs got no verdict, since the disks' images had filled the test's memory. |
 | A ring with padded structures and wildcards, under the faults below: 546156, 861521, 310164, 52743, 527915, 187373, 220810, 953014 | 65 of 66 tries held. **One failed by the check's fault;** see below |
 
 The ring is not in this repository. Its stdout and files were compared with computed ones, and most of these faults came with random kills, pauses and restarts of machines.
@@ -321,7 +321,7 @@ These are all the runs that were made, eighteen at a time on twelve cores of a b
 as [archive.md](../docs/archive.md) says. The check compares whole directories, and took that folder for a difference. There was no other. The check was left as it is, so this can recur.
 
 **Two changed scripts** were checked by somebody who did not change them. Since 7446d8e6, `operations/leader-commits-nothing.py` still fails on two builds without the fix of
-[H670](h670-leader-commits-nothing.md), with no line in 90 s, and passes at this commit. `power/dead-mount-ends-job.py` changed only in its header.
+[H670](bugs/h670-leader-commits-nothing.md), with no line in 90 s, and passes at this commit. `power/dead-mount-ends-job.py` changed only in its header.
 
 ## 5a27aae8
 
@@ -389,5 +389,5 @@ recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
 | P17, P18, P20, P44, P47, P55 | `make independent-check`, and tests |
 | P19, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64, P70 to P81 | Tests in `make test` alone, with fixed faults |
 | P54 | A test of a pool that starts with two machines. None shrinks to two and compares the output. |
-| P58 under `attach` | The script of [L41](l41-attach-and-stdin.md) |
+| P58 under `attach` | The script of [L41](bugs/l41-attach-and-stdin.md) |
 | P65 | `make portability-check`, which was not run. A test checks the versions of glibc that are asked for. |

@@ -134,7 +134,7 @@ had been lost before they started, so their live holder's journals counted as wh
 of all three did. That holder thereby swapped its journals for a returner's, which were settled one roll call further but
 had only the first outcome. They still counted as whole. Now such ranks do not borrow, and lose the credit if they have.
 
-Its test now passes without both rules, and so did 1,500 `--chatty` seeds, 1,000 `--blackout` seeds and over 2,000 aimed ones. [H2](h2-stable-starts.md) seems to have made them
+Its test now passes without both rules, and so did 1,500 `--chatty` seeds, 1,000 `--blackout` seeds and over 2,000 aimed ones. [H2](bugs/h2-stable-starts.md) seems to have made them
 redundant. A rank whose log is not stable is idle, and its live holder takes no loan (`Keep::credit_unstarted`). A stable log is all in any journal that is settled
 further. In 73 aimed runs a rescue had holders borrow while a rank with a stable log had never started, and no live holder's journal got shorter. That is no proof, and the rules stay.
 

@@ -1,7 +1,7 @@
 # A machine runs a rank only with room for its own copy
 
-**The problem.** An own copy was kept only if it fitted both the disk and `--log-disk`. Two mechanisms stood in where it did not: a [last checkpoint](s11-last-checkpoint.md) of a machine that was given up, and
-[room borrowed](s16-paused-rank-without-holders.md) from the next checkpoint. They left S11 and S16 open, and caused S14, S811, S823 and [a rank that ran without a majority](w8-five-seeds.md).
+**The problem.** An own copy was kept only if it fitted both the disk and `--log-disk`. Two mechanisms stood in where it did not: a [last checkpoint](bugs/s11-last-checkpoint.md) of a machine that was given up, and
+[room borrowed](bugs/s16-paused-rank-without-holders.md) from the next checkpoint. They left S11 and S16 open, and caused S14, S811, S823 and [a rank that ran without a majority](bugs/w8-five-seeds.md).
 
 S823's cause: a last checkpoint claimed unsettled dependencies as relied on. After a power cut within 24 ms of a rescue from one, the revival took every sound disk for old. That lost 20 of 60 timings, and none with own copies.
 
@@ -20,7 +20,7 @@ The copy is written by the depot's threads while the holders fetch theirs. No ra
 | Option | Verdict |
 | --- | --- |
 | Refuse a job whose `--log-disk` has no room for own copies | Not built. `--log-budget 32M` alone implies such a limit, so working commands would have been refused on empty disks. |
-| Own copies beside `--log-disk` | Chosen. The bound on a disk rises from four times the ranks' memory to six, which undoes [S62](s62-own-copies-beyond-the-total.md). |
+| Own copies beside `--log-disk` | Chosen. The bound on a disk rises from four times the ranks' memory to six, which undoes [S62](bugs/s62-own-copies-beyond-the-total.md). |
 | Reckon with the job's largest image, and 256 MiB to spare, as the warning did | Not built. One large rank would pause a job that fits. |
 | Only the machines that lack room speak, and their ranks move at once | Built, and lost jobs. See below. |
 | All speak before any rank moves | Chosen. It takes one entry for each machine, spread over time as stalls are. |

@@ -1,7 +1,7 @@
 # Nothing changes a job's file unseen
 
-**The problem.** Whatever the library missed went to the kernel in silence, so each way round libc was another wrong answer: a static child's failed seek ([M340](m340-child-cannot-write-update-file.md)),
-a bare child's signal ([M51](m51-unrecorded-children.md)), and the rank's own inline calls ([R41](r41-calls-that-bypass-the-launcher.md)). Each had a script that ended with code 0 and wrong bytes.
+**The problem.** Whatever the library missed went to the kernel in silence, so each way round libc was another wrong answer: a static child's failed seek ([M340](bugs/m340-child-cannot-write-update-file.md)),
+a bare child's signal ([M51](bugs/m51-unrecorded-children.md)), and the rank's own inline calls ([R41](bugs/r41-calls-that-bypass-the-launcher.md)). Each had a script that ended with code 0 and wrong bytes.
 
 **The rule.** One seccomp filter, installed before `exec`, covers a rank and all that it starts (`files/src/service/rank_filter.rs`). It picks opens for writing, changes of names, signals, and calls by position.
 In a restored rank it picks opens for reading and `stat` too. `io_uring`, and calls newer than its tables, get `ENOSYS`. A thread of the agent judges each call, and then lets the kernel carry it out.
@@ -33,16 +33,16 @@ A static child's failed seek, and the rank's own calls without libc, then go uns
 
 ## Children's changes
 
-`restart` left them, and guessed from files' times whether there were any ([M12](m12-children.md)). Now, in a job with an archive, the machine tells the launcher of each before it goes on, by a request that is in no stream
+`restart` left them, and guessed from files' times whether there were any ([M12](bugs/m12-children.md)). Now, in a job with an archive, the machine tells the launcher of each before it goes on, by a request that is in no stream
 (`protocol/src/child_requests.rs`). The undo log takes a rank's children for one command. The simulator checks that each request is heard once by a launcher, from the current process alone, and before its child goes on.
 
 **Syncing** is the machine's, since the pages are in its cache. It syncs just the changed names when the rank has no child left, before a transcript or snapshot can cover them.
 
-**Sets.** A set amid a child was often useless ([L400](l400-set-amid-reading-child.md)). The first design had the launcher wait until all children had ended. That fails: the set must also have their transcripts,
+**Sets.** A set amid a child was often useless ([L400](bugs/l400-set-amid-reading-child.md)). The first design had the launcher wait until all children had ended. That fails: the set must also have their transcripts,
 and its cut does not advance while ranks stand still. But a rank has no child at its snapshot, so it is enough to hold back the starts between that and the set (`launcher/src/child_starts.rs`).
 The wait is limited, since another rank's child may be waiting for the one that is held; that generation is then not archived. The notes of files that a restart had put back are gone, with their checksums.
 
-**Dead mounts** ([L730](l730-dead-mount-ends-job.md)). A file system that is mounted below a writable folder is synced only if a command has named a file in it, or an archived job has opened one. Unlike the earlier
+**Dead mounts** ([L730](bugs/l730-dead-mount-ends-job.md)). A file system that is mounted below a writable folder is synced only if a command has named a file in it, or an archived job has opened one. Unlike the earlier
 attempt this never asks a disk whether it works, and passes over no error. Where changes were not seen, as before an `attach`, all are synced as before.
 
 **Cost.** A plain solver causes no notification. With an archive, a child's open for writing took 8 ms on a host with several times more work than cores; it was not measured on a quiet one.
@@ -61,7 +61,7 @@ attempt this never asks a disk whether it works, and passes over no error. Where
 Seventeen jobs tried the gaps, most with a kill or a `restart` after the change. `make`, `gcc`, `tar`, `gzip`, `sed -i`, `multiprocessing`, a child under `--tmp rank`, and children that outlive their rank all ended right.
 Ranks that start children without a pause got 8 sets in 15 s at `--archive-every 1s`. These gave wrong bytes with code 0:
 
-- **Children's temporary names** ([M5](m5-wrong-files.md)) now go to the launcher in any job without `--tmp`, and [its rule](declared.md) judges them (`child_writers.rs`). Names are kept apart by boot id and folder,
+- **Children's temporary names** ([M5](bugs/m5-wrong-files.md)) now go to the launcher in any job without `--tmp`, and [its rule](declared.md) judges them (`child_writers.rs`). Names are kept apart by boot id and folder,
   since children on two computers may have one process id. An open for update is judged when the last child has ended. It costs a round trip for each such change.
 - **A child's open of `/proc/self/fd/N`** was passed over, and `restart` appended twice. It now counts for the descriptor's file.
 - **A descriptor that is opened without libc and kept across a checkpoint** counted to 3 for 2. The supervisor now looks at a restored rank's outputs, and stops the job if one has changed.

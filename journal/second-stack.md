@@ -26,7 +26,7 @@ ours, which depends on timing and on whether the call was replayed. The first re
 | Scratch registers, which compilers push to align the stack | Cleared on the way out |
 | The signal that stops other threads for a snapshot | A stack for signals in every thread |
 | The loader and our constructor, in a replay from the start | `__libc_start_main` is interposed, and clears 128 KiB |
-| The stack protector's canary, which is random in each process | Derived from the job's launch time, until [X42](x42-canary-from-launch-time.md). This made it guessable; addresses were not random already. |
+| The stack protector's canary, which is random in each process | Derived from the job's launch time, until [X42](bugs/x42-canary-from-launch-time.md). This made it guessable; addresses were not random already. |
 | Paths of this machine in the environment, which shift the whole stack | `HOLDFAST_PADDING` evens out their length |
 | Lazy binding | `LD_BIND_NOW` was set already |
 | A reduction of the program's, which runs on our stack | 4 KiB are cleared before it |

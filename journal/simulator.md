@@ -401,9 +401,9 @@ Runs of 320,000 seeds found these, which 10,000 had not:
 
 ## With own copies
 
-None of 20,000 fresh seeds failed once machines kept [copies of their own ranks](s11-last-checkpoint.md#the-restart), at about 80 seeds a second on each core. A million have not been run since.
+None of 20,000 fresh seeds failed once machines kept [copies of their own ranks](bugs/s11-last-checkpoint.md#the-restart), at about 80 seeds a second on each core. A million have not been run since.
 
-Seed 10389 failed at 15eaddf, and then passed only by its timing. It was [S61](s61-full-logs-and-a-replay.md).
+Seed 10389 failed at 15eaddf, and then passed only by its timing. It was [S61](bugs/s61-full-logs-and-a-replay.md).
 
 The planted `NoWriteNumbers` was caught by none of its 60 seeds with own copies. That was chance: of 300 seeds 10 catch it with them, and 5 without. Its test now has 200 with them.
 
@@ -420,10 +420,10 @@ The planted `NoWriteNumbers` was caught by none of its 60 seeds with own copies.
 
 ## With own copies and hinted handoff
 
-At 93699db, 100,000 seeds of `--blackout` pass, and six of seeds 0 to 999,999 fail: five as [H100](h100-third-image-on-a-lost-machine.md) and one as [H101](h101-halt-after-pauses-and-a-restart.md).
+At 93699db, 100,000 seeds of `--blackout` pass, and six of seeds 0 to 999,999 fail: five as [H100](bugs/h100-third-image-on-a-lost-machine.md) and one as [H101](bugs/h101-halt-after-pauses-and-a-restart.md).
 None had lost a job or published a wrong byte. Both bugs are fixed.
 
-At 0e2e1c3, 100,000 seeds of `--blackout` pass, and two of seeds 0 to 999,999 lose their job: 384903 and 600455. [Both causes](s380-waiting-rank-with-one-replica.md) are fixed in b761165, at which the whole million pass.
+At 0e2e1c3, 100,000 seeds of `--blackout` pass, and two of seeds 0 to 999,999 lose their job: 384903 and 600455. [Both causes](bugs/s380-waiting-rank-with-one-replica.md) are fixed in b761165, at which the whole million pass.
 
 With the fixes of S10, S13 and S520, at 1e97f4a, the million pass again. They do not reach S590, which an aimed scenario found.
 
@@ -457,7 +457,7 @@ The simulator has no learners. A real seat that has a log and no vote yet still 
 
 ### A cut just after an arrival
 
-A rank's machine is cut off for 6 s and both holders are destroyed, soon after the rank has come to it. [Last checkpoints](s11-last-checkpoint.md) were made for such a cut. Without them, of 20 jobs so many are lost:
+A rank's machine is cut off for 6 s and both holders are destroyed, soon after the rank has come to it. [Last checkpoints](bugs/s11-last-checkpoint.md) were made for such a cut. Without them, of 20 jobs so many are lost:
 
 | Milliseconds after the drain begins, or the loss is entered | 50 | 100 | 200 | 400 | 800 | 1,600 | 3,200 |
 | --- | --- | --- | --- | --- | --- | --- | --- |

@@ -56,13 +56,13 @@ So syncing is several times slower for a fine-grained program on a busy disk, wh
 - A machine that had restarted heard the number of its own last write from a peer, and wrote it to its old disk, which then passed for whole.
 - I took every departed machine's piggybacks to be covered by its ranks' failure. Not those of a rank that had moved away first: `--blackout` seed 6755.
 - I had hoped for fewer ways to recover. Piggybacking stays, since fine-grained jobs need it, so there is one more source of a log, though no new procedure.
-- The case after a restore or a move was closed later ([H2](h2-stable-starts.md)), as were the turn itself ([H1](h1-turn-to-syncing.md)) and the ending after a short log ([S13](s13-old-disks.md)).
+- The case after a restore or a move was closed later ([H2](bugs/h2-stable-starts.md)), as were the turn itself ([H1](bugs/h1-turn-to-syncing.md)) and the ending after a short log ([S13](bugs/s13-old-disks.md)).
 
 ## A rank that is still being read from the archive
 
 Its machine syncs an empty log for it at once, and no machine answers a roll call while a rank that it restores has no log. The test from seed 12775 now passes
-without both rules: since [H2](h2-stable-starts.md), a holder's current disk counts for a rank that never started (`is_current` in `credit_unstarted`). It fails if that goes too.
+without both rules: since [H2](bugs/h2-stable-starts.md), a holder's current disk counts for a rank that never started (`is_current` in `credit_unstarted`). It fails if that goes too.
 The empty log is still needed when one holder has missed roll calls and the other is destroyed, and `…_is_rescued_with_the_log_that_its_machine_has_synced` in `archives.rs`
 loses its job without it. No test is known that needs the wait before the answer.
 
-That test is one timing. With other ranks and delays, 45 of 80 lost the job without both rules, and 13 with them, until [S590](s590-job-lost-amid-a-slow-restart.md) was fixed.
+That test is one timing. With other ranks and delays, 45 of 80 lost the job without both rules, and 13 with them, until [S590](bugs/s590-job-lost-amid-a-slow-restart.md) was fixed.

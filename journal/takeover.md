@@ -20,7 +20,7 @@ ask for, the open files, and stdout.
 | The diary is replicated on three agents | A round trip to them for each commit. All that ranks read, and days of a detached job's stdout, need a disk anyway, and the files must still be synced before the diary speaks of them. Not built. |
 | **In the job's directory** | Chosen. It survives exactly when the files do, without which nothing can go on, and one `syncfs` orders the two. The price: a job that only prints also needs its directory to survive. |
 
-Syncing was at first the default only on network file systems. [It is now everywhere](l1-launcher-power-cut.md), file by file.
+Syncing was at first the default only on network file systems. [It is now everywhere](bugs/l1-launcher-power-cut.md), file by file.
 
 Tried by hand, since it needs root: the job's directory on ext4 on a loop device, shut down without flushing five times in one run of
 `tests/programs/snapshots.c`, with the launcher killed and its home folder deleted each time. With `--sync-files always`, stdout and every file

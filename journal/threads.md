@@ -10,7 +10,7 @@ its return is recorded in the same way, so a replay has no wake-ups to repeat.
 | Question | Answer | Why not otherwise |
 | --- | --- | --- |
 | What names a thread? | Its parent's name and how many threads that had started | Ids change on a restore, and stacks are reused as timing has it |
-| Which calls are ordered? | Those that send, receive or wait. Clocks were too, until [M8](m8-ordinary-python-and-timers.md) | Programs call `MPI_Comm_rank` and build types in dynamic loops and under locks |
+| Which calls are ordered? | Those that send, receive or wait. Clocks were too, until [M8](bugs/m8-ordinary-python-and-timers.md) | Programs call `MPI_Comm_rank` and build types in dynamic loops and under locks |
 | When does recording begin? | When a second thread starts, unless it is OpenBLAS's | mpi4py always asks for this level. Beginning at the second thread's first call is too late: if that record is lost, a replay could let it in before sends that survivors have seen |
 | Python's global lock? | A thread releases it before it waits for its turn | `time.time()` holds it. Without the release, `python_threads_replay_…` hangs in its replay |
 
@@ -21,7 +21,7 @@ Without the recorded order, `threads_replay_in_the_order_in_which_they_first_cal
 If threads hold a lock of their own across their calls, a replay may give that lock to the thread whose turn is later. Both then
 wait for ever. Recording the program's locks too would cure that, but only if every lock, condition variable and atomic were
 recorded: a part of them breaks programs whose races are harmless, such as a sum in a critical section of a dynamic loop.
-So only the times for which a lock is held across a call are ordered, and only for the usual locks ([R42](r42-threads-and-a-lock.md)).
+So only the times for which a lock is held across a call are ordered, and only for the usual locks ([R42](bugs/r42-threads-and-a-lock.md)).
 Other locks and work queues stay races between threads, which the promises exclude. The job stops and names the rank.
 
 The lower level would protect none of these programs, and would fail the others too.

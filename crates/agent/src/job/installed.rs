@@ -1,5 +1,5 @@
 //! Compares an installed file with other machines', before a rank that began elsewhere reads it for the first time
-//! (journal/r12-replay-unchecked-on-disk.md). The rank's own first machine is usually gone by then.
+//! (journal/bugs/r12-replay-unchecked-on-disk.md). The rank's own first machine is usually gone by then.
 
 use holdfast_net::RequestId;
 use holdfast_protocol::cluster::Pool;

@@ -76,7 +76,7 @@ fn open(grant: &Grant) -> Option<File> {
 /// Off unless it is `local` or `shared`. Direct writes go at the speed of each rank's own `pwrite`, where the launcher carries
 /// 0.4 to 0.7 GB/s in all. They are off because a rank that stands still as it begins one can make it after its job's end,
 /// if nobody has fenced the file. Turn them on for large output whose names no later run uses. See
-/// journal/direct-writes.md and journal/l17-nobody-fences.md.
+/// journal/direct-writes.md and journal/bugs/l17-nobody-fences.md.
 const VARIABLE: &str = "HOLDFAST_DIRECT_WRITES";
 
 pub(super) fn is_wanted() -> bool {

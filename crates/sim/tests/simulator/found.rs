@@ -1,4 +1,4 @@
-//! Drawn seeds that have failed (`journal/w8-five-seeds.md`). A change to what the protocol sends gives a seed another run,
+//! Drawn seeds that have failed (`journal/bugs/w8-five-seeds.md`). A change to what the protocol sends gives a seed another run,
 //! so each comes with a script that reaches its case.
 
 use holdfast_sim::{Campaign, Fault::*, Scenario, Store, Target::*, When::At, run, run_seeds};

@@ -1,4 +1,4 @@
-//! A process starts only from a determinant log that is stable (journal/h2-stable-starts.md).
+//! A process starts only from a determinant log that is stable (journal/bugs/h2-stable-starts.md).
 //!
 //! So whatever a running process depends on is stable or has been piggybacked, and a power cut finds nothing in between.
 //!

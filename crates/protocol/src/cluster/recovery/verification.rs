@@ -1,4 +1,4 @@
-//! What a job does when the disks that it has gone on from prove to be old (journal/s13-old-disks.md).
+//! What a job does when the disks that it has gone on from prove to be old (journal/bugs/s13-old-disks.md).
 //!
 //! A disk recovery takes a synced log to be whole, and cannot always tell one that has lost its last writes. Only the replay
 //! shows that. Until it is over the job is *unverified*: nothing more is called stable, so nothing is published or saved,

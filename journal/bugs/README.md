@@ -1,0 +1,334 @@
+# Bugs
+
+One note for each: how it showed, its cause, the fix and its cost, and the test. What is still open is among the [known issues](../../docs/known-issues.md).
+
+**Faults gave a wrong answer**
+
+- [R1: a replay served messages from the rank's own future](r1-replay-out-of-turn.md)
+- [R2: the count of empty polls was outside the machine's consistent cut](r2-count-outside-the-cut.md)
+- [R3: what a second thread printed around a snapshot came twice](r3-thread-prints-twice.md)
+- [R4: logs on disk had no checksum](r4-logs-on-disk-unchecked.md)
+- [R5: a replaced process woke and overwrote a later job's output](r5-old-writer-after-the-end.md)
+- [R6: `attach` spliced two executions](r6-spliced-output.md)
+- [R7: a pause dropped part of stdout](r7-pause-cuts-stdout.md)
+- [R8: a flipped bit in a job's description changed a rank's arguments](r8-unchecked-description.md)
+- [R9: a forked cluster log was taken for the same one](r9-forked-log-taken-for-the-same.md)
+- [R10: a machine with an old disk answered before it had caught up](r10-answers-from-an-old-disk.md)
+- [R11: a restored owner of a file was asked too early](r11-restored-owner.md)
+- [R12: a replay could differ unnoticed, beyond the first 2 MiB of a log on disk](r12-replay-unchecked-on-disk.md)
+- [R300: after an upgrade, no machine could restore a rank](r300-upgrade-holds-restore.md)
+- [R13: a replay counted as ended before the message of its last determinant had come](r13-last-determinant.md)
+- [R14: replays counted as ended while only a silent launcher knew better](r14-silent-launcher.md)
+- [R40: a replay runs the rebuilt program of a script](r40-scripts-program-rebuilt.md)
+- [R41: file calls that bypass the launcher are not replayed](r41-calls-that-bypass-the-launcher.md)
+- [R42: threads that held a lock across an MPI call could not replay](r42-threads-and-a-lock.md)
+- [R43: `tmpfile` ends the job at a replay if `/tmp` has no `O_TMPFILE`](r43-tmpfile-fallback.md)
+- [R70: bytes on disk were checked once, and read again later](r70-block-checked-once.md)
+- [R71: a pause cut short the writes of children, to sockets and by `pwritev2`](r71-pause-cuts-other-writes.md)
+- [R72: a job that came before its machines had no kind of processor](r72-job-without-a-kind.md)
+- [R73: a checkpoint could not be restored after a script's program had replayed from its start](r73-script-replayed-then-restored.md)
+- [R110: a job could fail to start just as another pool of the computer was removed](r110-start-fails-as-a-pool-ends.md)
+- [R111: a time that is read after a varying number of polls did not replay](r111-time-after-varying-polls.md)
+- [R112: `restart` doubled the appends of a command that had just ended](r112-command-ends-as-a-set-is-taken.md)
+- [R113: a restart gives what it makes again another inode number](r113-restart-changes-inodes.md)
+- [R114: a replay that had polled less often hung at its next file call](r114-file-call-after-fewer-polls.md)
+- [R350: a replay passed over a rank's first polls, if it had just sent to itself](r350-first-polls-after-a-send-to-itself.md)
+- [R351: a time did not replay after a varying number of polls that took a synchronous send](r351-time-after-answering-polls.md)
+- [R352: a reading that a replay added took one that was due after its polls](r352-added-reading-takes-a-later-one.md)
+
+**Saved checkpoints were deleted or abandoned**
+
+- [S1: kills from outside ended a healthy job](s1-kills-end-a-job.md)
+- [S2: a paused job repaired no copies](s2-paused-job-loses-copies.md)
+- [S3: going back to the disks struck off a sound holder, which deleted its copy](s3-holder-struck-off.md)
+- [S4: one damaged copy kept the good one from being used](s4-damaged-copy.md)
+- [S5: machines deleted the only copies when histories disagreed](s5-copies-of-another-history.md)
+- [S6: a disk under another host name deleted the last copy](s6-renamed-disk.md)
+- [S7: `drain` succeeded for machines that had the only copies](s7-drain-lets-last-copies-go.md)
+- [S8: a holder that could not store stayed a holder](s8-holder-cannot-store.md)
+- [S9: large ranks ran and were saved, and could never be restored](s9-large-ranks-never-restored.md)
+- [S10: a holder that was given up for a moment no longer counted](s10-holder-given-up.md)
+- [S11: a short cut fenced the only state of a rank](s11-last-checkpoint.md)
+- [S12: a machine that once failed to start a rank was passed over for good](s12-passed-over-for-good.md)
+- [S13: disks that proved to be old ended the job and deleted its checkpoints](s13-old-disks.md)
+- [S520: a healthy replay with a slow thread was halted](s520-slow-thread-halts-replay.md)
+- [S14: a last checkpoint lost a job that a returning holder would have saved](s14-unused-last-checkpoint.md)
+- [S15: output came to rely on a log that one disk had](s15-log-on-one-disk.md)
+- [S16: a paused job's rank that had lost both holders was never saved again](s16-paused-rank-without-holders.md)
+- [S17: a signal from outside ended the job if the program's handler passed it on](s17-caught-signal-ends-job.md)
+- [S40: a file that was opened before joining ties a checkpoint to its machine](s40-early-file-voids-checkpoint.md)
+- [S61: full logs waited for a checkpoint that waited for a replay](s61-full-logs-and-a-replay.md)
+- [S62: own copies took more disk than is promised](s62-own-copies-beyond-the-total.md)
+- [S90: a rescue just after a rollback asks for outcomes that the rollback discarded](s90-halt-after-a-rollback.md)
+- [S110: a stale hint passed for a copy](s110-stale-hints.md)
+- [S111: a spare took too few hints](s111-spare-takes-too-few.md)
+- [S380, S381: a paused job came to rely on a log that one disk had](s380-waiting-rank-with-one-replica.md)
+- [S590: a job that syncs was lost to faults amid a slow restart](s590-job-lost-amid-a-slow-restart.md)
+- [S810: the copies of members that had restarted took the room for hints](s810-hints-of-restarted-members-take-the-room.md)
+- [S811: a job that syncs, on disks without room for own copies, may halt although every machine is back](s811-syncing-job-without-room-halts.md)
+
+**The launcher and the archive lost output**
+
+- [L1: a power cut at the launcher ended the job, or gave wrong files with code 0](l1-launcher-power-cut.md)
+- [L2: at a job's end, every other copy was given up before the output was durable](l2-end-before-durable.md)
+- [L3: files that had been closed were cut short when a rank aborted or crashed](l3-closed-files-cut-short.md)
+- [L4: one I/O error, or a full disk, at the launcher lost the job](l4-launcher-error-ends-job.md)
+- [L5: an open `tmpfile()` made `attach` impossible](l5-nameless-files-block-attach.md)
+- [L5: a scratch file made every archived set useless](l5-scratch-file-voids-archive.md)
+- [L6: `restart` gave wrong files with code 0, or deleted a file that was older than the job](l6-restart-wrong-files.md)
+- [L7: a program's `O_SYNC` and `syncfs` succeeded and synced nothing](l7-o-sync-ignored.md)
+- [L8: `--sync-files always` had four holes](l8-holes-in-syncing.md)
+- [L9: two restarts both ran](l9-two-restarts.md)
+- [L10: the launcher's own records had no checksums](l10-launcher-records-unchecked.md)
+- [L10: damage in the undo log went unseen](l10-undo-log-unchecked.md)
+- [L11: after a power cut `restart` doubled or lost lines of stdout](l11-restart-doubles-stdout.md)
+- [L12: the fence's unsynced copy could lose a whole file](l12-fence-copy-unsynced.md)
+- [L13: `attach` exited with 0 after writing part of the output](l13-attach-exits-0-with-part.md)
+- [L14: after `attach`, a script's last commands are not run, and a pipe ends the job](l14-script-lost-with-launcher.md)
+- [L200: `attach` refuses if the launcher was lost during a command](l200-command-blocks-attach.md)
+- [L320: a set that waited for a filter was taken amid a command](l320-set-amid-command-after-filter.md)
+- [L321: a command that began as its launcher was killed could change no file](l321-supervisor-without-listener.md)
+- [L370: `restart` went on beside a command of the old job](l370-restart-beside-old-command.md)
+- [L371: a launcher that left its job killed what commands had left in the background](l371-background-killed-with-launcher.md)
+- [L430: a power cut just after a job's end brought its records back](l430-records-return-after-cut.md)
+- [L431: a job that was stopped amid a replay waited 10 s for nothing](l431-abort-amid-replay-waits.md)
+- [L400: `restart` stopped on a set that was taken amid a child that only reads](l400-set-amid-reading-child.md)
+- [L670: sets were called archived that no restart could use](l670-undo-folder-loses-the-job.md)
+- [L510: a restarted job on a local pool was not cancelled by Ctrl-C or SIGTERM](l510-local-restart-ignores-signals.md)
+- [L15: a job of one rank was never archived](l15-quiet-job-never-archived.md)
+- [L16: files that were still open were cut short when a crash ended the job](l16-open-files-cut-short-by-crash.md)
+- [L17: a process wrote after the end of a job whose files nobody had fenced](l17-nobody-fences.md)
+- [L18: stdout to a pipe went no faster than one sync for each 4 KiB](l18-pipe-at-the-speed-of-syncs.md)
+- [L19: a stopped launcher woke after `cancel`, and wrote into the next job's file](l19-stopped-launcher-wakes.md)
+- [L23: a scratch file that still had its name made `attach` impossible](l23-new-scratch-file-blocks-attach.md)
+- [L24: a launcher that stood still in a sync said that the pool had no majority](l24-slow-sync-blames-the-pool.md)
+- [L40: `restart` repeated commands, and did not undo them](l40-restart-repeats-commands.md)
+- [L690: a launcher with a slow disk archived nothing](l690-slow-disk-bars-archive.md)
+- [L720: a folder that was born before 1970 crashed the launcher](l720-folder-born-before-1970.md)
+- [L730: a disk that has failed before a job begins stops that job](l730-dead-mount-ends-job.md)
+- [L800: after a failed sync, `attach` took a command for done whose writes were lost](l800-failed-sync-loses-command.md)
+- [L820: a job ended with 0 before the files of its ranks' children were synced](l820-childs-files-not-synced.md)
+- [L821: a disk that fails and is mounted again while a job has no launcher loses a command's writes unnoticed](l821-disk-fails-without-a-launcher.md)
+- [M822: `pclose` gives 0 although its command has ended before the last input](m822-pclose-hides-lost-input.md)
+- [A machine runs a rank only with room for its own copy](../room-for-own-copies.md)
+- [W8: five fresh seeds failed](w8-five-seeds.md)
+- [S823: a job with a last checkpoint is lost to several harmed disks](s823-job-lost-with-a-last-checkpoint.md)
+- [L731: without `lock` among a job's records, `attach` blamed another file](l731-removed-lock.md)
+- [L653 and L654: two kinds of file call made an archive useless](l653-needless-loss-of-the-undo-log.md)
+- [L656: `attach` could not find an open file of which a command had removed one name](l656-attach-misses-unlinked-file.md)
+- [L750: what a filter had left running died with the launcher](l750-filter-background-killed.md)
+- [L550: `attach` took any input for a standard input that was still unread](l550-unread-stdin.md)
+- [L41: after `attach`, standard input is cut short or read twice](l41-attach-and-stdin.md)
+- [L42: the undo log's link to an open file stops the archive](l42-log-link-stops-archive.md)
+- [L55: no set was archived while an open file had lost its name and had another](l55-lost-name-stops-archive.md)
+- [L56: after `attach`, a rank that polls a pipe on its standard input hung](l56-polled-stdin-after-attach.md)
+- [L57: a job of one rank was never saved](l57-lone-rank-never-saved.md)
+- [L70: writes were lost after an open file had exchanged its name](l70-exchanged-file.md)
+- [L71: `sync` and `syncfs` left out what the ranks had not written themselves](l71-syncfs-misses-other-files.md)
+- [L85: `restart` cut back and removed files that a command had only named](l85-restart-cuts-others-appends.md)
+- [L110: `restart` took back the user's edits to a file whose mode or time a command had set](l110-restart-undoes-users-edits.md)
+- [L111: `restart` removed a file that others had made under a name which the job had left free](l111-restart-removes-later-file.md)
+- [L120: `restart` destroyed files and edits from after the job's end](l120-restart-and-names-not-seen-free.md)
+- [L130: `restart` kept no copy of a file that others had made under a name which the job had used](l130-restart-keeps-no-copy.md)
+- [L131: the fix of L111 could leave a name that a command had made, or stop a restart](l131-cancelled-records.md)
+- [L132: after a power cut, `restart` left a command's appends and made them again](l132-zeros-after-commands-append.md)
+- [L250: a file that a command had made could pass for an old one](l250-new-file-taken-for-old.md)
+- [L112: with an archive, a command's file calls failed with `EINTR`](l112-command-calls-interrupted.md)
+- [L113: `restart` failed for good on another user's file](l113-restart-and-others-files.md)
+- [L114: coordinators that a `rebuild` had replaced were not fenced while they had a job](l114-old-side-not-fenced.md)
+
+**Security**
+
+- [X1: any user of the computer could take over a local pool, or an agent without a secret](x1-open-local-pool.md)
+- [X2: a job could switch its sandbox off](x2-sandbox-switched-off.md)
+- [X3: the launcher and every agent ran the program's code outside the sandbox](x3-loader-outside-sandbox.md)
+- [X4: local ranks could read and type at the user's terminal](x4-ranks-at-terminal.md)
+- [X5: `restart` and `attach` followed a job's links, and believed forged records](x5-forged-records.md)
+- [X6: cloud keys went to the machines although the archive was a folder](x6-cloud-keys-for-a-folder.md)
+- [X7: a stranger could end any agent through `--metrics`](x7-metrics-port.md)
+- [X8: one rank killed the pool's agents in turn](x8-rank-kills-agents.md)
+- [X9: the pool's secret, or etcd's key, was within a job's reach](x9-secret-within-reach.md)
+- [X10: the templates' head agent gave any machine the launcher's account](x10-head-agent.md)
+- [X11: planted links and folders were followed](x11-planted-links.md)
+- [X12: a job read other jobs' records and private files, inherited descriptors, and could overwrite the installation](x12-records-and-private-files.md)
+- [X13: a job reached or killed unrelated processes of its user](x13-neighbours.md)
+- [X14: every Python that a rank started drew the same "random" bytes](x14-same-random-bytes.md)
+- [X15: without the user's own record, forged records chose less confinement, and where keys went](x15-records-on-another-computer.md)
+- [X16: a file that only its owner may read was not hidden in an open folder](x16-private-file-in-open-folder.md)
+- [X17: a rank that damaged its shared memory disturbed other jobs](x17-damage-restarts-agent.md)
+- [X18: on a cloud, a job's code could ask the metadata service for the pool's secret](x18-secret-in-metadata.md)
+- [X19: a job could read the data folder of another pool's agent on its computer](x19-other-pools-data-folder.md)
+- [X20: a link that one job left had the next one granted `~/.ssh`](x20-planted-links-in-options.md)
+- [X21: a machine could take back a job's `--hide`](x21-data-folder-undoes-hide.md)
+- [X40: a job in the home folder could make a login file](x40-login-file-in-home.md)
+- [X41: a private file that appears later is not hidden from a running rank](x41-later-private-file.md)
+- [X42: the stack's canary followed from the time of the launch](x42-canary-from-launch-time.md)
+- [X65: an agent without slots gave other machines what its user had hidden](x65-head-agent-ignores-hide.md)
+- [X66: helpers of a Python that had not joined drew the same "random" bytes](x66-early-helpers-same-bytes.md)
+- [X67: a key behind a hidden link was readable in a folder that the job may use](x67-linked-key-in-granted-folder.md)
+- [X68: under a umask of 077, a job lost its own library and inputs](x68-project-under-closed-umask.md)
+- [X69: the search for private files slowed every launch](x69-search-slows-launch.md)
+- [X110: a rank's child could make no file at the top of the home folder](x110-children-in-home.md)
+- [X111: a job in the home folder reaches a hidden file that appears later](x111-later-hidden-file-in-home.md)
+- [X112: with `HOME=$TMPDIR`, a rank's children could make no temporary file](x112-temporary-folder-as-home.md)
+- [X113: the launcher could read a killed command's call from another process](x113-call-of-a-killed-command.md)
+- [X114: a journal whose transfer was cut could pass for a whole one](x114-cut-transfer-of-a-journal.md)
+- [X220: a shortage could leave the home folder unguarded](x220-account-lookup-fails.md)
+- [X221: the start of a long packet could take the next packet for its end](x221-cut-transfer-of-a-packet.md)
+- [X310: in the home folder, a child that outlived its agent could write no file](x310-child-outlives-agent.md)
+- [X311: in the home folder, a signal made a restored rank's `open` fail](x311-open-interrupted-in-home.md)
+- [X511: a job could pose as a command's supervisor to the next launcher](x511-stranger-poses-as-supervisor.md)
+- [X551: another user could pass for a command's next launcher](x551-stranger-as-heir.md)
+- [X641: a job could read and plant keys in its user's keyrings](x641-keyrings.md)
+- [X642: a job's library ran outside the sandbox, in programs that the launcher starts](x642-planted-library.md)
+- [X643: a job reaches the System V shared memory of its user's other programs](x643-system-v-memory.md)
+- [X700: a job's `cp` ran outside the sandbox, under `chaos`](x700-planted-program.md)
+
+**Legal programs went wrong**
+
+- [M1: with `--wdir`, shared file pointers overwrote each other's records](m1-shared-pointer-folders.md)
+- [M2: after `MPI_Win_start` a fetch overtook an accumulate, or hung](m2-fetch-after-start.md)
+- [M3: a structure of resized members sent the wrong bytes](m3-structure-extent.md)
+- [M4: wrong offsets and stale bytes in a file that two ranks have open](m4-stale-file-views.md)
+- [M5: ranks silently used the wrong files](m5-wrong-files.md)
+- [M6: a large stack crashed a rank, or changed its result after a restore](m6-large-stacks.md)
+- [M7: a restore wrote below a signal stack, and a mapped input turned to zeros](m7-memory-after-a-restore.md)
+- [M8: ordinary Python and OpenMP timers ended a job at its first replay](m8-ordinary-python-and-timers.md)
+- [M9: a thread that used files deadlocked, or ended the job at its first replay](m9-threads-and-files.md)
+- [M10: MPI-IO wrote to the wrong file in atomic mode, never saw it grow, and reordered collective writes](m10-mpi-io-order.md)
+- [M11: file locks succeeded and excluded nobody](m11-file-locks.md)
+- [M12: children missed files, ran twice, or were cut off](m12-children.md)
+- [M13: a replay read a newer file, or another machine's listing](m13-replay-reads-newer-files.md)
+- [M14: a restore lost files in /dev/shm, pending signals, the program's path and threads' ids](m14-lost-in-a-restore.md)
+- [M15: `MPI_Init` waited for nobody, an abort lost printed lines, and a freed receive stayed empty](m15-init-abort-freed-receive.md)
+- [M16: `MPI_Waitsome` starved a receive, and polls and full logs defeated flow control](m16-fairness-and-flow-control.md)
+- [M17: threads with windows hung or panicked, and a stuck replay with a spinning thread hung](m17-threads-with-windows.md)
+- [M18: the Open MPI layer overflowed a buffer, and refused `MPI_PROC_NULL`](m18-open-mpi-layer.md)
+- [M19: a core dump took in the whole arena](m19-core-dumps.md)
+- [M20: polling stdin hung, so did `single nowait`, and the count of cores changed](m20-stdin-cores-and-single.md)
+- [M21: a restored rank did not find a staged library](m21-staged-library-after-a-restore.md)
+- [M22: a crash in a job without protection hung it](m22-unprotected-crash-hangs.md)
+- [M23: a file in /dev/shm could no longer be mapped for writing](m23-shared-memory-refused.md)
+- [M24: a command that is written to finds later files](m24-filters-run-late.md)
+- [M25: a restore mapped the lost machine's copy of the program](m25-lost-machines-program.md)
+- [M31: a checkpoint filled a mapping beyond the end of its file](m31-oversized-mapping.md)
+- [M32: two jobs share scratch files in /dev/shm](m32-two-jobs-share-shm.md)
+- [M40: a shared mapping of a file misses later writes](m40-mapping-misses-writes.md)
+- [M301: each lock had a whole mapped file read again](m301-lock-copies-mapping-again.md)
+- [M460: each lock copies a mapped file that is being written](m460-lock-copies-written-mapping.md)
+- [M461: a lock missed a write that kept the file's time](m461-lock-misses-backdated-write.md)
+- [M41: rarer file calls differ from Linux's](m41-rare-file-calls.md)
+- [M42: commands and children lack their rank's environment and open files](m42-children-inherit-too-little.md)
+- [M43: a mutex with priority inheritance hangs a restored rank](m43-mutexes-after-a-restore.md)
+- [M44: a thread's file call waits while the first thread waits in MPI](m44-thread-file-waits-for-mpi.md)
+- [M46: ordinary Python did not replay what it did before it joined](m46-early-habits-stop-replay.md)
+- [M47: a shared temporary file with a 0 in its path was split](m47-shared-name-with-a-zero.md)
+- [M50: a rank that has used Python's forkserver does not replay](m50-forkserver.md)
+- [M51: children that no transcript covers stopped or hung their job](m51-unrecorded-children.md)
+- [M52: a child that waits for its rank's end held the job](m52-child-awaits-its-rank.md)
+- [M53: a child does not share its rank's open files](m53-child-and-open-files.md)
+- [M54: Fortran's commands in the background were cut off, or stopped a replay](m54-fortran-background-commands.md)
+- [M330: the launcher's own log stopped a restart](m330-own-log-stops-restart.md)
+- [M331: a child outlived its cancelled job](m331-child-outlives-cancelled-job.md)
+- [M332: a child's late output missed a renamed file](m332-left-childs-output-is-lost.md)
+- [M333: `exec` lost the output of children](m333-exec-loses-childs-output.md)
+- [M334: a child's output missed a file that another process had renamed](m334-childs-file-is-renamed.md)
+- [M335: a rank that fails cuts its children off](m335-failed-rank-cuts-child-off.md)
+- [M337: a local pool killed processes that were not the job's](m337-cancel-kills-callers-children.md)
+- [M338: stdout that was led into a child was lost](m338-stdout-led-into-child.md)
+- [M70: `/proc/self/fd/N` did not lead to the job's file](m70-file-by-its-descriptor.md)
+- [M72: `/proc/self/fd/N/name` did not lead into an open folder](m72-folder-by-its-descriptor.md)
+- [M75: a thread that polls until another is done could not replay](m75-varying-polls.md)
+- [M76: a clock went back after the readings that a replay had added](m76-clock-goes-back-in-a-replay.md)
+- [M77: a replay lost the order of different threads' clock readings](m77-order-of-threads-clocks.md)
+- [M78: with `OMP_CANCELLATION`, a `single` that the first thread waits for never runs](m78-single-with-cancellation.md)
+- [M79: a time does not replay if its function is also called a varying number of times](m79-shared-timer.md)
+- [M80: a clock goes back between a thread that is not recorded and one that is](m80-unrecorded-threads-clock.md)
+- [M81: a time that a replay had to raise stops the job if it is sent](m81-raised-time-is-sent.md)
+- [M560: a clock that was read in a coroutine crashed its rank](m560-clock-in-coroutine.md)
+- [M561: timed work did not replay if timing shared it out between two callers](m561-timed-work-split-between-callers.md)
+- [M562: a thread that was held up between two polls lost the rest of them](m562-stall-between-polls.md)
+- [M85: a busy daemon that a rank had left held the job for ever](m85-busy-daemon-holds-job.md)
+- [M82: a thread that printed the time every few seconds stopped a replay](m82-sleeping-threads-clock.md)
+- [M100: `MPI_Wtime` was not recorded after another thread's call](m100-timer-after-helper.md)
+- [M110: `MPI_Init_thread` hung if a thread had been started before](m110-thread-before-init.md)
+- [M130: under `--protect global`, late ranks waited a minute for a checkpoint that could not come](m130-global-wait-in-vain.md)
+- [M131: a file that is made before joining cannot be mapped for writing afterwards](m131-early-file-cannot-be-mapped.md)
+- [M132: a restored rank read its own later updates of a file that it had opened before joining](m132-early-store-updated-twice.md)
+- [M133: a job that has mapped an input stands still without a launcher](m133-mapped-input-needs-launcher.md)
+- [M170: another rank's write stopped a restored or moved rank](m170-others-write-stops-moved-rank.md)
+- [M260: a rank was saved in the middle of joining](m260-saved-while-joining.md)
+- [M420: children of a thread pool stopped a replay](m420-threads-children.md)
+- [M340: a child cannot write a file that its rank has open for update](m340-child-cannot-write-update-file.md)
+- [M345: a program is told that its bytecode is missing](m345-early-bytecode-is-hidden.md)
+- [M372: a child's write through a mapping of a copy was lost unnoticed](m372-mapped-write-to-a-copy.md)
+- [M346: a harmless early change stops a replay from the start](m346-harmless-rewrite-stops-replay.md)
+- [M500: a replay from the start was refused files that its own commands had made](m500-own-early-file-stops-replay.md)
+- [M410: each collective file access waited out three pauses between roll calls](m410-collective-access-waits.md)
+- [M411: a replay from the start reads what its commands wrote the first time](m411-replay-reads-own-early-write.md)
+- [M120: a cancelled thread ended in `pthread_mutex_lock` at a snapshot](m120-lock-is-cancellation-point.md)
+- [M122: in unoptimised C++, a replay took every mutex for the one around MPI](m122-two-locks-at-one-place.md)
+- [M150: a replay stood still at a mutex that was no longer held across calls](m150-lock-without-call.md)
+- [M151: a replay may stand still for 30 s at a lock that is taken without a call](m151-unrecorded-passes.md)
+- [M160: a buffer that threads fill under a lock does not replay](m160-shared-buffer.md)
+- [M470: a removed lock file still had a link](m470-removed-file-has-a-link.md)
+- [M471: a restored rank could not name itself by its process id or its clocks' ids](m471-own-ids-after-restore.md)
+- [M472: links to devices, `sendfile` and other rare ways with files differed from Linux's](m472-links-and-copies.md)
+- [M530: `zip` stopped the job if its stdout was the rank's file](m530-childs-probe-stops-job.md)
+- [M473: a rank's working directory did not follow another's rename](m473-working-directory-renamed.md)
+- [M540: `munmap` and `truncate` released record locks, and closing a duplicate did not](m540-record-locks-end-wrongly.md)
+- [M541: `fstat` gave the time from before the rank's own write](m541-stale-time.md)
+- [M542: a `umask` did not hold for `O_TMPFILE`, nor if it was set before joining](m542-lost-masks.md)
+- [M543: another thread's processor clock began again at a restore](m543-other-threads-clock.md)
+- [M544: in the home folder, a command could make no name after its first change](m544-home-command-makes-one-name.md)
+- [M580: another thread's `getcwd` stopped a replay](m580-threads-getcwd.md)
+- [M581: `..` did not lead out of a removed working directory](m581-removed-working-directory.md)
+- [M650: commands and scripts could not move or link a file into another folder](m650-commands-move-files.md)
+- [M651: `pwrite` moved the position in a file that was open for appending](m651-pwrite-moves-position.md)
+- [M652: a command that opened `/dev/stdout` or `/dev/stderr` lost its output](m652-command-reopens-stdout.md)
+- [M655: a replay stops where a Python with threads writes its profile](m655-profile-with-threads.md)
+- [M760: copies of a type had other bounds than the standard's](m760-bounds-of-copies.md)
+- [M761: a restore lost three settings of the process](m761-settings-after-a-restore.md)
+- [M790: a local run could open only 97 filters under a hard limit of 1,024 descriptors](m790-filters-use-up-descriptors.md)
+- [M640: a rank's child died if it was linked against MPI](m640-child-linked-to-mpi.md)
+- [M630: a replay of a child stopped the job where threads open files](m630-renumbered-descriptors.md)
+- [M712: threads that log under Python's lock stop a replay](m712-logging-threads.md)
+- [M713: an OpenMP team's commands stopped a replay](m713-teams-commands.md)
+- [M631: a child that was forked late in its rank's exit took itself for the rank](m631-fork-at-exit.md)
+
+**Hangs and needless halts**
+
+- [M710: a replay crawled where a thread's command held the time](m710-timed-command.md)
+- [M711: a child that lived all along made a replay of threads hang](m711-server-beside-threads.md)
+- [M770: a pool that renews its workers makes a replay hang](m770-renewed-workers.md)
+- [M771: the order in which a child's pipes ended stopped a replay of Python](m771-order-of-pipes.md)
+- [H1: a job halted if a copyset lost power just as it turned to syncing](h1-turn-to-syncing.md)
+- [H2: a job halted with all three disks back, just after a rank had got a new process](h2-stable-starts.md)
+- [H3: the launcher of a halted job left just as the halt ended](h3-launcher-leaves-early.md)
+- [H4: draining coordinators got no proposals](h4-draining-voters.md)
+- [H5: a machine that could not receive stopped the job, which said `running`](h5-machines-that-cannot-receive.md)
+- [H6: full logs, or a hung disk under them, stopped a job that said `running`](h6-full-logs-and-hung-log-disks.md)
+- [H6: jobs that stood still said `running`](h6-stalls-say-running.md)
+- [H7: coordinators stayed on full disks](h7-seats-on-full-disks.md)
+- [H8: a holder kept three images of a rank](h8-three-images.md)
+- [H9: long logs and journals stopped an agent, so healthy machines were given up](h9-long-logs-stop-the-agent.md)
+- [H10: `check` called an unsafe program safe](h10-check-excuses-results.md)
+- [H11: `resume` exited with 0 and did nothing](h11-resume-does-nothing.md)
+- [H12: wrong names and order in errors and events, and an agent's memory grew](h12-names-order-and-memory.md)
+- [H40: a drain does not end while the leader cannot reach the seat that stays](h40-drain-beside-a-dead-link.md)
+- [H41: an `attach` that must make way at once dies of the signal](h41-attach-dies-of-a-signal.md)
+- [H42: after a power cut, a job that lacks one rank's copies names all ranks](h42-pause-names-every-rank.md)
+- [H43: a rank that one machine had turned away waited before it tried the next](h43-move-waits-after-a-refusal.md)
+- [H100: a machine had three images of one of its own ranks](h100-third-image-on-a-lost-machine.md)
+- [H101: a job halted although a machine and its holders were back](h101-halt-after-pauses-and-a-restart.md)
+- [H102: one firewall's refusal could count twice](h102-refusal-counted-twice.md)
+- [H103: one relay's refusal had a healthy machine given up](h103-given-up-amid-dead-links.md)
+- [H104: a seat believed two refusals though other seats reached the machine](h104-refusal-outweighs-reached.md)
+- [H105: an accusation that came late had a healthy machine given up](h105-late-accusation.md)
+- [H106: the launcher said "job 0 has 0 ranks"](h106-job-0-has-0-ranks.md)
+- [H107: a rank was said to be restored on a machine that was already lost](h107-restored-after-lost.md)
+- [H200: a pause for full coordinators' disks did not name them](h200-full-seats-not-named.md)
+- [H390: the loss of a zone just after that of a seat pauses the job](h390-zone-lost-while-seats-are-refilled.md)
+- [H670: a leader that committed nothing stopped the pool, whose jobs said `running`](h670-leader-commits-nothing.md)
+- [H671: seats that came back at each other's addresses were never replaced](h671-seats-swap-addresses.md)
+- [H801: a job that waits for checkpoints which cannot be sent says `running` for too long](h801-stuck-save-is-told-late.md)

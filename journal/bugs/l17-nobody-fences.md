@@ -1,0 +1,42 @@
+# L17: a process wrote after the end of a job whose files nobody had fenced
+
+**How it showed.** As [R5](r5-old-writer-after-the-end.md), but the job had no launcher and was cancelled from a computer without the user's records of it. A job that ends by itself has nobody to fence either.
+
+Likewise, a launcher that stood still with requests in hand carried those out when it woke, unless [`cancel` had fenced it](l19-stopped-launcher-wakes.md).
+
+**Cause.** A grant lasted for as long as its run of writes did, and a launcher's right to write until it heard otherwise.
+
+**Fix, for ranks.** A grant is also a lease: no direct write begins later than 4 s after the rank asked for it, by a clock that counts a suspended computer's sleep. The rank then asks again.
+
+**Fix, for the launcher.** It carries out file requests only under a lease of 3 s (`launcher/src/lease.rs`), which it renews while it runs and has news of a majority. Once that has lapsed, only an agent's
+word that the job still runs renews it, so Ctrl-Z and `fg` work as before. A launcher that was stopped between two batches just serves no files until then. One that was stopped within a batch gets the
+signal of [the fence](../takeover.md#the-fence) before its next instruction, and waits in the handler while another thread asks. If the job has ended, it exits there with the job's code.
+Nor does a launcher fence grants long after its lease, since the copy would take the file from under the next job.
+
+**Fix, for `cancel`.** One that lacks the records returns only when all leases are over. At first it waited 4 s. But news of a majority may be 3 s old when it renews the launcher's,
+so one that was cut off from the pool, and waited for room on its disk, wrote for 2 s more. Now `cancel` waits for that too (`leases_last`).
+
+**Still open.** A rank's lease does not stop a process that stands still between its look at the clock and its write, and no lease stops a write that a frozen kernel has begun. That is one write, where nobody has fenced.
+The signal was not tried in ranks, where the program owns the handlers and the masks.
+
+**Why no fix closes it.** A writer checks its right, and then writes. It may stand still in between for any time, in its own code or in a kernel, so only the storage can refuse the write. Of a POSIX file system
+that can be asked only by moving the file from under the descriptor, which takes a running process that reaches the file. The open cases are just those that have none. Without direct writes the launcher would be that writer.
+
+**Tried, and taken out.** Each direct write ran under a timer that had the kernel kill the rank at the lease's end, and none began in the lease's second half. The script then passed.
+But the kernel cannot tell a rank that has yet to write from one that is writing, or has just written. A pause of 5 s amid the writes ended a job under `--protect none` with code 137.
+Where each process's first write took 5 s, a healthy rank was killed 9 times, and 5.6 s became 47 s. Slow disks and pauses are far more common than this bug, and after a crash nobody waits for the lease anyway.
+
+**Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh`, `cut-off-launcher-writes-on.py` and `stopped-launcher-goes-on.py`. `stale-writer-stops-before-write.py` is expected to fail.
+
+**Cost.** A long run of direct writes waits for the launcher every 4 s, and so pauses without one. Such a `cancel` takes 7 s, and half a second more for each doubling of the pool beyond 32 machines. No files are served from 6 s after the last news of a majority; the job pauses at 8 s anyway.
+A launcher that exits in the handler writes no `finished` event, and leaves its records in the job's directory until an `attach`. If it was stopped inside the allocator, and the asking thread needs that lock, it leaves with 75 after 15 s.
+
+**Not taken.** A fence by a later `attach`: by then another job may have the file open, and would lose its writes to the copy. Nor should every launcher that has stood still give up, since that would end Ctrl-Z and `fg`.
+
+**Attacked** with single writes that took 5 s, and with all agents stopped for 20 s: the job went on, and had the right bytes. Where every commit outlasts the lease, a set can begin only in a turn that serves nothing.
+With syncs of 3.1 s, five runs began 3, 4, 6, 6 and 6 sets, where one without a lease began 6. Waiting for the renewal after each commit gave 5, 6, 6, 6 and 6, which was too little to keep it.
+
+The longer wait of `cancel` was attacked by reading only. It is a fixed time, once for all jobs named, so it cannot hang.
+
+**Direct writes are now off by default.** What is left cannot be closed on plain POSIX storage, so a rank gets no descriptor of a job's file unless the user sets `HOLDFAST_DIRECT_WRITES`.
+Bulk output is back at the launcher's [0.4 to 0.7 GB/s](../direct-writes.md). `tests/bugs/process/direct-writes-are-off.py` holds the default; the tests above turn direct writes on.

@@ -1,78 +1,0 @@
-# R12: a replay could differ unnoticed, beyond the first 2 MiB of a log on disk
-
-**How it showed.** A program that sends the cycle counter to a rank on its own machine was killed and replayed, and the job ended with code 0 instead of naming it.
-
-**Cause.** A receiver on the same machine keeps no checksums, so they are made from the log when its writer crashes. Reading gigabytes back would have stopped the agent, so the disk was skipped.
-
-**Fix.** Since [R4](r4-logs-on-disk-unchecked.md) each block on disk has a CRC in memory. Those are combined into the digests, and nothing is skipped (`shm/src/checksums.rs`).
-
-**Test.** `tests/bugs/replay/difference-on-disk.py`.
-
-**Cost.** None beyond that of [H9](h9-long-logs-stop-the-agent.md).
-
-**Attacked** by running `difference-on-disk.py` again once the check had been [bounded for each turn](h9-long-logs-stop-the-agent.md). It held.
-
-## Installed files
-
-**How it showed.** A rank replayed from its start on a machine with another version of a Python module, and ended with that one's result and code 0.
-
-**Cause.** Installed files are read on the rank's machine, and only those that an image has mapped or open were compared.
-
-**Fix.** The first use of each since the last snapshot leaves a determinant with its path, size and checksum (`rank/src/installed.rs`). A new process holds all that it is to replay against its machine
-before it says that it runs, and if one differs, the machine is passed over. That covers what is opened, what Python has opened before it joined, and what the loader has mapped after a `dlopen` or for a script.
-Bytecode counts as its source. `/etc`, `/var` and `/boot` are left out.
-
-**Tests.** `module-differs-between-machines.py` and `library-differs-between-machines.py` in `tests/bugs/process`.
-
-**Cost.** Up to 1 MiB is read once more of each such file, and a Python rank begins with some hundred determinants. A job pauses, and names the file, if one that it must replay has changed on every machine.
-
-**Rejected.** An ordinary determinant for each `open`. Python opens a module's source on one machine and its bytecode on another, which would stop sound jobs.
-
-**Before the checkpoint.** A rank that had imported one module of a package, and was saved and restored elsewhere, imported the next from another version (`module-differs-after-checkpoint.py`).
-Now its image has the size and checksum of each installed file that it has ever opened, and a machine with another version of one is passed over. So its run is one that it could have had on its last machine alone.
-A missing file does not count, nor does code that the loader has mapped, which the image has or names. The cost is that a restore reads those files, up to 1 GiB in all,
-and that after an upgrade of one on every machine since the checkpoint, a restore or `restart` waits until some machine has the old version again.
-
-**Attacked** with files that change while the job runs, which found [R300](r300-upgrade-holds-restore.md). The rank's process reads the files, not its agent.
-
-## Processors
-
-**How it showed.** A program that picks its kernel by `cpuid` gives other bits on QEMU's EPYC than on its Haswell, whatever the environment says, and a job used both.
-
-**Fix.** A job [keeps to one kind of processor](mixed-machines.md) unless the user vouches for more. `restart` takes `--any-processor` too, so that an archive outlasts its kind.
-
-**Test.** `a_program_that_no_variable_holds_to_a_level_gets_one_kind_of_processor_unasked` in `crates/platform`. No pool of two makes has been run.
-
-**Cost.** In a mixed pool the other kinds run no ranks by default, and a job pauses if the last machine of its kind goes.
-
-**Attacked** by running machines that differ only in a module's time, its bytecode and `/etc/hosts`; none is passed over (`like-machines-passed-over.py`). `restart --any-processor` was run on one kind.
-By reading, the kind is fixed at launch, so a pool whose commonest kind changes later pauses the job only when the last of its own goes. A pool without workers showed [R72](r72-job-without-a-kind.md).
-
-## What a rank first reads elsewhere
-
-**How it showed.** A rank was restored, loaded a library for the first time, and ended with that machine's result and code 0 (`library-first-loaded-elsewhere.py`).
-
-**Rule.** Away from its first machine, a rank's first use of an installed file waits until its agent has compared that with up to three other machines (`agent/src/job/installed.rs`).
-Those that still run ranks which began there are preferred, then any that run ranks, then the holders. If one has another version, or the file is missing only here, the rank records the dispute and kills itself.
-Each new process asks again before it runs, so the machine is passed over like any other, and the job pauses, naming the file, if all are.
-At first, machines that were known to lack what the rank had already read could still dispute its next file, which held it up on the one right machine. They no longer count.
-Files are now summed whole, up to 256 MiB and with 64 bits, and a restore compares all that the rank has opened. Before, 1 MiB of each counted, and 1 GiB in all.
-A kind of processor now includes its model and the sizes of its caches.
-
-**Rejected.** The launcher's copy as the reference: it need not have the pool's software. The first reader's version, kept at the launcher: what Python opens varies, so the question
-cannot go on a stream that replays, and the first reader may be the rank that has moved. A majority: under a rolling upgrade it changes sides while older ranks still run.
-
-**Cost.** A rank that stays where it began asks nothing, but reads each installed file once more. Others wait for one request for each file and machine. A pool of several models runs a job on the commonest only.
-
-**Attacked** by reading. If the machines that had the file did not answer in time, one that lacked it settled the comparison alone. They are now asked again. No test shows that.
-
-## Still open
-
-A file that all the machines asked lack is read as it is, since it may be a cache or an input that is meant to be on one machine.
-If only lost machines had another version of a file that the rank had not read, nothing shows it. The result is that of a run on the machines that are left.
-A thread that does not use MPI records nothing while another is inside the runtime, and children record nothing. Only opening and loading count, and not `stat` or a listing, so a module that Python does not find is not compared.
-Files over 256 MiB are sampled, since a data set may have terabytes. Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.
-
-**Tried** for `cpuid`: having the kernel trap it (`ARCH_SET_CPUID`), and answering in a handler of `SIGSEGV`. A Python that blocks its signals and then loads OpenSSL died of that, with no fault, and many processors cannot trap it.
-**Measured** for files: only listing what is installed took 4.5 s on one host (134,000 files, 6.8 GB), and machines that differ in any file that the job never reads would all be passed over.
-No comparison of less can tell: two runs that are lost at the same point leave the same records, whatever the lost machine had in a file that neither had read.
