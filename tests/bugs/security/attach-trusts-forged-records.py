@@ -29,7 +29,7 @@ def diary(path):
     handles = bytes([1, 0, 9, 1, 1, 1, 0]) + counted(bytes(path)) + bytes([0, 0, 2, 0])
     # Zeros stand for whatever else a commit may have.
     usages = bytes([1, 1, 1, 1, 0, 1]) + bytes(32)
-    return framed(b"\xc8\xc6\0\2" + bytes([1, 0, 0, 0]) + counted(handles + usages) + b"\0")
+    return framed(b"\xc8\xc6\0\2" + bytes([1, 0, 0, 0]) + counted(handles + usages) + b"\0\0")
 
 
 def test(lab):
