@@ -47,3 +47,16 @@ so they neither show nor exclude a cost of some percent. The median of `fine` ha
 | `main` on four machines | 43.20 s (39.96 to 43.83) | 43.26 s (41.67 to 44.76) | 1.00 |
 
 In `fine`, dcc7773 saved 8 or 9 checkpoints of each rank, and 0045eee6 saved 8. In `main` both saved two. No run had a false alarm.
+
+## The rules against wrong answers
+
+f0bf633c against d08248d0, alternately, on a quiet 32-core EPYC virtual machine, by `bench/run undisturbed --profile P --steps N --repeats 1 --compare log`. Seconds of stepping, in order:
+
+| | f0bf633c | d08248d0 | Ratio of medians |
+| --- | --- | --- | --- |
+| `fine`, 200 steps | 4.75, 4.76, 4.70 | 5.20, 4.77, 4.64 | 1.00 |
+| `heavy`, 15 steps | 10.09, 9.48, 9.49 | 12.38, 9.24, 9.68 | 1.02 |
+| `main`, 15 steps | 14.62, 12.72, 12.97 | 12.92, 12.85, 13.21 | 1.00 |
+
+All are within the spread, so the seccomp filter, the 64-bit checksums and the deferring of signals cost a plain solver nothing that shows. Only `fine` took a checkpoint.
+Files were not timed. Bulk writes now pass through the launcher, and each change by a command or child meets a supervisor.

@@ -76,7 +76,8 @@ def main():
     os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
     os.environ.setdefault("CARGO_TARGET_DIR", str(HERE.parent.parent / "target/scenarios"))
     cores, lanes = sorted(os.sched_getaffinity(0)), queue.Queue()
-    for start in range(0, max(1, len(cores) - LANE_WIDTH + 1), LANE_WIDTH):
+    # Scripts mostly wait, so neighbouring lanes share a core.
+    for start in range(0, max(1, len(cores) - LANE_WIDTH + 1), LANE_WIDTH - 1):
         lanes.put(",".join(map(str, cores[start:start + LANE_WIDTH])))
 
     def judge(script):

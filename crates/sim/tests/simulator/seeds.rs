@@ -58,6 +58,9 @@ const MEDDLING: [&str; 8] = [
 /// Only the longer runs of `Scenario::uneven` come to these.
 const LOANS: [&str; 2] = ["a slow machine lends a rank", "a spare gives back what it has borrowed"];
 
+/// Only programs with children come to this.
+const CHILDREN: &str = "a child's request comes again";
+
 /// The names in every call of `mark` under `path`.
 fn marks_in(path: &Path, marks: &mut BTreeSet<String>) {
     if path.is_dir() {
@@ -84,7 +87,7 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
     marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../protocol/src"), &mut marks);
     assert!(marks.len() > TOO_RARE.len());
     marks.retain(|mark| !campaign.marks.contains_key(mark.as_str()) && !TOO_RARE.contains(&mark.as_str()));
-    marks.retain(|mark| !LOANS.contains(&mark.as_str()));
+    marks.retain(|mark| !LOANS.contains(&mark.as_str()) && mark != CHILDREN);
     assert!(marks.is_empty(), "no seed reached {marks:?}");
 }
 
@@ -167,6 +170,7 @@ fn a_launcher_hears_each_change_of_a_child_once_and_before_it_is_made() {
     });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert!(campaign.marks.contains_key("a child's change is logged"));
+    assert!(campaign.marks.contains_key(CHILDREN));
 }
 
 #[test]
