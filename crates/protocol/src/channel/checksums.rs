@@ -9,7 +9,7 @@ use super::{Streams, is_checked, sent_by};
 use crate::io::frame::StreamFrame;
 use crate::io::host::Tapes;
 use crate::membership::context::Context;
-use crate::types::checksum::{Checksum, Checksums, SEGMENT};
+use crate::types::checksum::{Checksum, Checksums, SEGMENT, segment_end};
 use crate::types::envelope::Envelope;
 use crate::types::ids::*;
 use crate::types::manifest::Snapshot;
@@ -37,7 +37,8 @@ impl Streams {
                 if self.direct.carries(stream.reversed()) {
                     inbound.catch_up(context, tapes, stream);
                 }
-                let next = inbound.checksums.beyond(at - 1).next();
+                // A segment that lies wholly before the sender's checkpoint may have none, and needs none.
+                let next = inbound.checksums.beyond(at - 1).next().filter(|next| next.at <= segment_end(at - 1));
                 next.map(|next| if next.at == at { next } else { next.before(&tapes.read_inbox(stream, at..next.at)) })
             };
         }

@@ -134,9 +134,12 @@ impl Checksums {
         }
     }
 
-    /// Covers whatever is new of these bytes, which leave no gap.
+    /// Covers whatever is new of these bytes. After a gap, that begins with the next segment.
     pub(crate) fn add_bytes(&mut self, start: Offset, bytes: &[u8]) {
         let (mut last, end) = (self.last(), start + bytes.len() as u64);
+        if last.at < start {
+            last = Checksum { at: start.next_multiple_of(SEGMENT), value: 0 };
+        }
         while (start..end).contains(&last.at) {
             last = last.after(&bytes[(last.at - start) as usize..(segment_end(last.at).min(end) - start) as usize]);
             self.insert(last);
@@ -207,5 +210,9 @@ mod tests {
         let first = framed.beyond(1000).next().unwrap();
         assert_eq!(first, Checksum { at: SEGMENT, value: crc(&bytes[..SEGMENT as usize]) });
         assert_eq!(first.before(&bytes[33..SEGMENT as usize]), Checksum { at: 33, value: crc(&bytes[..33]) });
+        let mut late = Checksums::default();
+        late.add_bytes(400, &bytes[400..1000]);
+        late.add_bytes(1000, &bytes[1000..]);
+        assert_eq!(Vec::from_iter(late.beyond(0)), Vec::from_iter(framed.beyond(SEGMENT)));
     }
 }

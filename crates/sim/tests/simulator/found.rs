@@ -64,3 +64,8 @@ fn seats_that_are_not_taken_yet_let_no_more_old_disks_vote() {
         assert!(campaign.marks.contains_key("a seat with a shorter log is kept from voting"));
     }
 }
+
+#[test]
+fn a_receiver_moves_while_it_is_segments_behind_its_senders_checkpoint() {
+    holds(2, |at| Scenario::random([970_144_633, 970_356_936][at as usize]));
+}
