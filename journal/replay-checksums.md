@@ -60,4 +60,4 @@ The attack found the gap at a job's end. It also found that a restart still spli
 The launcher's checksums named the epoch that had written the bytes, and the new job's first process, of the same epoch, passed for that one. Only their values are read now.
 The simulator's launcher still keeps that epoch.
 With that check, the archive of a program which prints something unrepeatable at each step would be of no use. So `restart --unchecked` leaves the set's checksums out (`unrepeatable-job-restarts.py`). That is not the default, since it may splice two executions.
-A running checksum needs the one before, so those streams may stay unchecked for the rest of the job.
+A running checksum needs the one before, so those streams stay unchecked until their next segment begins.

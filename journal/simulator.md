@@ -467,3 +467,18 @@ A rank's machine is cut off for 6 s and both holders are destroyed, soon after t
 
 That transfer gives way to others for its first 10 s, as before. What it costs a recovery on a real network has not been measured. After a migration it still waits, since a drain has a deadline.
 To start a rank only with its own copy would close nothing: the same faults would then lose a rank that had not started. Writing the fetched image to the disk would shorten the window to one write, and was not built.
+
+### Five fresh seeds
+
+**A false "not deterministic" (970144633, 970356936), fixed.** A receiver keeps no [checksums](replay-checksums.md) from before its sender's checkpoint. This one was megabytes behind that when it moved.
+Its snapshot ran the next checksum backwards, though that was of a later segment, and the sender could not match the result. Such a snapshot now has none.
+That alone would leave the rest of the stream unchecked, so summing now begins again at the first segment after a gap. This also holds after `restart --unchecked`.
+
+The other three are open. What follows was read from their traces, and not confirmed by a fix.
+
+- **970368246, `Outdated`.** After a cold start, the host and one holder have old disks. The other holder reports the current journal to the global rollback, stalls, and is given up.
+  The rollback then goes on from the old disk, and the launcher finds that its output has relied on more, so the job pauses.
+  The checker excuses that if no sound holder is live, but it looks before the entry that gives this one up. The rollback could remember what a departed witness has reported, and wait. That changes the fold.
+- **970361038 with `--blackout`, a needless halt.** The holders have just borrowed journals for a disk recovery when a survivor's disk fills, which changes the layout. The halt follows 14 ms later. Why no plan is found then is not known.
+- **970324743, old disks elect a short log.** One of five seats has just been given up, one is off, and the rest come back with old disks. The three wait for the one that was off.
+  But all three start 2 s after it has booted, before it does, where `is_turn_of` should have held one back. Why is not known. They elect 28 entries of 41. Here a witness objects, so the pool stays paused.
