@@ -33,13 +33,15 @@ fn memory_and_disk_level_off_within_twenty_budgets_of_traffic() {
         samples.push((late, [memory, disk]));
     }
     judge(job.finish(), &expected, &pool);
+    assert!(image <= 25 * MIB / 2, "an image has {image} bytes");
 
     for (index, what) in ["memory", "disk"].into_iter().enumerate() {
         let peak = |half| samples.iter().filter(|(late, _)| *late == half).map(|(_, used)| used[index]).max().unwrap();
         let (early, late) = (peak(false), peak(true));
         // The second half logs ten budgets more. Samples may miss the top of a sawtooth one budget high.
         assert!(late <= early + BUDGET, "{what} grew from {} to {} MiB", early / MIB, late / MIB);
-        let own_copies = [0, 2 * SLOTS * image][index];
-        assert!(late <= 6 * BUDGET + own_copies, "a machine used {} MiB of {what}", late / MIB);
+        // A disk has two images of each rank of three machines, the logs, and etcd's two files of 61 MiB.
+        let limit = [6 * BUDGET, 6 * SLOTS * image + BUDGET + 126 * MIB][index];
+        assert!(late <= limit, "a machine used {} MiB of {what}", late / MIB);
     }
 }
