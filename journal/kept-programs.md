@@ -47,3 +47,6 @@ Three machines on two cores of a shared host; every tenth job had 1.1 MB of envi
 | Agent, dropping old launchers' links | 60 | 64 | 66 | 68 | |
 | etcd, first run | 30 | 33 | 37 | 41 | 44 |
 | etcd, second run | 29 | 36 | 41 | 44 | |
+
+**A plug-in that is loaded after a checkpoint.** Once, in `staging.rs`, the first checkpoint came before the program's `dlopen`. The test then overwrote the library in place, which took a rank's relocated pages away,
+and it crashed at its exit, as under any MPI. A rank without threads that has been captured now lets go of such a file at its next safe point, and not at its next snapshot.

@@ -482,3 +482,8 @@ The other three are open. What follows was read from their traces, and not confi
 - **970361038 with `--blackout`, a needless halt.** The holders have just borrowed journals for a disk recovery when a survivor's disk fills, which changes the layout. The halt follows 14 ms later. Why no plan is found then is not known.
 - **970324743, old disks elect a short log.** One of five seats has just been given up, one is off, and the rest come back with old disks. The three wait for the one that was off.
   But all three start 2 s after it has booted, before it does, where `is_turn_of` should have held one back. Why is not known. They elect 28 entries of 41. Here a witness objects, so the pool stays paused.
+
+## 597,000 fresh seeds
+
+From 970,000,000, just after the renaming: 85% of the usual mix, and the rest `--blackout`, `--stores`, `--chatty`, `--direct` and `--uneven`. Seven failed, and none gave a wrong byte. Five are above, of which two are mended.
+The other two have not been traced, and both break "Returned": 970472514 (the coordinators go on from 1 entry, although a machine has more) and 970588745 (as 970324743).

@@ -58,7 +58,7 @@ pub use keyed::{earlier_record, keyed_outcome, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
-pub use snapshot::defer_snapshots;
+pub use snapshot::{defer_snapshots, note_jobs_library};
 pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
 pub use turns::{Call, allow_threads, among_threads, wait_among_threads, wait_for_room_among_threads};
 pub use unnumbered::Clock;

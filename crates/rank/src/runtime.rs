@@ -59,6 +59,8 @@ pub(crate) struct Runtime {
     pub lull: Option<Lull>,
     pub snapshots_barred: bool,
     pub has_abandoned_call: bool,
+    pub was_captured: bool,
+    pub loads_jobs_library: bool,
     pub halted: bool,
     pub finalized: bool,
     /// Bytes that the message being sent still lacks.
@@ -401,6 +403,8 @@ impl Runtime {
             lull: None,
             snapshots_barred: false,
             has_abandoned_call: false,
+            was_captured: false,
+            loads_jobs_library: false,
             halted: false,
             finalized: false,
             unsent: 0,

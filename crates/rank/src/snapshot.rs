@@ -26,16 +26,27 @@ fn refuse_descendants() -> Result<(), Error> {
     Tree::own_orphan().map_or(Ok(()), |orphan| Err(Error::Unsaveable(orphan.as_left_running())))
 }
 
+/// The program is about to load a library among the job's files. A user who has seen the rank saved may overwrite that
+/// before the next snapshot, so the rank lets go of the file at its next safe point.
+pub fn note_jobs_library() {
+    let mut runtime = crate::runtime::visit();
+    runtime.loads_jobs_library = runtime.was_captured;
+}
+
 impl Runtime {
     #[inline]
     pub fn safe_point(&mut self) {
-        if self.link.has_mail() || self.snapshot_wanted {
+        if self.link.has_mail() || self.snapshot_wanted || self.loads_jobs_library {
             self.attend();
         }
     }
 
     #[cold]
     fn attend(&mut self) {
+        if std::mem::take(&mut self.loads_jobs_library) && !holdfast_image::has_started_threads() {
+            // The next snapshot tries again, and reports a failure.
+            let _ = detach_from_files(&self.link.ticket.staged);
+        }
         self.read_mail();
         if self.snapshot_wanted && self.can_snapshot() && self.lull.as_mut().is_none_or(Lull::has_come) {
             (self.snapshot_wanted, self.lull) = (false, None);
@@ -90,6 +101,7 @@ impl Runtime {
             return self.give_up_snapshot("it runs under Valgrind".into());
         }
         crate::demands::IS_CAPTURED.store(true, SeqCst);
+        self.was_captured = true;
         self.record_repetitions();
         crate::unnumbered::unrecorded::expect_replay();
         hooks::run(|hooks| (hooks.before_snapshot)());

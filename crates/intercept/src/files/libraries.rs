@@ -26,6 +26,7 @@ pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
     super::installed::note_served(name);
     files = enter()?;
     let (wanted, local) = (files.read_whole(&path), std::fs::read(OsStr::from_bytes(name)).ok());
+    (!holdfast_rank::has_started_threads()).then(holdfast_rank::note_jobs_library);
     match wanted {
         Ok(bytes) if local.as_ref() != Some(&bytes) || files.libraries.contains_key(name) => {
             let copied = files.copy_library(name, &bytes);
