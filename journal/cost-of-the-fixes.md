@@ -61,5 +61,5 @@ f0bf633c against d08248d0, alternately, on a quiet 32-core EPYC virtual machine,
 All are within the spread, so the seccomp filter, the 64-bit checksums and the deferring of signals cost a plain solver nothing that shows. Only `fine` took a checkpoint.
 Files were not timed. Bulk writes now pass through the launcher, and each change by a command or child meets a supervisor.
 
-**An image is 36 KiB larger,** of 12.3 MiB. That broke the bound on disk in `budget.rs`, a round 384 MiB of which f0bf633c used 383. It now bounds the parts:
+**An image is 36 KiB larger,** of 12.3 MiB. That broke the bound on disk in `budget.rs`, a round 384 MiB, of which f0bf633c used 383 with 16 images, plus the eight images of own copies that are now required. It now bounds the parts:
 24 images of at most 12.5 MiB, the logs' 64 MiB, and 126 MiB for etcd and records, where the round figure had left those 124.

@@ -61,3 +61,6 @@ The launcher's checksums named the epoch that had written the bytes, and the new
 The simulator's launcher still keeps that epoch.
 With that check, the archive of a program which prints something unrepeatable at each step would be of no use. So `restart --unchecked` leaves the set's checksums out (`unrepeatable-job-restarts.py`). That is not the default, since it may splice two executions.
 A running checksum needs the one before, so those streams stay unchecked until their next segment begins.
+
+**An old test relied on the bug.** `a_replay_that_differs_after_a_rescue_…` exchanged cycle counters, and expected a global rollback to finish the job. Saved checkpoints held other counters than the replay sent, which is now noticed.
+Its program now differs only in the first replay. Its faults and assertions are the same. Nobody else has checked that change.

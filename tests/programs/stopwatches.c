@@ -1,13 +1,15 @@
 /* Every rank reads its clocks far more often than survivors can keep up with, and all share what they have read.
  * Their tallies agree only if no rank has seen a history that the others have not. Each rank has a slot of its own in the
  * sum, and counts what it has read itself in place of that, so the replay of a leaf of the reduction shows too.
- * With a second argument they also exchange, and ignore, something that no replay repeats. */
+ * With a second argument they also exchange, and ignore, whether the file of that name exists now, which a replay may find otherwise. */
 #include <mpi.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <time.h>
 #include <unistd.h>
+
+#include "unrecorded.h"
 
 enum { READINGS = 20000 };
 static const clockid_t CLOCKS[] = {CLOCK_REALTIME, CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW, CLOCK_BOOTTIME};
@@ -36,7 +38,7 @@ int main(int argc, char **argv)
             tally = tally * 31 + (slot == rank ? own : slots[slot]);
         MPI_Allreduce(&tally, &highest, 1, MPI_UINT64_T, MPI_BOR, MPI_COMM_WORLD);
         if (argc > 2) {
-            own = __builtin_ia32_rdtsc();
+            own = (uint64_t)exists(argv[2]);
             MPI_Allreduce(&own, &all, 1, MPI_UINT64_T, MPI_SUM, MPI_COMM_WORLD);
         }
         if (rank == 0) {

@@ -183,10 +183,13 @@ fn a_replay_that_differs_after_a_rescue_from_synced_logs_halts_the_job_and_going
     let (_, victims) = copyset(&pool, &mut job);
     pool.power_off(&victims.each_ref().map(String::as_str));
     job.until_events("all three given up", |history| history.lost().count() == 3);
+    // Only this replay differs. One that also differed from what saved checkpoints hold would rightly stop the job.
+    std::fs::write(pool.site.path("work/unrepeatable"), "").unwrap();
     victims.iter().for_each(|victim| pool.power_on(victim));
     let halted = job.finish();
     assert_eq!(halted.code, Some(69), "{}", halted.stderr);
     assert!(halted.stderr.contains("has lost its last writes"), "{}", halted.stderr);
+    std::fs::remove_file(pool.site.path("work/unrepeatable")).unwrap();
     let rest = pool.holdfast("attach", "--go-back 1").finish().succeeded();
     assert_eq!(halted.stdout + &rest.stdout, laps(LAPS));
 }
