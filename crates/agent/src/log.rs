@@ -81,7 +81,11 @@ impl Log {
     pub fn load(&mut self, arena: &Arc<Arena>, start: Offset, serial: u64) -> (Offset, Option<Vec<Bytes>>) {
         let disk_end = self.disk_end();
         if !(self.loaded.start..=self.loaded.end).contains(&start) {
-            (self.loaded, self.loading) = (start..start, None);
+            // A read under way is left to finish, or two readers at different offsets would cancel each other's for ever.
+            if self.loading.is_some() {
+                return (start, None);
+            }
+            self.loaded = start..start;
         }
         let from = self.loaded.end;
         if from >= disk_end {
