@@ -379,6 +379,13 @@ At d549ddea, before either fix, the whole check ran in six shares at once (`--se
 | P7, P39 | Some programs that ran unchanged now need `--tmp`, `--allow-ipc`, `--allow-write`, `--allow-unsupervised` or `--any-processor`. A restore that loses a Python wrapper makes the code 1. | Unchanged |
 | P1, P23, P31, P45 | M2, L10, and parts of M32, M40, M47, R6 and S5 were bugs, and are now [limits](../docs/promises.md). | Unchanged |
 
+## At 6ee423c9
+
+With seed 144702, every checked promise held through 152 faults and 411 restores.
+
+The check has not been run on db622dea, which lets a read of a spilled log finish before another begins. Without that change, the test of full disks with logs
+over budget hung in 2 of 3 runs. With it, 7 of 7 passed.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
