@@ -33,6 +33,23 @@ A rank that has exited is not saved while its tree lives either, so a loss then 
 
 **Rejected:** to checkpoint beside background work, and end with 1 after any restore from there. Logs would stay short beside a daemon, but every move of a healthy job would cut the work off.
 
+## Discarded writes are compared
+
+When an ended episode runs again, the files keep the first run's bytes, and the rank hears from the second. That is right only if both write the same.
+
+| Option | Result |
+| --- | --- |
+| Discard nothing, and stop | Not built: it gives up the children that do repeat ([M51](bugs/m51-unrecorded-children.md)). |
+| Compare with the file as it is now | Not built: nothing tells where the first run's appends began, so `23` would pass for `123`. And the job may have changed the file since. |
+| **Record checksums with the episode's end** | Chosen (`files/src/service/repeated_writes.rs`). |
+
+The supervisor notes each file that a child opens for writing, and its size then. If the episode has no transcript, the record of its end has a 64-bit checksum of each file from there on.
+A second run writes to one stand-in for each file. When its last child has ended, and before the rank next sends, prints, uses a file, is saved or exits, those must have the same checksums.
+It must also have opened each file of the job's directory that the first run left. Otherwise the job stops and says why.
+
+Such an episode now ends by reading what it has written, up to 1 GiB a file. A replay stops needlessly if several processes appended in another order, if another rank appended to the same file meanwhile,
+if threads' children overlap otherwise than at first, or if the record is from a release without checksums. What the rank publishes while the second run is still under way is checked only as any replay is.
+
 ## Cost
 
 A rank that leaves a daemon is never checkpointed again, and its later children have no transcript. stderr names the daemon, and `system()` starts one at no such cost.
@@ -52,8 +69,8 @@ The first guess was that a moved rank counts as a replay for a while; waiting th
 
 A second thread that printed just after a restore read the demands before the arena was mapped, and crashed the rank in about one drain of four. Threads without MPI no longer read them, and the others wait for the snapshot's end.
 
-**Open.** The guard discards a finished child's repeated writes without comparing them. A child that appends the time to a file, and tells its rank the same, leaves the two at odds with code 0 (`discarded-writes-differ.py`, expected to fail).
-`child-after-a-move.py` meets that in about one run of three, in a second rank of the lost machine, and so is still expected to fail.
+The guard discarded a finished child's repeated writes without comparing them. A child that appended the time to a file, and told its rank the same, left the two at odds with code 0 (`discarded-writes-differ.py`).
+`child-after-a-move.py` met that in about one run of three, in a second rank of the lost machine. They are now [compared](#discarded-writes-are-compared).
 
 A machine that was lost up to 0.3 s before the last rank's end took an exited rank's daemon with it, and the code was 0 in three runs of three. That is a limit: `mpiexec` too ended with 0 while that daemon's work was half done,
 since it had neither stdout nor stderr. So the code never vouches for such work, and a loss a moment after the end does the same under any MPI.

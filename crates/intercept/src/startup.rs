@@ -56,7 +56,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
             clocks::after_snapshot(restored);
         },
         before_send: files::settle,
-        before_each_send: files::children::offer_writes,
+        before_each_send: files::children::before_send,
         after_loading: files::installed::note_libraries,
         after_receive: files::refresh_mappings,
         before_blocking: python::release_lock,

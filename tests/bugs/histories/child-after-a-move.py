@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M12. Expected to fail.
+# Bug M12.
 """A rank is moved while it waits for the checkpoint that follows its child. It must go on waiting, or a loss runs the child again."""
 
 import checker

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug M12. Expected to fail.
+# Bug M12.
 """A child tells its rank what it has appended to a file. If it must run again, the two still agree, or the job stops."""
 import sys
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use libc::seccomp_notif;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fs::{MemfdFlags, OFlags, memfd_create};
+use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvFlags, SendFlags};
 
@@ -28,6 +28,9 @@ pub(super) fn mark_of(process: u32) -> Option<u64> {
     (unsafe { libc::prlimit(process as i32, GUARD_MARK, std::ptr::null(), &raw mut limit) } == 0)
         .then_some(limit.rlim_max & GUARD_MARK_BITS)
 }
+
+/// A call that may go on. If it is to open a stand-in for its file, with the flags of that descriptor.
+pub(super) type Allowed = (seccomp_notif, Option<OFlags>);
 
 struct Guard {
     /// None once it has ended. Its processes' calls then fail, as they would without a listener.
@@ -56,17 +59,13 @@ impl Guard {
     }
 
     /// Returns the call if it may go on.
-    fn hear(&mut self, maker: &Maker) -> Option<seccomp_notif> {
+    fn hear(&mut self, maker: &Maker) -> Option<Allowed> {
         let (mut verdict, mut allowed) = ([0], None);
         let length = self.socket.as_ref().map(|socket| net::recv(socket, &mut verdict, RecvFlags::DONTWAIT));
-        let discard = |maker: &Maker, call, flags| {
-            let file = memfd_create(c"discarded", MemfdFlags::CLOEXEC);
-            maker.respond(&call, Some(file.and_then(|file| maker.hand_over(&call, &file, flags))));
-        };
         match (length, verdict, self.waiting.front().copied()) {
-            (Some(Ok((1, _))), [ALLOW], Some(call)) => allowed = Some(call),
-            (Some(Ok((1, _))), [DISCARD], Some(call)) => discard(maker, call, OFlags::empty()),
-            (Some(Ok((1, _))), [DISCARD_UNTIL_EXEC], Some(call)) => discard(maker, call, OFlags::CLOEXEC),
+            (Some(Ok((1, _))), [ALLOW], Some(call)) => allowed = Some((call, None)),
+            (Some(Ok((1, _))), [DISCARD], Some(call)) => allowed = Some((call, Some(OFlags::empty()))),
+            (Some(Ok((1, _))), [DISCARD_UNTIL_EXEC], Some(call)) => allowed = Some((call, Some(OFlags::CLOEXEC))),
             _ => self.socket = None,
         }
         if self.socket.is_some() {
@@ -85,7 +84,7 @@ pub(super) struct Guards {
 
 impl Guards {
     /// Waits for them and for the `relay`. Returns the calls that they allow, and the relay's events.
-    pub fn poll(&mut self, relay: &OwnedFd, maker: &Maker) -> (Vec<seccomp_notif>, PollFlags) {
+    pub fn poll(&mut self, relay: &OwnedFd, maker: &Maker) -> (Vec<Allowed>, PollFlags) {
         if !self.by_mark.is_empty() && self.looked.is_none_or(|it| it.elapsed() >= LOOK) {
             self.dismiss_unneeded();
         }

@@ -34,6 +34,7 @@ mod rank_supervisor;
 mod raw_calls;
 mod relay;
 mod reopening;
+mod repeated_writes;
 mod script;
 mod second_writers;
 mod supervised_rank;

@@ -26,6 +26,7 @@ use super::episode::Episode;
 use super::guards::Guards;
 use super::making::Maker;
 use super::raw_calls::{self, RawCalls};
+use super::repeated_writes::RepeatedWrites;
 use super::supervised_rank::SupervisedRank;
 use super::supervisor::{NOTIFICATION, check, close_range, install, receive, send, socket_pair};
 use super::system_calls::{Change, name_read_by};
@@ -68,6 +69,7 @@ impl RankSupervisor {
                     guards: Guards::default(),
                     episode: Episode::default(),
                     writers: ChildWriters::default(),
+                    repeated: RepeatedWrites::default(),
                     raw_calls,
                     rank,
                 }
@@ -133,6 +135,7 @@ struct Server<Rank> {
     guards: Guards,
     episode: Episode,
     writers: ChildWriters,
+    repeated: RepeatedWrites,
     /// None in the rank's first process.
     raw_calls: Option<RawCalls>,
     rank: Rank,
@@ -145,7 +148,12 @@ impl<Rank: SupervisedRank> Server<Rank> {
             if events.contains(PollFlags::HUP) {
                 return;
             }
-            allowed.iter().for_each(|call| self.serve_file_call(call));
+            for (call, discarding) in &allowed {
+                match discarding {
+                    Some(flags) => self.discard(call, *flags),
+                    None => self.serve_file_call(call),
+                }
+            }
             if events.contains(PollFlags::IN) {
                 self.take_call();
             }
@@ -189,7 +197,15 @@ impl<Rank: SupervisedRank> Server<Rank> {
 
     fn serve_request(&mut self, call: &seccomp_notif, request: u32, value: u64) -> Result<i32> {
         matches!(request, END | EXIT).then(|| self.writers.after_children(&self.rank));
+        if let Some(reason) = matches!(request, BEGIN | END | EXIT).then(|| self.repeated.compare()).flatten() {
+            self.rank.stop_job(reason);
+        }
         match request {
+            BEGIN => self.repeated.begin(),
+            EXPECT => self.repeated.expect(value),
+            CHECKSUMS => {
+                return self.maker.hand_over(call, &self.repeated.checksums(self.rank.directory())?, OFlags::CLOEXEC);
+            }
             JOIN => return self.guards.add(call, &self.maker),
             RESTORED => self.after_restore(call, Duration::from_nanos(value)),
             START => Episode::before_start(&self.rank)?,
@@ -219,6 +235,20 @@ impl<Rank: SupervisedRank> Server<Rank> {
     /// Tracers keep such a log on their machine. A replay that reads it without libc is still stopped.
     fn is_machines_log(&self, path: &Path, flags: OFlags) -> bool {
         flags.contains(OFlags::WRONLY | OFlags::APPEND) && raw_calls::is_temporary(path, self.rank.directory())
+    }
+
+    /// Where it leads and its flags, if it opens a file of the job.
+    fn note_open(&mut self, change: &Change) -> Option<(PathBuf, OFlags)> {
+        let Change::Open(name, flags) = change else { return None };
+        let path = self.jobs_path((&self.agents_name(name), true))?;
+        self.repeated.before_open(name, &path, *flags);
+        Some((path, *flags))
+    }
+
+    fn discard(&mut self, call: &seccomp_notif, descriptors_flags: OFlags) {
+        let (path, flags) = Change::of(call).ok().flatten().and_then(|it| self.note_open(&it)).unzip();
+        let file = self.repeated.discard(path.as_deref(), flags.unwrap_or(OFlags::RDWR));
+        self.maker.respond(call, Some(file.and_then(|file| self.maker.hand_over(call, &file, descriptors_flags))));
     }
 
     fn serve_file_call(&mut self, call: &seccomp_notif) {
@@ -268,6 +298,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<()> {
+        self.as_raw(call).is_none().then(|| self.note_open(&change));
         change.names_mut().into_iter().for_each(|name| *name = self.agents_name(name));
         let mut paths = Vec::from_iter(change.names().into_iter().filter_map(|name| self.jobs_path(name)));
         paths.retain(|path| match &change {

@@ -16,6 +16,13 @@ pub const END: u32 = JOIN + 3;
 /// From a rank that has had children, and is about to exit.
 pub const EXIT: u32 = JOIN + 4;
 
+/// From a rank that is about to start the first child of an episode.
+pub const BEGIN: u32 = JOIN + 16;
+/// From one whose episode has ended without a transcript. It gets a file with the checksums of what its children have written.
+pub const CHECKSUMS: u32 = BEGIN + 1;
+/// From one that runs those children again, with each word of that file in turn.
+pub const EXPECT: u32 = BEGIN + 2;
+
 /// A limit that the kernel ignores, and that all of a child's descendants inherit. Its hard value names their guard.
 pub const GUARD_MARK: libc::__rlimit_resource_t = libc::RLIMIT_LOCKS;
 /// The bits of it that do. The others name the rank's process tree.
@@ -27,6 +34,8 @@ pub const ALLOW: u8 = 0;
 pub const DISCARD: u8 = 1;
 /// Likewise, with `O_CLOEXEC`.
 pub const DISCARD_UNTIL_EXEC: u8 = 2;
+/// What is written in place of a file is kept in memory.
+pub const DISCARDED_MAX: u64 = 1 << 30;
 
 /// The mode of a pipe that a child has in place of its rank's file.
 pub const PIPE_FOR_FILE: Mode = Mode::RUSR.union(Mode::WUSR).union(Mode::XGRP);

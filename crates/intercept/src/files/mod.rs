@@ -344,6 +344,7 @@ unsafe fn carry_out(verdict: Verdict, number: c_long, mut arguments: Arguments) 
 
 fn before_publishing() {
     if !is_entered() {
+        children::compare_if_due();
         holdfast_rank::await_demanded_checkpoint();
     }
 }

@@ -3,7 +3,7 @@
 //! The rank's supervisor holds each of its calls that opens or changes a name until the monitor has judged it.
 //! Nothing here may call libc.
 
-use holdfast_files::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK, JOIN};
+use holdfast_files::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, DISCARDED_MAX, GUARD_MARK, JOIN};
 use libc::{c_int, c_long, pid_t};
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, Result};
@@ -28,8 +28,6 @@ const WATCHED: [c_long; 17] = {
         SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink, SYS_symlinkat,
     ]
 };
-/// What is written in place of a file is kept in memory.
-const DISCARDED_MAX: i64 = 1 << 30;
 const UNWATCHED: &str = "and this machine's kernel cannot show whether it changes files (that needs Linux 5.9)";
 
 pub(super) struct Guard {
@@ -247,7 +245,7 @@ impl Guard {
         let (status, is_done) =
             (holdfast_rank::marked::stat(&path).ok()?, self.is_done || joining::has_run_before(&path));
         let is_written = is_done && self.is_in_group(call.pid) && self.finds_changed(&status);
-        (only_writes && is_written && status.st_size <= DISCARDED_MAX).then_some(flags)
+        (only_writes && is_written && status.st_size as u64 <= DISCARDED_MAX).then_some(flags)
     }
 
     /// Outside the rank's group, its twin may have outlived the earlier rank.

@@ -5,6 +5,7 @@
 //! Without one the rank is saved before it next publishes anything. If it is lost sooner, the child runs again under a [`guard::Guard`].
 
 mod backlog;
+mod checksums;
 mod collection;
 mod decoy;
 mod destination;
@@ -44,6 +45,7 @@ use transcript::{Observation, Transcript};
 use unwatched::close_ended;
 
 pub(super) use backlog::catch_up;
+pub(super) use checksums::compare_if_due;
 pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
 pub(super) use inheritance::set_aside;
@@ -52,7 +54,6 @@ pub(crate) use monitor::after_snapshot;
 pub(super) use offers::Offers;
 pub(crate) use refusals::note_result;
 pub(crate) use unwatched::before_snapshot;
-pub(crate) use writes::offer_writes;
 pub(super) use writes::{Closed, before_call, before_process};
 
 #[derive(Default)]
@@ -107,10 +108,16 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
     IS_AWAITING.store(IS_TRANSCRIBING.load(Relaxed) || children.all.iter().any(|it| it.pid.is_some()), Relaxed);
     HAS_UNENDED.store(!children.unended.is_empty(), Relaxed);
     writes::HAS_UNFINISHED.store(children.all.iter().any(|it| !it.unfinished.is_empty()), Relaxed);
-    holdfast_rank::watch_sends(writes::HAS_UNFINISHED.load(Relaxed));
+    holdfast_rank::watch_sends(writes::HAS_UNFINISHED.load(Relaxed) || checksums::ARE_AWAITED.load(Relaxed));
     drop(guard);
     mask(libc::SIG_SETMASK, signals);
     result
+}
+
+/// Runs before each message while children may have written something.
+pub(crate) fn before_send() {
+    compare_if_due();
+    writes::offer_writes();
 }
 
 pub(super) fn has_started() -> bool {
@@ -443,7 +450,9 @@ fn note_end() {
         let ended = with_children(|children| take(&mut children.unended));
         if Tree::own_orphan().is_none() {
             crate::supervisor::after_children();
-            ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &[]));
+            checksums::ARE_AWAITED.store(false, Relaxed);
+            let mut written = checksums::of_episode();
+            ended.into_iter().for_each(|key| holdfast_rank::leave_record(key + ENDED, &take(&mut written)));
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::files::Files;
 use crate::files::order::enter_out_of_turn;
 
 /// Each start has so many keys: for a [`Start`], for the fact that the rank has gone on to use files, for a transcript, and for
-/// the fact that all children have ended.
+/// the fact that all children have ended. For an episode's first start, that has the [`super::checksums`].
 pub(super) const KEYS: u64 = 4;
 const WENT_ON: u64 = 1;
 pub(super) const TRANSCRIPT: u64 = 2;
@@ -46,7 +46,9 @@ pub(super) fn await_tick_after(time: u64) {
 pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
     let [first, went_on, transcript, ended] = [0, WENT_ON, TRANSCRIPT, ENDED].map(|part| earlier_record(key + part));
     // A replay that has a transcript runs no child, and must not need the launcher.
-    if transcript.is_none() && !super::with_children(|it| it.transcript.as_ref().is_some_and(|it| it.is_replay())) {
+    let runs =
+        transcript.is_none() && !super::with_children(|it| it.transcript.as_ref().is_some_and(|it| it.is_replay()));
+    if runs {
         crate::supervisor::before_child(!super::has_real_children());
     }
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
@@ -62,6 +64,9 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
     files.tell_node();
     // A record is stable before the next request leaves.
     files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
+    if runs {
+        super::checksums::before_start(!super::HAS_UNENDED.load(Relaxed), ended.as_deref());
+    }
     // Other threads may start theirs in another order.
     let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
     let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;
