@@ -143,3 +143,46 @@ impl Log {
         self.recent
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use holdfast_shm::SEGMENT;
+    use rustix::event::{EventfdFlags, eventfd};
+
+    fn spilled_log(length: u64) -> (Arc<Arena>, Log) {
+        let (spill, doorbell) = (tempfile::tempfile().unwrap(), eventfd(0, EventfdFlags::CLOEXEC).unwrap());
+        let arena = Arc::new(Arena::create(2 * length, spill.into(), doorbell).unwrap());
+        let mut log = Log::new(Cursor::new_tape(&arena, 0));
+        for _ in 0..length / SEGMENT + 2 {
+            log.append(&arena, &vec![1; SEGMENT as usize]);
+            log.spill_now(&arena, &mut arena.free_segments(2 * length));
+        }
+        assert!(log.disk_end() >= length);
+        (arena, log)
+    }
+
+    #[test]
+    fn two_readers_far_apart_on_the_disk_are_both_served() {
+        for starts in [[LOAD, 5 * LOAD], [5 * LOAD, LOAD]] {
+            let (arena, mut log) = spilled_log(6 * LOAD);
+            let (mut waiting, mut serial) = (Vec::from(starts), 0);
+            for _ in 0..10 {
+                let mut reads = Vec::new();
+                // Both ask again before the disk has answered.
+                for _ in 0..2 {
+                    waiting.retain(|&start| {
+                        serial += 1;
+                        let (end, pieces) = log.load(&arena, start, serial);
+                        reads.extend(pieces.map(|_| serial));
+                        end <= start
+                    });
+                }
+                for read in reads {
+                    log.handle_loaded(read);
+                }
+            }
+            assert_eq!((waiting, log.awaited_load()), (Vec::new(), None));
+        }
+    }
+}
