@@ -70,6 +70,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The independent check](independent-check.md)
 - [The check of every promise](promise-check.md)
 - [Which process is the rank](joining.md)
+- [Reads and writes that no filter sees, and a program that runs twice](unseen-reads-and-writes.md)
 - [What became of the limits that were admitted before](admitted-limits.md)
 
 **What was measured**

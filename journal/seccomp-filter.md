@@ -66,4 +66,4 @@ Ranks that start children without a pause got 8 sets in 15 s at `--archive-every
 - **A child's open of `/proc/self/fd/N`** was passed over, and `restart` appended twice. It now counts for the descriptor's file.
 - **A descriptor that is opened without libc and kept across a checkpoint** counted to 3 for 2. The supervisor now looks at a restored rank's outputs, and stops the job if one has changed.
   To bar such checkpoints would have cost a rank that is never lost. Inputs are left to the image's check of a sample, and were not tried.
-- **Still open:** appends without libc to a temporary file, which cannot be told from a tracer's log; and a file that a wrapper keeps after the handover, to which `restart` appended twice.
+- **Left for [later](unseen-reads-and-writes.md):** appends without libc to a temporary file, which cannot be told from a tracer's log; and a file that a wrapper keeps after the handover, to which `restart` appended twice.

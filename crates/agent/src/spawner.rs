@@ -160,6 +160,8 @@ fn sandbox(
     let directory = program.directory_of(app);
     let is_here = directory.canonicalize().is_ok_and(|it| it.is_dir() && policy.access(&it) > Access::Hidden);
     let sandbox = Sandbox::new(&policy, if is_here { &directory } else { &spawn.scratch })?;
+    let local_paths = program.environment_of(app).into_iter().filter(|(name, _)| name == "HOLDFAST_LOCAL_PATHS");
+    let local_paths = local_paths.flat_map(|(_, list)| Vec::from_iter(std::env::split_paths(&list)));
     let rank = Supervised {
         job: spawn.job,
         rank: Rank(spawn.rank),
@@ -169,6 +171,7 @@ fn sandbox(
         directory: holdfast_sandbox::resolved(&program.directory),
         scratch: holdfast_sandbox::resolved(&spawn.scratch),
         temporary: program.temporary.clone(),
+        local_paths: local_paths.filter(|it| it.is_absolute()).collect(),
         repeats_since: spawn.replays.then(|| Duration::try_from_secs_f64(program.launched).unwrap_or_default()),
         has_archive: program.archive.is_some(),
         outlives_power_cuts: program.archive.is_some() || spawn.is_durable,

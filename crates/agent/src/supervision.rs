@@ -42,6 +42,7 @@ pub(crate) struct Supervised {
     pub directory: PathBuf,
     pub scratch: PathBuf,
     pub temporary: TemporaryFolders,
+    pub local_paths: Vec<PathBuf>,
     pub repeats_since: Option<Duration>,
     pub has_archive: bool,
     pub outlives_power_cuts: bool,
@@ -85,6 +86,10 @@ impl SupervisedRank for Supervised {
 
     fn temporary_folders(&self) -> &TemporaryFolders {
         &self.temporary
+    }
+
+    fn is_declared_local(&self, path: &Path) -> bool {
+        self.local_paths.iter().any(|it| path.starts_with(holdfast_sandbox::resolved(it)))
     }
 
     fn has_archive(&self) -> bool {

@@ -29,8 +29,8 @@ pub(crate) fn prepare() -> bool {
     true
 }
 
-/// Never returns, unless the script's one MPI program has been started already.
-pub(crate) fn stand_in(late: bool) {
+/// Never returns, unless the script's one MPI program has been started already. One that is `late` has variables for its second run.
+pub(crate) fn stand_in(late: Option<Vec<Vec<u8>>>) {
     let Some((address, greeting)) = GREETING.get() else { return };
     script_tools::refuse_watchers();
     let Ok(launcher) = UnixStream::connect_addr(address) else { return };
@@ -39,7 +39,9 @@ pub(crate) fn stand_in(late: bool) {
     }
     // SAFETY: ignoring a signal has no preconditions.
     unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
-    let code = serve(&launcher, Greeting { late, ..greeting.clone() }).unwrap_or_else(|_| {
+    let mut greeting = Greeting { late: late.is_some(), ..greeting.clone() };
+    greeting.invocation.environment.extend(late.into_iter().flatten().map(Into::into));
+    let code = serve(&launcher, greeting).unwrap_or_else(|_| {
         // The launcher has gone, and the script must not carry on as if the program had ended.
         process::kill_current_process_group(Signal::KILL).ok();
         1
@@ -51,21 +53,30 @@ pub(crate) fn stand_in(late: bool) {
 /// Runs in `MPI_Init`, in a process that was not seen to be the MPI program.
 pub(crate) fn stand_in_late() {
     if std::env::var_os(SOCKET_VARIABLE).is_some() {
-        if let Some(path) = crate::files::joining::changes::first() {
-            eprintln!(
-                "holdfast: a script's program was not seen to use MPI until MPI_Init. Its rank would run it again, and change \
-                 {path} twice. Start it with `python -m mpi4py`, or put HOLDFAST_ATTACH=load before its command"
-            );
-        } else {
-            stand_in(true);
-            eprintln!(
-                "holdfast: this rank has already run an MPI program; start each with its own `holdfast run`, \
+        match crate::files::joining::changes::leftovers() {
+            Err(path) => {
+                let problem =
+                    format!("Its rank would run it again, and change {} twice", String::from_utf8_lossy(&path));
+                eprintln!("holdfast: {}", late_refusal(&problem));
+            }
+            Ok(variables) => {
+                stand_in(Some(variables));
+                eprintln!(
+                    "holdfast: this rank has already run an MPI program; start each with its own `holdfast run`, \
                  and give HOLDFAST_ATTACH=init to a helper that is only linked against MPI, such as ncdump"
-            );
+                );
+            }
         }
         // SAFETY: it has no preconditions.
         unsafe { libc::_exit(1) }
     }
+}
+
+pub(crate) fn late_refusal(problem: &str) -> String {
+    format!(
+        "a script's program was not seen to use MPI until MPI_Init. {problem}. Start it with `python -m mpi4py`, or \
+         put HOLDFAST_ATTACH=load before its command"
+    )
 }
 
 fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {

@@ -56,7 +56,10 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
             clocks::after_snapshot(restored);
         },
         before_send: files::settle,
-        before_each_send: files::children::before_send,
+        before_each_send: || {
+            crate::supervisor::before_output();
+            files::children::before_send();
+        },
         after_loading: files::installed::note_libraries,
         after_receive: files::refresh_mappings,
         before_blocking: python::release_lock,
@@ -76,7 +79,7 @@ fn join_if_due() {
     let is_program = || when == "load" || when != "init" && (links_mpi || imports_mpi());
     if stand_in::prepare() {
         if is_program() || when != "init" && is_python && python_imports::lead_to_mpi(&arguments()) {
-            stand_in::stand_in(false);
+            stand_in::stand_in(None);
         }
         return joining::changes::watch();
     }
@@ -84,6 +87,7 @@ fn join_if_due() {
     if holdfast_rank::launched().is_some() {
         if wrappers::setting().is_some_and(|setting| SETTING.set(setting).is_ok()) || is_program() {
             holdfast_rank::attach();
+            SETTING.get().is_some_and(|setting| setting.late).then(joining::second_run::begin);
             return;
         }
         if joining::is_place_free() && !wrappers::is_passed_over(joining::is_rank_new()) && joining::reserve() {

@@ -1,6 +1,6 @@
 //! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
 
-use holdfast_files::wire::supervisor::{END, EXIT, RESTORED, START};
+use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, RESTORED, START, VERIFY};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
 use rustix::io::Result;
@@ -18,6 +18,10 @@ static CAPTURED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 static DEMANDS: AtomicU32 = AtomicU32::new(0);
 /// A child has run since the supervisor last heard that there is none.
 static IS_AMID_CHILDREN: AtomicBool = AtomicBool::new(false);
+/// A replay can read one of the job's files through a descriptor of the kernel's.
+static HAS_INPUTS: AtomicBool = AtomicBool::new(false);
+/// This process, or one that it goes on from, has taken a lost one's place.
+static HAS_REPLAYED: AtomicBool = AtomicBool::new(false);
 
 fn this_process() -> c_int {
     rustix::process::getpid().as_raw_pid()
@@ -44,9 +48,11 @@ pub(crate) fn request(request: u32, value: u64) -> Result<usize> {
 
 pub(crate) fn after_attach() {
     RANK.store(this_process(), Relaxed);
+    HAS_REPLAYED.store(holdfast_rank::may_be_repeating(), Relaxed);
 }
 
 pub(crate) fn before_snapshot() {
+    before_output();
     after_children();
     for (time, clock) in CAPTURED.iter().zip([ClockId::RealtimeCoarse, ClockId::Realtime]) {
         time.store(Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64, Relaxed);
@@ -55,10 +61,30 @@ pub(crate) fn before_snapshot() {
 
 pub(crate) fn after_snapshot(restored: bool) {
     if restored {
-        after_attach();
+        RANK.store(this_process(), Relaxed);
+        let is_moved = holdfast_rank::is_moved();
+        if !HAS_REPLAYED.fetch_or(!is_moved, Relaxed) && is_moved {
+            request(MOVED, 0).ok();
+        }
         // A process that has handed over has changed nothing within the same tick.
-        request(RESTORED, CAPTURED[usize::from(holdfast_rank::is_moved())].load(Relaxed)).ok();
+        request(RESTORED, CAPTURED[usize::from(is_moved)].load(Relaxed)).ok();
+        let inputs =
+            if is_moved && !HAS_INPUTS.load(Relaxed) { Vec::new() } else { crate::files::joining::unserved_inputs() };
+        inputs.iter().for_each(|number| _ = request(INPUT, *number as u64));
+        (!inputs.is_empty()).then(verify_inputs);
     }
+}
+
+/// Never returns if a replay may have read newer bytes than the first run, without libc.
+pub(crate) fn verify_inputs() {
+    let has_inputs = request(VERIFY, 0) == Ok(1);
+    HAS_INPUTS.store(has_inputs, Relaxed);
+    holdfast_rank::watch_replayed_sends(has_inputs);
+}
+
+#[inline]
+pub(crate) fn before_output() {
+    HAS_INPUTS.load(Relaxed).then(verify_inputs);
 }
 
 /// Whether the supervisor may have seen the children do what no transcript has, such as signal the rank.

@@ -41,7 +41,7 @@ pub struct Hooks {
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();
 static ARMED: AtomicBool = AtomicBool::new(false);
-static WATCHES_SENDS: AtomicBool = AtomicBool::new(false);
+static WATCHES_SENDS: AtomicU8 = AtomicU8::new(0);
 static HAS_LOADED: AtomicBool = AtomicBool::new(false);
 static ARMED_FOR_RECEIVE: AtomicBool = AtomicBool::new(false);
 static TOLD_ALONE: AtomicU8 = AtomicU8::new(0);
@@ -59,7 +59,19 @@ pub fn arm_before_send() {
 
 /// Says whether [`Hooks::before_each_send`] is wanted.
 pub fn watch_sends(is_wanted: bool) {
-    WATCHES_SENDS.store(is_wanted, Relaxed);
+    set_watcher(1, is_wanted);
+}
+
+/// The same, for a replay whose inputs are not recorded. Either wish is enough.
+pub fn watch_replayed_sends(is_wanted: bool) {
+    set_watcher(2, is_wanted);
+}
+
+fn set_watcher(bit: u8, is_wanted: bool) {
+    match is_wanted {
+        true => WATCHES_SENDS.fetch_or(bit, Relaxed),
+        false => WATCHES_SENDS.fetch_and(!bit, Relaxed),
+    };
 }
 
 /// The process is about to load code. Asks for one call of [`Hooks::after_loading`].
@@ -105,7 +117,7 @@ pub(crate) fn run(hook: impl FnOnce(&Hooks)) {
 
 #[inline]
 pub(crate) fn before_send() {
-    if WATCHES_SENDS.load(Relaxed) {
+    if WATCHES_SENDS.load(Relaxed) != 0 {
         run(|hooks| (hooks.before_each_send)());
     }
     if ARMED.load(Relaxed) {

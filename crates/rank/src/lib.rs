@@ -51,7 +51,7 @@ pub use holdfast_shm::descriptors::{EXEC_STATE, STAGED_PATH, TICKET};
 pub use holdfast_shm::{Port, tree};
 pub use hooks::{
     Hooks, OPENED_TOGETHER, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading,
-    note_told_alone, set_hooks, told_alone, watch_sends,
+    note_told_alone, set_hooks, told_alone, watch_replayed_sends, watch_sends,
 };
 pub use installed::{note_installed, note_opened};
 pub use keyed::{earlier_record, keyed_outcome, leave_record};

@@ -23,7 +23,8 @@ def importing(words, statement, afterwards=""):
 
 
 APPEND = "print(end='p', file=open('count', 'a'), flush=True)"
-REFUSED = {"code": 1, "stdout": "", "stderr": "count twice", "count": "sp"}
+STOPPED = {"code": 1, "stdout": ""}
+REFUSED = {**STOPPED, "stderr": "count twice", "count": "sp"}
 main(lambda folder: run_all(folder, {
     "own": (script(APPEND), REFUSED, None),
     "counter": (script("was = open('count').read(); open('count', 'w').write(was + 'p')"), REFUSED, None),
@@ -32,5 +33,13 @@ main(lambda folder: run_all(folder, {
     "imported": (importing("main.py", "from mpi4py import MPI"), {"stdout": "", "count": "p"}, None),
     "module": (importing("-u -m main", "import os, mpi4py.MPI as MPI"), {"stdout": "", "count": "p"}, None),
     "unused": (importing("main.py", "def unused():\n    from mpi4py import MPI", '"$0"'), {"count": "p"}, None),
+    "listed": (script("open('run%d' % sum('run' in it for it in os.listdir()), 'w').write('p')"),
+               {"stdout": "", "run0": "p", "run1": False}, None),
+    "random": (script("open(os.urandom(8).hex() + '.log', 'w')"), {**STOPPED, "stderr": ".log, which the first run has left"}, None),
+    "elected": (script("os.makedirs('../leader', exist_ok=True)"), {**STOPPED, "stderr": "leader, which the first run has left"}, None),
+    "temporary": (script("was = open('../sum').read(); open('../sum', 'w').write(was + 'p')", "printf s > ../sum;"),
+                  {**STOPPED, "stderr": "sum twice", "../sum": "sp"}, None),
+    "private": (script("kept = tempfile.mkdtemp(dir='..'); open(kept + '/log', 'a'); os.system('echo >> ../gone; rm ../gone')"),
+                {"stdout": ""}, None),
     "harmless": (script("tempfile.TemporaryFile(); open('count').read()"), {"stdout": "", "count": "s"}, None),
 }))

@@ -1,6 +1,6 @@
 //! What a rank's processes have changed since it last had no child. The launcher logs that first, and their machine syncs it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use rustix::io::Errno;
 
@@ -14,6 +14,8 @@ pub(super) struct Episode {
     unsynced: Unsynced,
     has_changed: bool,
     is_unseen: bool,
+    /// The process that has started its first child. If that is a wrapper, it goes on writing beside the program.
+    starter: Option<u32>,
 }
 
 /// A process whose rank has been replaced must change nothing that the undo log lacks.
@@ -23,8 +25,13 @@ fn tell(rank: &impl SupervisedRank, news: &ChildNews) -> Result<(), Errno> {
 }
 
 impl Episode {
-    pub fn before_start(rank: &impl SupervisedRank) -> Result<(), Errno> {
+    pub fn before_start(&mut self, rank: &impl SupervisedRank) -> Result<(), Errno> {
+        self.starter = self.living_starter().or(rank.process().map(|it| it.0));
         tell(rank, &ChildNews::Starts)
+    }
+
+    fn living_starter(&self) -> Option<u32> {
+        self.starter.filter(|it| Path::new(&format!("/proc/{it}/cwd")).read_link().is_ok())
     }
 
     /// `paths` are where its names lead.
@@ -46,7 +53,12 @@ impl Episode {
         tell(rank, &ChildNews::Unseen)
     }
 
-    pub fn end(&mut self, rank: &impl SupervisedRank) -> Result<(), Errno> {
+    /// The undo log takes whatever is written after this for another program's.
+    pub fn end(&mut self, rank: &impl SupervisedRank, is_caller: impl Fn(u32) -> bool) -> Result<(), Errno> {
+        self.starter = self.living_starter().filter(|it| !is_caller(*it));
+        if self.starter.is_some() {
+            return Ok(());
+        }
         if std::mem::take(&mut self.has_changed) { tell(rank, &ChildNews::Ended) } else { Ok(()) }
     }
 

@@ -17,7 +17,7 @@ use super::supervisor::{NOTIFICATION, socket_pair};
 use crate::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK, GUARD_MARK_BITS};
 
 /// How often it looks whether a guard still has a process.
-const LOOK: Duration = Duration::from_millis(100);
+pub(super) const LOOK: Duration = Duration::from_millis(100);
 /// A guard that never answers must not fill the agent's memory.
 const WAITING_MAX: usize = 4096;
 
@@ -83,15 +83,16 @@ pub(super) struct Guards {
 }
 
 impl Guards {
-    /// Waits for them and for the `relay`. Returns the calls that they allow, and the relay's events.
-    pub fn poll(&mut self, relay: &OwnedFd, maker: &Maker) -> (Vec<Allowed>, PollFlags) {
+    /// Waits for them and for the `relay`, but if that `is_brief` for one [`LOOK`] at most. Returns the calls that they allow, and the relay's events.
+    pub fn poll(&mut self, relay: &OwnedFd, maker: &Maker, is_brief: bool) -> (Vec<Allowed>, PollFlags) {
         if !self.by_mark.is_empty() && self.looked.is_none_or(|it| it.elapsed() >= LOOK) {
             self.dismiss_unneeded();
         }
         let sockets = || self.by_mark.iter().filter_map(|(mark, it)| Some((*mark, it.socket.as_ref()?)));
         let all = [relay].into_iter().chain(sockets().map(|(_, socket)| socket));
         let mut watched = Vec::from_iter(all.map(|it| PollFd::new(it, PollFlags::IN)));
-        poll(&mut watched, Timespec::try_from(LOOK).ok().filter(|_| !self.by_mark.is_empty()).as_ref()).ok();
+        poll(&mut watched, Timespec::try_from(LOOK).ok().filter(|_| is_brief || !self.by_mark.is_empty()).as_ref())
+            .ok();
         let ready = sockets().zip(&watched[1..]).filter(|(_, it)| !it.revents().is_empty());
         let (ready, events) = (Vec::from_iter(ready.map(|((mark, _), _)| mark)), watched[0].revents());
         (ready.iter().filter_map(|mark| self.by_mark.get_mut(mark)?.hear(maker)).collect(), events)

@@ -5,12 +5,13 @@
 
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
 
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
-use std::os::unix::ffi::OsStrExt;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use holdfast_image_format::supervision::SIGNALS;
 use holdfast_sandbox::Policy;
@@ -23,7 +24,7 @@ use rustix::net::{self, RecvFlags, SendFlags};
 use super::bpf::Steps;
 use super::child_writers::ChildWriters;
 use super::episode::Episode;
-use super::guards::Guards;
+use super::guards::{Guards, LOOK};
 use super::making::Maker;
 use super::raw_calls::{self, RawCalls};
 use super::repeated_writes::RepeatedWrites;
@@ -143,10 +144,15 @@ struct Server<Rank> {
 
 impl<Rank: SupervisedRank> Server<Rank> {
     fn serve(mut self) {
+        let mut verified = Instant::now();
         loop {
-            let (allowed, events) = self.guards.poll(&self.relay, &self.maker);
+            let (allowed, events) = self.guards.poll(&self.relay, &self.maker, self.has_inputs());
             if events.contains(PollFlags::HUP) {
                 return;
+            }
+            if verified.elapsed() >= LOOK {
+                self.verify_inputs();
+                verified = Instant::now();
             }
             for (call, discarding) in &allowed {
                 match discarding {
@@ -208,10 +214,20 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
             JOIN => return self.guards.add(call, &self.maker),
             RESTORED => self.after_restore(call, Duration::from_nanos(value)),
-            START => Episode::before_start(&self.rank)?,
+            MOVED => self.raw_calls.iter_mut().for_each(|it| it.is_moved = true),
+            INPUT => {
+                let path = std::fs::read_link(format!("/proc/{}/fd/{value}", call.pid)).or(Err(Errno::BADF))?;
+                let path = PathBuf::from(OsString::from_vec(self.agents_name(path.as_os_str().as_bytes())));
+                self.raw_calls.as_mut().ok_or(Errno::INVAL)?.inputs.insert(path);
+            }
+            VERIFY => {
+                self.verify_inputs();
+                return Ok(self.has_inputs().into());
+            }
+            START => self.episode.before_start(&self.rank)?,
             END => {
                 self.rank.outlives_power_cuts().then(|| self.sync());
-                self.episode.end(&self.rank)?;
+                self.episode.end(&self.rank, |process| is_thread_of(process, call.pid))?;
             }
             EXIT => self.sync(),
             _ => return Err(Errno::INVAL),
@@ -232,9 +248,24 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
     }
 
-    /// Tracers keep such a log on their machine. A replay that reads it without libc is still stopped.
+    fn has_inputs(&self) -> bool {
+        self.raw_calls.as_ref().is_some_and(|it| !it.inputs.is_empty())
+    }
+
+    fn verify_inputs(&mut self) {
+        if self.has_inputs()
+            && let Some(((_, is_replaying), raw_calls)) = self.rank.process().zip(self.raw_calls.as_mut())
+            && let Some(path) = raw_calls.changed_input(is_replaying)
+        {
+            self.stop_for_raw("has opened", &path);
+        }
+    }
+
+    /// Tracers keep such a log on their machine. Only the user can say that its lines may be repeated.
     fn is_machines_log(&self, path: &Path, flags: OFlags) -> bool {
-        flags.contains(OFlags::WRONLY | OFlags::APPEND) && raw_calls::is_temporary(path, self.rank.directory())
+        flags.contains(OFlags::WRONLY | OFlags::APPEND)
+            && raw_calls::is_temporary(path, self.rank.directory())
+            && (self.raw_calls.as_ref().is_none_or(|it| it.is_moved) || self.rank.is_declared_local(path))
     }
 
     /// Where it leads and its flags, if it opens a file of the job.
@@ -287,14 +318,19 @@ impl<Rank: SupervisedRank> Server<Rank> {
         self.rank.process().filter(|(rank, _)| is_thread_of(*rank, call.pid)).map(|(_, is_replaying)| is_replaying)
     }
 
-    fn before_read(&self, call: &seccomp_notif) -> Result<()> {
-        let stale = || {
-            let (raw_calls, is_replaying) = self.raw_calls.as_ref().zip(self.as_raw(call))?;
+    fn before_read(&mut self, call: &seccomp_notif) -> Result<()> {
+        let find = |is_replaying| {
             let (name, opens) = name_read_by(call)?;
-            self.jobs_path((&self.agents_name(&name), true))
-                .filter(|path| (opens || !path.is_dir()) && !raw_calls.may_read(path, is_replaying))
+            let path = self.jobs_path((&self.agents_name(&name), true)).filter(|path| opens || !path.is_dir())?;
+            Some((path, opens, is_replaying))
         };
-        stale().map_or(Ok(()), |path| self.refuse_raw(call, "reads", &path))
+        let found = self.as_raw(call).and_then(find);
+        let Some(((path, opens, is_replaying), raw_calls)) = found.zip(self.raw_calls.as_mut()) else { return Ok(()) };
+        if !raw_calls.may_read(&path, is_replaying) {
+            return self.refuse_raw(call, "reads", &path);
+        }
+        raw_calls.inputs.extend((opens && is_replaying && !raw_calls::is_runtimes(call)).then_some(path));
+        Ok(())
     }
 
     fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<()> {

@@ -18,11 +18,16 @@ pub(super) struct RawCalls {
     started: Duration,
     /// The names that it has changed itself.
     own: HashSet<PathBuf>,
+    /// The files that it has had open while it replays. No `read` is picked, so they must stay as they are to the replay's end.
+    pub inputs: HashSet<PathBuf>,
+    /// It goes on where the last process has stopped, and so repeats nothing.
+    pub is_moved: bool,
 }
 
 impl RawCalls {
     pub fn new(launched: Duration) -> RawCalls {
-        RawCalls { checkpoint: launched, started: UNIX_EPOCH.elapsed().unwrap_or_default(), own: HashSet::new() }
+        let (started, (own, inputs)) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Default::default());
+        RawCalls { checkpoint: launched, started, own, inputs, is_moved: false }
     }
 
     /// When the file last changed, or if there is none, the nearest folder from which it may have gone.
@@ -37,6 +42,15 @@ impl RawCalls {
         self.own.contains(path)
             || changed < self.checkpoint
             || !is_replaying && (changed > self.started || !path.is_file())
+    }
+
+    /// The first look after the replay is the last.
+    pub fn changed_input(&mut self, is_replaying: bool) -> Option<PathBuf> {
+        let changed = self.inputs.iter().find(|path| !self.may_read(path, true)).cloned();
+        if changed.is_some() || !is_replaying {
+            self.inputs.clear();
+        }
+        changed
     }
 
     pub fn may_change(&mut self, path: &Path, is_replaying: bool) -> bool {

@@ -17,6 +17,8 @@ pub trait SupervisedRank: Send + 'static {
     fn scratch(&self) -> &Path;
     /// What those mean to the job.
     fn temporary_folders(&self) -> &TemporaryFolders;
+    /// Whether `HOLDFAST_LOCAL_PATHS` covers this.
+    fn is_declared_local(&self, path: &Path) -> bool;
     /// Whether the launcher keeps an undo log.
     fn has_archive(&self) -> bool;
     /// Whether the job can go on after a power cut, so that its files must be as durable as its records.

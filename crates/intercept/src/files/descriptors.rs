@@ -16,6 +16,7 @@ use std::os::fd::{BorrowedFd, IntoRawFd};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
+use super::joining::second_run;
 use super::mapping::map_copy;
 use super::names::NameOperation;
 use super::structures::{self, StatusInto};
@@ -316,7 +317,7 @@ impl Files {
                     if entries.is_none() || description.position == Some(0) {
                         let answer = self.client.request(&Request::List { handle: *handle })?;
                         let Answer::Entries(listed) = answer else { unreachable!("a listing gives entries") };
-                        *entries = Some(self.as_rank_sees(path, listed));
+                        *entries = Some(second_run::hide(path, self.as_rank_sees(path, listed)));
                     }
                     let position = description.position.get_or_insert(0);
                     structures::put_entries(entries.as_deref().unwrap_or_default(), position, into)

@@ -70,6 +70,7 @@ impl Files {
         let path = self.absolute(name)?;
         let place = self.places.of(&path);
         let changes = operation.changes_something();
+        super::joining::second_run::before_use(&path, &operation);
         match (place, operation) {
             // Every rank would write it, under one temporary name. Python carries on without.
             (Place::Job, _) if changes && places::is_bytecode(&path) => return Err(Errno::ROFS),

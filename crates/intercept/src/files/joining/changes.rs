@@ -1,24 +1,34 @@
 //! A script's program that is first known by `MPI_Init` has run up to there at the launcher, and its rank does so again.
-//! That is harmless only if it has changed no file. So each of a script's processes notes its first change, for its ancestors too.
+//! That is harmless only if it leaves nothing that the [`second_run`] could add to or take for its input. So each of a script's
+//! processes notes its changes, for its ancestors too.
 
+use holdfast_files::wire::{frame, script};
 use libc::c_long;
 use rustix::fs::{MemfdFlags, OFlags};
 use rustix::io::Result;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::os::fd::IntoRawFd;
+use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed};
 
+use super::second_run::{self, Leftover};
 use super::{own_id, processes, write_file};
 use crate::files::decode::{Call, decode};
 use crate::files::installed::PLACES;
-use crate::files::names::{Name, NameOperation, shown};
-use crate::files::places::{Place, is_bytecode, tidy};
+use crate::files::names::{Name, NameOperation};
+use crate::files::places::{Place, is_bytecode, is_shared_memory, tidy};
 use crate::kernel::{self, Arguments};
 
 /// No process at the launcher has an exec state.
 const NOTE: i32 = holdfast_rank::EXEC_STATE;
 
 static IS_ON: AtomicBool = AtomicBool::new(false);
+static IS_SPOILT: AtomicBool = AtomicBool::new(false);
+/// The process that has made the note. Its forked children have that too.
+static OWNER: AtomicI32 = AtomicI32::new(0);
 
 #[inline]
 pub(crate) fn are_watched() -> bool {
@@ -29,6 +39,7 @@ pub(crate) fn watch() {
     let note = rustix::fs::memfd_create(c"holdfast-change", MemfdFlags::CLOEXEC);
     note.and_then(|it| rustix::io::fcntl_dupfd_cloexec(it, NOTE)).map(IntoRawFd::into_raw_fd).ok();
     std::sync::LazyLock::force(&PLACES);
+    OWNER.store(own_id(), Relaxed);
     IS_ON.store(true, Relaxed);
     crate::redirect::install_for_names();
 }
@@ -38,9 +49,38 @@ fn note_of(process: i32) -> Option<String> {
     holdfast_rank::marked::readlink(&link).ok()?.as_bytes().starts_with(b"/memfd:holdfast-change").then_some(link)
 }
 
-/// A file that this process or a descendant has changed.
-pub(crate) fn first() -> Option<String> {
-    shown(&processes::read(note_of(own_id())?)).lines().next().map(String::from)
+/// What a call has done to a name.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+enum Effect {
+    /// Only in the process's own note, since the second run does not follow its children.
+    Left(Leftover),
+    /// A new temporary name, which is harmless if it goes again.
+    Made,
+    Changed,
+}
+
+/// The variables that tell a second run what this process and its descendants leave. The error is a name that it would change twice.
+pub(crate) fn leftovers() -> std::result::Result<Vec<Vec<u8>>, Vec<u8>> {
+    let note = note_of(own_id()).map(processes::read).unwrap_or_default();
+    let (mut rest, mut names) = (&note[..], BTreeMap::<Vec<u8>, Effect>::new());
+    while let Ok((effect, path)) = script::receive::<(Effect, Vec<u8>)>(&mut rest) {
+        let mut upwards = Path::new(OsStr::from_bytes(&path)).ancestors().map(|it| it.as_os_str().as_bytes());
+        if upwards.all(|it| names.get(it) != Some(&Effect::Left(Leftover::Private))) {
+            let sum = match names.get(&path) {
+                None => effect,
+                Some(Effect::Made | Effect::Left(Leftover::New)) if PLACES.is_temporary(&path) => Effect::Made,
+                Some(_) => Effect::Changed,
+            };
+            names.insert(path, sum);
+        }
+    }
+    let is_gone = |path: &[u8]| holdfast_rank::marked::lstat(path).is_err();
+    let judge = |(index, (path, effect)): (usize, (Vec<u8>, Effect))| match effect {
+        Effect::Made | Effect::Left(Leftover::Private) if is_gone(&path) => None,
+        Effect::Left(leftover) => Some(Ok(leftover.variable(index, &path))),
+        _ => Some(Err(path)),
+    };
+    names.into_iter().enumerate().filter_map(judge).collect()
 }
 
 fn path_of(Name { folder, text, .. }: Name) -> Option<Vec<u8>> {
@@ -52,11 +92,43 @@ fn path_of(Name { folder, text, .. }: Name) -> Option<Vec<u8>> {
     Some(tidy(&[base.as_bytes(), b"/", text].concat()))
 }
 
-/// Libraries make files of their own in temporary folders as they are loaded.
-fn is_lasting(path: &[u8], operation: &NameOperation) -> bool {
-    let keeps_contents = matches!(operation, NameOperation::Open { flags, .. }
-        if flags & (libc::O_EXCL | libc::O_TRUNC | libc::O_DIRECTORY) == 0);
-    PLACES.of(path) == Place::Job && !is_bytecode(path) && (keeps_contents || !PLACES.is_temporary(path))
+/// `O_TMPFILE` makes no name.
+fn changes_jobs(path: &[u8], operation: &NameOperation) -> bool {
+    let is_nameless = matches!(operation, NameOperation::Open { flags, .. } if flags & libc::O_DIRECTORY != 0);
+    operation.changes_something()
+        && !is_nameless
+        && PLACES.of(path) == Place::Job
+        && !is_bytecode(path)
+        && !is_shared_memory(path)
+}
+
+/// What the call will have done if it succeeds.
+fn effect_of(path: &[u8], operation: &NameOperation, is_first_use: bool) -> Effect {
+    let is_new = holdfast_rank::marked::lstat(path).is_err();
+    let is_new_temporary = is_new && PLACES.is_temporary(path);
+    match operation {
+        NameOperation::MakeFolder(_) if is_new_temporary => Effect::Left(Leftover::Private),
+        NameOperation::Open { flags, .. } if is_new_temporary && flags & libc::O_EXCL != 0 => {
+            Effect::Left(Leftover::Private)
+        }
+        _ if is_first_use && second_run::empties(operation) => {
+            Effect::Left(if is_new { Leftover::New } else { Leftover::Emptied })
+        }
+        _ if is_new_temporary => Effect::Made,
+        _ => Effect::Changed,
+    }
+}
+
+/// No later change matters after one that is certain to be refused.
+fn note(path: &[u8], own: Effect) {
+    let is_temporary = PLACES.is_temporary(path);
+    let is_made = is_temporary && !matches!(own, Effect::Changed | Effect::Left(Leftover::Emptied));
+    let for_ancestors = if is_made { Effect::Made } else { Effect::Changed };
+    for (process, note) in holdfast_rank::ancestry(own_id()).filter_map(|it| Some((it, note_of(it)?))) {
+        let effect = if process == own_id() && process == OWNER.load(Relaxed) { own } else { for_ancestors };
+        write_file(Path::new(&note), OFlags::APPEND, &frame(&(effect, path))).ok();
+    }
+    IS_SPOILT.fetch_or(own == Effect::Changed && !is_temporary, Relaxed);
 }
 
 /// Carries out any system call.
@@ -65,22 +137,19 @@ fn is_lasting(path: &[u8], operation: &NameOperation) -> bool {
 /// The arguments must be valid for the call.
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
     // SAFETY: the caller says so.
-    let (result, call) = unsafe { (kernel::call(number, arguments), decode(number, arguments)) };
-    let Some(Call::OnName(name, operation)) = call else { return result };
-    let Some(path) = path_of(name) else { return result };
+    let (call, carry_out) = unsafe { (decode(number, arguments), || kernel::call(number, arguments)) };
+    let Some(Call::OnName(name, operation)) = call.filter(|_| !IS_SPOILT.load(Relaxed)) else { return carry_out() };
+    let Some(path) = path_of(name) else { return carry_out() };
     let is_first_use = note_use(&path);
-    if result.is_ok() && operation.changes_something() && is_lasting(&path, &operation) {
-        // A process that empties a file before it has looked at it will make the same of it again. Its ancestors may have looked.
-        let is_repeatable = is_first_use
-            && matches!(operation, NameOperation::Open { flags, .. } if flags & (libc::O_EXCL | libc::O_TRUNC) == libc::O_TRUNC);
-        IS_ON.store(false, Relaxed);
-        for note in holdfast_rank::ancestry(own_id()).filter(|it| !is_repeatable || *it != own_id()).filter_map(note_of)
-        {
-            write_file(Path::new(&note), OFlags::APPEND, &[&path[..], b"\n"].concat()).ok();
-        }
-        IS_ON.store(is_repeatable, Relaxed);
+    if !changes_jobs(&path, &operation) {
+        return carry_out();
     }
-    result
+    let effect = effect_of(&path, &operation, is_first_use);
+    let source = if let NameOperation::Rename { from, .. } = operation { path_of(from) } else { None };
+    carry_out().inspect(|_| {
+        note(&path, effect);
+        source.inspect(|it| note(it, Effect::Changed));
+    })
 }
 
 /// Whether this process has certainly not used the path before. A Bloom filter needs no lock, which a handler or a fork could meet.

@@ -8,6 +8,7 @@ mod open_files;
 mod processes;
 pub(crate) mod program;
 mod resigned;
+pub(crate) mod second_run;
 mod wrapper;
 
 use rustix::fs::{Mode, OFlags};
@@ -20,7 +21,7 @@ use std::time::Duration;
 use super::descriptors::on_placeholder;
 use super::{borrowed, enter, write_all};
 
-pub(crate) use open_files::note_running_unjoined;
+pub(crate) use open_files::{note_running_unjoined, unserved_inputs};
 pub(super) use resigned::{append, is_unguarded, stop_if_resigned};
 pub(crate) use resigned::{dispatch, has_resigned};
 pub(crate) use wrapper::{before_determinant, before_poll};
@@ -145,6 +146,7 @@ pub(crate) fn confirm() -> bool {
             "Call it in the parent, or have the child execute the MPI program (in Python, by the `spawn` method)";
         holdfast_rank::abort(1, &format!("holdfast: a rank calls MPI_Init in a forked child. {advice}"));
     }
+    second_run::finish();
     is_provisional() && withdraw_offer()
 }
 

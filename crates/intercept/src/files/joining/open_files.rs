@@ -13,7 +13,7 @@ use super::processes;
 use crate::Kind;
 use crate::files::descriptors::Operation;
 use crate::files::names::{NameOperation, shown};
-use crate::files::places::{Place, is_within};
+use crate::files::places::{Place, is_shared_memory, is_within};
 use crate::files::{Files, borrowed, installed, write_all};
 
 /// The contents of a longer file are not recorded, so the launcher must have that very file.
@@ -86,6 +86,17 @@ fn path_of(descriptor: c_int) -> Option<Vec<u8>> {
     Some(holdfast_rank::marked::readlink(link_of(descriptor)).ok()?.into_bytes())
 }
 
+/// The kernel's descriptors that only read a file of the job's. The process has opened those without libc, or before it joined.
+pub(crate) fn unserved_inputs() -> Vec<c_int> {
+    let is_jobs = |path: Vec<u8>| installed::is_jobs(&path) && !installed::is_agents(&path) && !is_shared_memory(&path);
+    let all = processes::numbers_in("/proc/self/fd").into_iter();
+    all.filter(|it| is_input(*it) && path_of(*it).is_some_and(is_jobs)).collect()
+}
+
+fn is_input(descriptor: c_int) -> bool {
+    borrowed(descriptor).and_then(rustix::fs::fcntl_getfl).is_ok_and(|it| it & OFlags::ACCMODE == OFlags::RDONLY)
+}
+
 fn examine(numbers: &[c_int], path: Vec<u8>) -> Result<OpenFile> {
     let file = borrowed(numbers[0])?;
     let (status, mut flags) = (rustix::fs::fstat(file)?, rustix::fs::fcntl_getfl(file)?);
@@ -137,14 +148,13 @@ impl Files {
         let folder = if is_in_scratch { &self.folder } else { &self.places.launched_in };
         let job_path = |number| {
             let path = path_of(number)?;
-            let is_input = borrowed(number).and_then(rustix::fs::fcntl_getfl).ok()? & OFlags::ACCMODE == OFlags::RDONLY;
             // That folder stands in for the job's directory, on a machine that lacks it.
             let path = match path.strip_prefix(scratch.as_os_str().as_bytes()) {
                 Some(rest @ [b'/', ..]) => [folder, rest].concat(),
                 _ if installed::is_agents(&path) => return None,
                 _ => self.places.respell(path),
             };
-            (self.places.is_workspace(&path) || !is_input && self.places.of(&path) == Place::Job)
+            (self.places.is_workspace(&path) || !is_input(number) && self.places.of(&path) == Place::Job)
                 .then_some((number, path))
         };
         let (mut rest, mut all) =

@@ -86,7 +86,9 @@ impl State {
         let position = files.position(&mut shared.borrow_mut())?;
         let description = shared.borrow();
         let flags = OFlags::from_bits_retain(description.flags as u32) | OFlags::CLOEXEC;
-        let open = |path: &[u8]| holdfast_rank::open(path, flags, Mode::empty());
+        let flags = if appends { flags | OFlags::APPEND } else { flags };
+        // Without the mark, so that the supervisor has the file logged and synced as a child's. No write to it will be seen.
+        let open = |path: &[u8]| rustix::io::retry_on_intr(|| rustix::fs::open(path, flags, Mode::empty()));
         let file = match &description.backing {
             Backing::Random => open(b"/dev/urandom")?,
             Backing::Changing { path, .. } => open(path)?,
