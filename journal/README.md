@@ -76,7 +76,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 **What was measured**
 
 - [Goodput: what a loss costs, and what was done about it](goodput.md)
-- [Real machines](real-machines.md), and [their imitation on one host](imitation.md)
+- [Real machines](real-machines.md), [where a step goes there](real-step.md), and [their imitation on one host](imitation.md)
 - [Scale on one host](scale.md)
 - [A projection to 40 TB](projection.md)
 - [What the fixes cost an undisturbed job](cost-of-the-fixes.md)

@@ -1,0 +1,23 @@
+# Where a step goes on real machines
+
+**The question.** On 135 real machines a protected step of a multigrid solver took 15 to 18 s, and an unprotected one 11.4 s. [The imitation](imitation.md) gives 12.0 and 11.2.
+Is the rest the busiest machine, the slowest syncs, or checkpoints? One host cannot say, since the answer is the extreme of over 128 machines.
+
+**Method.** 135 one-core virtual machines and 6 spares, at 899256c1, with `--any-processor` and no loss; one run each. Their network runs on their own cores, and their speeds differ up to twofold.
+Each machine noted its processor times, its packets and the time of one `fdatasync` every 2 s.
+
+| Seconds a step | `cartesian`, unprotected | Protected, quiet | `main`, unprotected | Protected, quiet |
+| --- | --- | --- | --- | --- |
+| The step | 10.4 | 12.3 | 1.83 | 2.50 |
+| Ranks: the mean machine; the five busiest | 2.5; 3.6 | 2.3; 2.7 | 0.58; 0.95 | 0.63; 1.09 |
+| The network's own processes, and stolen time | 2.5; 3.8 | 3.3; 4.8 | 0.23; 0.39 | 0.40; 0.64 |
+| Idle | 4.6; 1.8 | 4.8; 2.4 | 0.97; 0.39 | 1.29; 0.43 |
+| Packets sent | 12,800 | 16,400 | 1,060 | 1,700 |
+
+- **The busiest machines set the unprotected step.** They idle for a fifth of it, where the mean machine idles for half. Of their work in `cartesian`, over half is messages.
+- **Syncs are many, not slow:** 1.3 ms at the median and 36 ms at the worst.
+- **The rest was checkpoints.** One generation took 21 s out of either program, and the moves of the balancing that follows it 8 to 9 s. Steps around them took 15 to 38 s.
+  During a generation the mean machine idles for 40% of the time, and during the moves for 74%. So both wait more than they work.
+- In a profile of one machine, first touches of memory took 5% of the core, which is more than the solver's sweep. Of 22 links, 21 had gone back to BBR.
+
+The agent's own time in protected runs is missing: the sampler counted its short-lived threads wrongly.
