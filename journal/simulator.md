@@ -487,3 +487,8 @@ The other three are open. What follows was read from their traces, and not confi
 
 From 970,000,000, just after the renaming: 85% of the usual mix, and the rest `--blackout`, `--stores`, `--chatty`, `--direct` and `--uneven`. Seven failed, and none gave a wrong byte. Five are above, of which two are mended.
 The other two have not been traced, and both break "Returned": 970472514 (the coordinators go on from 1 entry, although a machine has more) and 970588745 (as 970324743).
+
+## A job that ran twice, and printed once
+
+Seed 981140277 of `--stores` reported wrong bytes at 899256c1. The launcher had published all output and every exit, and was cut off before it could end the job. The pool then came back with old disks only, and ran the job's last part anew, with other clock readings.
+Nothing of that was published, so the output was that of the first, whole run. The checker had compared it with the last processes. Where disks were harmed, it now also accepts the run of the processes whose exits were published.

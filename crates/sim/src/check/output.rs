@@ -13,6 +13,8 @@ type Streams = BTreeMap<Stream, Vec<u8>>;
 #[derive(Default)]
 pub(super) struct Output {
     published: BTreeMap<JobId, Streams>,
+    /// The processes whose exits have been published.
+    exited: BTreeMap<JobId, BTreeMap<Rank, Toy>>,
 }
 
 impl Output {
@@ -20,6 +22,10 @@ impl Output {
         match *sight {
             Sight::Published { job, stream, bytes } if stream.lane != Lane::Exit => {
                 self.published.entry(job).or_default().entry(stream).or_default().extend(bytes);
+            }
+            Sight::Published { job, stream, .. } => {
+                let finisher = finishers.get(&(job, stream.from)).map(|(_, toy)| (stream.from, toy.clone()));
+                self.exited.entry(job).or_default().extend(finisher);
             }
             // Whatever is doubled or lost across a restart then shows as other bytes.
             Sight::Restarted { job, plan, after, returned_to, .. } => {
@@ -34,18 +40,28 @@ impl Output {
                 }
                 assert!(self.published.insert(job, earlier).is_none(), "job {job} has published too early");
             }
-            Sight::Ended { job, plan, ending, .. } if ending.code == 0 => {
-                let mut expected = undisturbed(plan.program, |rank| &finishers[&(job, rank)].1.outcomes)?;
-                expected.retain(|stream, _| stream.to == Rank::LAUNCHER);
-                let published = self.published.remove(&job).unwrap_or_default();
-                let mut streams = expected.keys().chain(published.keys());
-                if let Some(stream) = streams.find(|stream| expected.get(stream) != published.get(stream)) {
-                    return Err(format!("job {job} published other bytes on {stream:?} than an undisturbed run"));
-                }
+            Sight::Ended { job, plan, ending, harmed_disks, .. } if ending.code == 0 => {
+                let (published, exited) = (self.published.remove(&job).unwrap_or_default(), self.exited.remove(&job));
+                let verdict = check_whole(job, plan.program, &published, |rank| &finishers[&(job, rank)].1);
+                // Old disks may run a job anew while its launcher, which has all of the first run's output, is cut off.
+                let first_run = exited.filter(|all| harmed_disks > 0 && all.len() == plan.program.size as usize);
+                return match first_run {
+                    Some(all) if verdict.is_err() => check_whole(job, plan.program, &published, |rank| &all[&rank]),
+                    _ => verdict,
+                };
             }
             _ => {}
         }
         Ok(())
+    }
+}
+
+fn check_whole<'a>(job: JobId, program: Program, published: &Streams, process: impl Fn(Rank) -> &'a Toy) -> Verdict {
+    let mut expected = undisturbed(program, |rank| &process(rank).outcomes)?;
+    expected.retain(|stream, _| stream.to == Rank::LAUNCHER);
+    match expected.keys().chain(published.keys()).find(|stream| expected.get(stream) != published.get(stream)) {
+        Some(stream) => Err(format!("job {job} published other bytes on {stream:?} than an undisturbed run")),
+        None => Ok(()),
     }
 }
 
