@@ -109,9 +109,24 @@ A replay makes the same offers from its records. Its child must repeat only what
 The cost, only while a child has a job file to write, is a determinant and a round trip to the child's monitor for each message or write, and a wait for the launcher if there are new bytes.
 The tests are `rank-misses-others-childs-write.py` and `offered-writes-go-wrong.py` in `tests/bugs/process`.
 
-**Open.** Only the thread that uses MPI offers, and only for its own children, since a replay would not repeat the order of its messages and other threads' starts. And a child may tell another rank by a file of its own, of which its rank knows nothing.
-Both need a way from the launcher to the monitor that is outside the rank's replayed stream. `rank-misses-unoffered-writes.py` shows both, and is expected to fail.
-They are no limit: NFS too holds a running writer's bytes back, but only until any process closes the file, as `solve` does in `solve; touch done`.
+**Other threads** (`children/others_writes.rs`). At first only the thread that uses MPI offered, and only for its own children, since a replay would not repeat the order of its messages and other threads' starts.
+But it does repeat the order of file calls. So any thread's change or start now offers the rest, under a record that is found by that call's number. A message that finds such bytes leaves a record under its own
+number within its thread, and then counts as a file call. Any call on a name also offers the bytes for files that this machine lacks, since only the launcher knows their other names.
+A rank with threads or children looks those records up at each message while it replays or a child has a file; any other pays nothing after its first message.
+
+That work showed another way: a write for one child withdrew all offers for its file, and so did a close. They are now made again, or accepted.
+The tests are `rank-misses-threads-childs-write.py` and `other-name-misses-childs-write.py`.
+
+**Open.** A child may tell a reader by a file of its own, of which its rank knows nothing (`rank-misses-unoffered-writes.py`, expected to fail). None of these was built:
+
+| Option | What it lacks |
+| --- | --- |
+| The launcher recalls the bytes before it serves another rank | A way to the monitor outside the replayed stream, and a stored record of what it has so written. And a running command or child reads without asking the launcher. |
+| Offer them before each of the child's calls that the supervisor holds | A thread to do so, which waits for good while the rank is in `system()`. It misses sockets and files that are open already. |
+| Stop the job when such a file is read | It stops each job that follows a log, and sees no child's reads on other computers. |
+| Give the child its machine's file, as for [updates](bugs/m340-child-cannot-write-update-file.md) | The only one that serves every reader. But the rank and its children must then share a position, and a second run must take back the first one's bytes or stop the job. |
+
+It is no limit: NFS too holds a running writer's bytes back, but only until any process closes the file, as `solve` does in `solve; touch done`.
 Nor can the launcher stop the job when bytes come after another has read the file. It does not know when the child wrote them, so that would stop every job that follows a growing log.
 
 **Attacked** by killing the launcher while bytes were on offer, twice with their rank too. After `attach`, the other rank or its command found them, and the file had them once, in four runs of four.

@@ -46,6 +46,7 @@ When an ended episode runs again, the files keep the first run's bytes, and the 
 The supervisor notes each file that a child opens for writing, and its size then. If the episode has no transcript, the record of its end has a 64-bit checksum of each file from there on.
 A second run writes to one stand-in for each file. When its last child has ended, and before the rank next sends, prints, uses a file, is saved or exits, those must have the same checksums.
 It must also have opened each file of the job's directory that the first run left. Otherwise the job stops and says why.
+A wrapper's episode has no end, so its files are compared when it hands the rank over (`wrappers-discarded-writes-differ.py`).
 
 Such an episode now ends by reading what it has written, up to 1 GiB a file. A replay stops needlessly if several processes appended in another order, if another rank appended to the same file meanwhile,
 if threads' children overlap otherwise than at first, or if the record is from a release without checksums. What the rank publishes while the second run is still under way is checked only as any replay is.

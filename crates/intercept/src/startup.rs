@@ -162,6 +162,7 @@ fn after_attach(world: World) {
     CALLER_STATE.get().inspect(|_| _ = holdfast_rank::outcome(Kind::Exec as u8, || []));
     joining::withdraw_offer();
     clocks::after_attach();
+    files::children::expect_offers();
     files::start(world.rank, SETTING.get().cloned(), CALLER_STATE.get().cloned().unwrap_or_default());
     wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.

@@ -220,6 +220,11 @@ impl Unnumbered {
     }
 }
 
+/// Tells this thread's next message from all others, as a replay does, once the rank has threads.
+pub fn next_message() -> (u64, u64) {
+    (holdfast_image::thread_name(), MESSAGES.get())
+}
+
 impl Runtime {
     #[inline]
     pub fn note_message(&mut self) {

@@ -26,7 +26,8 @@ def test(folder):
     job.kill_rank(0)
     hold.unlink()
     found = job.wait(), job.stdout
-    return found == (0, "True\n") or found == (1, "") and "child process" in job.last_words(), f"it gave {found}"
+    is_stopped = found == (1, "") and "child process" in job.last_words()
+    return found == (0, "True\n") or is_stopped and "MUST_GO_ON" not in globals(), f"it gave {found}"
 
 
 main(test)

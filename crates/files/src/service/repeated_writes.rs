@@ -83,7 +83,7 @@ impl RepeatedWrites {
     /// What it then gets in place of that file.
     pub fn discard(&mut self, path: Option<&Path>, flags: OFlags) -> Result<OwnedFd> {
         let new = memfd_create(c"discarded", MemfdFlags::CLOEXEC)?;
-        let Some(written) = path.and_then(|it| self.files.get_mut(it)).filter(|_| !self.expected.is_empty()) else {
+        let Some(written) = path.and_then(|it| self.files.get_mut(it)) else {
             return Ok(new);
         };
         let link = format!("/proc/thread-self/fd/{}", written.stand_in.get_or_insert(new.into()).as_raw_fd());

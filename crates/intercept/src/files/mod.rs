@@ -440,7 +440,7 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
 fn enter_for_command(command: &[u8]) -> Option<Entered> {
     before_publishing();
     children::before_process();
-    let mut files = order::enter_to_run(command)?;
+    let mut files = children::before_notice(order::enter_to_run(command)?);
     files.follow_working_folder();
     files.tell_node();
     if let Some(problem) = files.scratch_in_command(command) {

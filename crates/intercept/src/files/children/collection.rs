@@ -81,7 +81,12 @@ impl Child {
         for (index, destination) in self.destinations.iter().enumerate() {
             let (_, bytes) = observe(libc::SYS_tee, 0, || (Ok(0), gathered.next().unwrap_or_default()));
             if !(has_run && destination.is_stderr()) {
-                backlog::write(self.name_of(index), destination, &bytes);
+                backlog::write(
+                    self.name_of(index),
+                    destination,
+                    &bytes,
+                    self.monitor.as_ref().is_some_and(|it| it.may_have(index)),
+                );
             }
         }
     }

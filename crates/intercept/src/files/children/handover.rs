@@ -18,6 +18,7 @@ pub(in crate::files) enum Redirection {
 
 /// Also ends the transcript, which can never be whole.
 pub(in crate::files) fn take_output() -> Gathered {
+    super::checksums::before_handover();
     with_children(|children| {
         children.transcript = None;
         children.all.iter_mut().filter_map(|it| Some((it.key, it.monitor.as_mut()?.take_output()))).collect()
@@ -31,7 +32,7 @@ pub(in crate::files) fn pass_on(gathered: &Gathered) {
             let found = with_children(|children| children.all.iter().find(|it| it.key == *key).and_then(describe));
             // The monitor has passed stderr on already.
             if let Some((name, destination)) = found.filter(|(_, it)| !it.is_stderr()) {
-                super::backlog::write(name, &destination, bytes);
+                super::backlog::write(name, &destination, bytes, true);
             }
         }
     }

@@ -15,6 +15,7 @@ pub(super) mod handover;
 mod inheritance;
 mod monitor;
 mod offers;
+mod others_writes;
 mod refusals;
 mod starts;
 mod transcript;
@@ -52,6 +53,8 @@ pub(super) use inheritance::set_aside;
 pub(crate) use inheritance::{prepare_if_child, spawned};
 pub(crate) use monitor::after_snapshot;
 pub(super) use offers::Offers;
+pub(super) use others_writes::before_notice;
+pub(crate) use others_writes::expect_offers;
 pub(crate) use refusals::note_result;
 pub(crate) use unwatched::before_snapshot;
 pub(super) use writes::{Closed, before_call, before_process};
@@ -108,7 +111,8 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
     IS_AWAITING.store(IS_TRANSCRIBING.load(Relaxed) || children.all.iter().any(|it| it.pid.is_some()), Relaxed);
     HAS_UNENDED.store(!children.unended.is_empty(), Relaxed);
     writes::HAS_UNFINISHED.store(children.all.iter().any(|it| !it.unfinished.is_empty()), Relaxed);
-    holdfast_rank::watch_sends(writes::HAS_UNFINISHED.load(Relaxed) || checksums::ARE_AWAITED.load(Relaxed));
+    let reasons = [&writes::HAS_UNFINISHED, &checksums::ARE_AWAITED, &others_writes::MAY_BE_AHEAD];
+    holdfast_rank::watch_sends(reasons.iter().any(|it| it.load(Relaxed)));
     drop(guard);
     mask(libc::SIG_SETMASK, signals);
     result
@@ -118,6 +122,7 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
 pub(crate) fn before_send() {
     compare_if_due();
     writes::offer_writes();
+    others_writes::before_send();
 }
 
 pub(super) fn has_started() -> bool {
@@ -189,7 +194,7 @@ pub(crate) fn start(
     super::before_publishing();
     before_process();
     // While the files are entered, a child that still shares this process's memory leaves its calls to the kernel.
-    let Some(mut files) = enter_for_start(command) else { return real() };
+    let Some(mut files) = enter_for_start(command).map(before_notice) else { return real() };
     super::joining::offer_place();
     files.report(notice());
     files.client.settle_all();

@@ -7,6 +7,7 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use super::backlog::News;
 use crate::files::Files;
 use crate::files::descriptors::{Description, Operation};
 
@@ -49,8 +50,8 @@ impl Files {
         self.offers.values().flat_map(|it| &it.pieces).filter(move |it| it.0 == name).map(|(_, bytes)| &bytes[..])
     }
 
-    /// Ends all offers for this file, and gives those that the launcher has written.
-    pub(super) fn withdraw(&mut self, file: FileId) -> Vec<(Name, Vec<u8>)> {
+    /// Ends all offers for this file, and gives those that the launcher has written. It adds the others to `withdrawn`.
+    pub(super) fn withdraw(&mut self, file: FileId, withdrawn: &mut News) -> News {
         let mut written = Vec::new();
         for (handle, Offered { description, mut pieces }) in
             Vec::from_iter(self.offers.extract_if(.., |_, it| it.pieces[0].0.1 == file))
@@ -58,7 +59,12 @@ impl Files {
             let Ok(Answer::Withdrawn(count)) = self.client.request(&Request::Withdraw { handle }) else {
                 unreachable!("the handle is open")
             };
-            pieces.truncate(pieces.len() - count);
+            for (name, bytes) in pieces.split_off(pieces.len() - count) {
+                match withdrawn.iter_mut().find(|it| it.0 == name) {
+                    Some((_, earlier)) => earlier.extend(bytes),
+                    None => withdrawn.push((name, bytes)),
+                }
+            }
             let Description { position, flags, .. } = &mut *description.borrow_mut();
             if !pieces.is_empty() {
                 *position = position.filter(|_| *flags & libc::O_APPEND == 0).map(|start| start + length(&pieces));

@@ -30,7 +30,7 @@ pub(in crate::files) type Closed = Vec<(Output, Rc<RefCell<Description>>)>;
 /// Each takes a descriptor of the launcher's, and a thread may never hear of its child's end.
 const CLOSED_MAX: usize = 256;
 /// The determinant log and each of the launcher's commits have what is on offer, so more than this is written instead.
-const OFFERED_MAX: usize = 256 << 10;
+pub(super) const OFFERED_MAX: usize = 256 << 10;
 
 impl Files {
     /// For when the last descriptor of this file has been closed.
@@ -52,7 +52,12 @@ impl Files {
             (true, _) => {}
             (_, true) => self.client.flush_and_unlock(handle),
             _ => {
-                self.offers.contains_key(&handle).then(|| self.end_offers(self.client.id_of(handle)));
+                if self.offers.contains_key(&handle) {
+                    // They end with the handle, and any look at the file has them accepted.
+                    self.client.doubt_caches();
+                    self.client.status(handle).ok();
+                    self.end_offers(self.client.id_of(handle), &mut Vec::new());
+                }
                 self.client.close(handle);
             }
         }
@@ -87,12 +92,15 @@ pub(in crate::files) fn before_call(call: &Call) {
         let is_same = |(other, others_id): (&[u8], FileId)| id == Some(others_id) || tidy(other) == path;
         pass_on(with_children(|children| children.unfinished(|_, it| it.file().is_some_and(is_same))));
     }
+    is_noticed(call).then(offer_writes);
+}
+
+/// Whether other ranks may notice it.
+pub(super) fn is_noticed(call: &Call) -> bool {
     match call {
-        Call::OnName(_, operation) if operation.changes_something() => offer_writes(),
-        Call::OnDescriptor(_, Operation::Write { .. } | Operation::Resize { .. }) | Call::Lock(..) | Call::Sync => {
-            offer_writes()
-        }
-        _ => {}
+        Call::OnName(_, operation) => operation.changes_something(),
+        Call::OnDescriptor(_, Operation::Write { .. } | Operation::Resize { .. }) | Call::Lock(..) | Call::Sync => true,
+        _ => false,
     }
 }
 
@@ -104,7 +112,7 @@ pub(in crate::files) fn before_process() {
 }
 
 /// Lets other ranks find all that children have written, since this one is about to send a message or change a file.
-pub(crate) fn offer_writes() {
+pub(super) fn offer_writes() {
     let outputs = may_be_due().then(|| with_children(|children| children.unfinished(|_, it| it.file().is_some())));
     let Some(outputs) = outputs.filter(|it| !it.is_empty()) else { return };
     let Some(mut files) = enter() else { return };
@@ -147,7 +155,7 @@ fn pass_on(outputs: Vec<Output>) {
             Some((child.name_of(index), child.destinations[index].clone()))
         });
         let Some((name, destination)) = destination else { continue };
-        backlog::write(name, &destination, &bytes);
+        backlog::write(name, &destination, &bytes, is_open);
         if !is_open && is_closed((key, index)) {
             destination.enter(None).iter_mut().for_each(|files| files.release((key, index)));
         }
