@@ -200,7 +200,9 @@ proptest! {
 fn dry_run(logs: &[PathBuf], checkpoint: &[u8]) -> Result<(), String> {
     let mut dry_run = DryRun::default();
     let tried = logs.iter().try_for_each(|log| dry_run.roll_back(log, &Policy::uniform(Access::Write)));
-    tried.and_then(|()| FileService::check_rollback(dry_run, &[checkpoint])).map_err(|error| error.to_string())
+    tried
+        .and_then(|()| FileService::check_rollback(dry_run, &[checkpoint]).map(drop))
+        .map_err(|error| error.to_string())
 }
 
 /// Overwrites the start of the old file `d/a` and makes `c/b`, runs a `command`, does `harm`, and makes a dry run.

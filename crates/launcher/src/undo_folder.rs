@@ -178,7 +178,7 @@ impl UndoFolder {
     }
 
     /// Fails unless [`Self::roll_back`] would give the files that `legacy` needs. Changes nothing, but repairs the logs' copies.
-    /// Gives a refusal that `--force` overrides, if changes of the job's would stay, or another program's would go.
+    /// Gives a refusal that `--force` overrides, if changes of the job's would stay, or another program's may be lost.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
         let check = || {
             let dry_run = self.dry_run(set, policy)?;
@@ -194,7 +194,15 @@ impl UndoFolder {
                      cut off too. Nothing has changed; pass --force, and take them from the copy that it names"
                 )
             });
-            FileService::check_rollback(dry_run, &legacy.files).map(|()| unseen.or(shared))
+            let lapsed = FileService::check_rollback(dry_run, &legacy.files)?.map(|path| {
+                format!(
+                    "a rank's lock on {} has lapsed, so another program may have changed what it guards. Nothing has \
+                     changed; if no other program takes that lock, pass --force",
+                    path.display()
+                )
+            });
+            // One `--force` overrides them all, so the user must hear of them all.
+            Ok([unseen, shared, lapsed].into_iter().flatten().reduce(|all, next| format!("{all}. Also, {next}")))
         };
         let repaired = || self.back_to(set).filter(|number| UndoLog::repair(&self.log(*number))).count();
         check().or_else(|error| if repaired() > 0 { check() } else { Err(error) })

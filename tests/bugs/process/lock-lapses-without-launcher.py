@@ -34,7 +34,7 @@ def test(folder):
         (job.cwd / "locked").write_text("an update")
         hold.unlink()
         tries = [pool.ask("attach") for _ in range(2)]
-        has_refused = all(it.returncode == 1 and "locked has changed while" in it.stderr for it in tries)
+        has_refused = all(it.returncode == 1 and "locked has lapsed" in it.stderr for it in tries)
         is_kept = (job.cwd / "locked").read_text() == "an update"
         return has_refused and is_kept and pool.ask("attach", "--force").returncode == 0, f"`attach` said: {tries[-1].stderr}"
     return False, "another program has taken the lock"

@@ -25,9 +25,9 @@ def test(folder):
         cleanups.append(lambda: stop(process))
         return process
 
-    def attach(number):
+    def attach(number, *options):
         (job.cwd / f"question{number}").touch()
-        launcher = start(HOLDFAST, "attach", "--quiet", "--pool", pool.addresses())
+        launcher = start(HOLDFAST, "attach", "--quiet", *options, "--pool", pool.addresses())
         wait_for("the new launcher", (job.cwd / f"answer{number + 1}").exists)
         return launcher
 
@@ -39,7 +39,9 @@ def test(folder):
     end(job.process, signal.SIGKILL)
     for record in job.cwd.glob(".*/keeper"):
         record.write_bytes(bytes(32))
-    launcher = attach(0)
+    if (refused := pool.ask("attach")).returncode != 1 or "locked has lapsed" not in refused.stderr:
+        return False, f"the lock was free between two computers, and `attach` said: {refused.stderr}"
+    launcher = attach(0, "--force")
     waiter = start("flock", "locked", "true")
     for number, ending in enumerate([signal.SIGKILL, signal.SIGTERM], 1):
         end(launcher, ending)

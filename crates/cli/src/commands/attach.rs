@@ -28,7 +28,7 @@ pub struct Attach {
     pool: PoolOptions,
     #[command(flatten)]
     telling: Telling,
-    /// Fence a launcher that does not make way or is on another computer, repeat a command whose end is not known, and go on with files that others have changed
+    /// Fence a launcher that does not make way or is on another computer, repeat a command whose end is not known, and go on with files that others have replaced or whose locks have lapsed
     #[arg(long)]
     force: bool,
     /// Wait until the job's launcher falls silent, and then fence it and take over

@@ -49,7 +49,7 @@ pub struct Restart {
     sync_files: Syncing,
     #[command(flatten)]
     telling: Telling,
-    /// Go on although the old job's launcher still holds its lock (be sure that it will never run again), or the changes of a command or child cannot be undone
+    /// Go on although the old job's launcher still holds its lock (be sure that it will never run again), the changes of a command or child cannot be undone or told from another program's, or a rank's lock has lapsed
     #[arg(long)]
     force: bool,
     /// Vouch that the program gives the same bits on another kind of processor than it has run on

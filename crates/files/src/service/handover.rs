@@ -298,8 +298,10 @@ impl FileService {
     }
 
     /// Fails unless a service could go on from a [`Self::checkpoint`] after the rollback of which this is the `dry_run`.
-    pub fn check_rollback(dry_run: DryRun, checkpoint: &[impl AsRef<[u8]>]) -> io::Result<()> {
-        dry_run.conclude(&Snapshot::sum(checkpoint).map_err(io::Error::other)?.files)
+    /// Gives a file on which a rank had a lock then.
+    pub fn check_rollback(dry_run: DryRun, checkpoint: &[impl AsRef<[u8]>]) -> io::Result<Option<PathBuf>> {
+        let files = Snapshot::sum(checkpoint).map_err(io::Error::other)?.files;
+        dry_run.conclude(&files).map(|()| files.locked_file().map(Path::to_owned))
     }
 
     /// The name of a file on which another process has been found with a lock that a rank believed it had.
@@ -333,8 +335,8 @@ impl FileService {
                 _ => {}
             }
         }
-        let (locked, mut notices) = (std::mem::take(&mut files.locked), self.files.reopen(files)?);
-        notices.extend(self.files.take_over_locks(&locked)?);
+        let mut notices = self.files.reopen(files)?;
+        notices.extend(self.files.take_over_locks()?);
         self.actions.extend(notices.into_iter().map(Action::Notice));
         self.files.mappings.state = mapped;
         if mapped == Mapped::Watched {

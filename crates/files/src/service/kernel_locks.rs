@@ -1,19 +1,12 @@
 //! The kernel's locks on one file, which the launcher holds for all ranks together, so that other processes meet them.
 
 use std::fs::File;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::fs::{self, FlockOperation, Mode, OFlags};
 use rustix::io::{Errno, Result};
 
-use crate::wire::{Lock, LockFamily, LockMode, Timestamp};
-
-/// A file's size and time of modification.
-pub(super) type Version = (u64, Timestamp);
-
-pub(super) fn version(file: impl AsFd) -> Option<Version> {
-    fs::fstat(file).ok().map(super::disk::status).map(|it| (it.size, it.modified))
-}
+use crate::wire::{Lock, LockFamily, LockMode};
 
 /// An open file description that is there to own them.
 pub(super) struct KernelLocks(pub OwnedFd);

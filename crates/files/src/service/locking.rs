@@ -1,16 +1,14 @@
 //! Grants a rank a lock if neither another rank nor any other process is in its way, and finds ranks that wait in a circle.
 
 use std::collections::{HashMap, HashSet};
-use std::fs::File;
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
 
 use super::keeper::Keeper;
-use super::kernel_locks::{KernelLocks, Version, version};
+use super::kernel_locks::KernelLocks;
 use super::locks::Locks;
 use super::open_files::{Key, OpenFiles, Opened};
 use crate::wire::{FileId, Lock, LockFamily, LockMode};
@@ -19,9 +17,6 @@ type Result<T, E = Errno> = std::result::Result<T, E>;
 
 /// A keeper on another computer has this long to let go.
 const DISMISSAL_TIME: Duration = Duration::from_secs(3);
-/// Among the records: the versions of the locked files that the commit under way will have. It is never synced, since
-/// its loss costs only a refusal.
-const UNCOMMITTED: &str = "locked";
 
 /// Only `broken` is on record. The next launcher gets the kernel's locks from the keeper or takes them again, and ranks that wait ask it too.
 #[derive(Default)]
@@ -58,11 +53,6 @@ pub fn release_kept_locks(records: &Path) {
 impl Locking {
     pub fn end_wait(&mut self, rank: u32) {
         self.waits.remove(&rank);
-    }
-
-    /// Of those of the `files` that are locked.
-    pub fn versions<'a>(&self, files: impl Iterator<Item = &'a FileId>) -> HashMap<FileId, Version> {
-        files.filter_map(|id| Some((*id, version(&self.kernel.get(id)?.0)?))).collect()
     }
 
     pub fn forget(&mut self, id: FileId) {
@@ -115,21 +105,16 @@ impl OpenFiles {
         Ok(())
     }
 
-    /// For a new launcher, with the files' `versions` at the last commit. Returns notices. Fails, unless the user insists, if
-    /// another program has or may have had a lock that no keeper has held meanwhile.
-    pub(super) fn take_over_locks(&mut self, versions: &HashMap<FileId, Version>) -> Result<Vec<String>, String> {
-        // Before a keeper on another computer is dismissed, or its locks would be free too.
-        let free = HashSet::<_>::from_iter(self.files.keys().copied().filter(|id| self.is_empty_and_free(*id)));
+    /// For a new launcher. Returns notices. Fails, unless the user insists, if a rank has a lock that no keeper has handed over.
+    /// Nothing shows who has had it meanwhile, since a lock may guard anything.
+    pub(super) fn take_over_locks(&mut self) -> Result<Vec<String>, String> {
         self.adopt_kept_locks();
         let (all, kept) = (Vec::from_iter(self.files.keys().copied()), &self.locking.kernel);
         let has_lapsed = |id: &FileId| self.files[id].locks.all().next().is_some() && !kept.contains_key(id);
         let lapsed = Vec::from_iter(all.iter().copied().filter(has_lapsed));
         // The next launcher would take a lock that a keeper has for one that never lapsed.
         let (keeper, terms) = (self.locking.keeper.take(), self.locking.terms.take());
-        let notices: Result<Vec<_>, _> = lapsed
-            .iter()
-            .filter_map(|id| self.renew_locks(*id, versions.get(id), free.contains(id)).transpose())
-            .collect();
+        let notices: Result<Vec<_>, _> = lapsed.iter().filter_map(|id| self.renew_locks(*id).transpose()).collect();
         (self.locking.keeper, self.locking.terms) = (keeper, terms);
         for id in &lapsed {
             let Some(kernel) = self.locking.kernel.remove(id).filter(|_| notices.is_ok()) else { continue };
@@ -144,61 +129,15 @@ impl OpenFiles {
             .collect())
     }
 
-    fn open_uncommitted(&self, creates: bool) -> Option<File> {
-        let mut options = File::options();
-        options.read(true).write(true).create(creates).mode(0o600).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
-        let file = options.open(self.records.as_ref()?.join(UNCOMMITTED)).ok()?;
-        file.metadata().is_ok_and(|it| it.is_file() && it.nlink() == 1).then_some(file)
-    }
-
-    /// For before a commit's syncs, which take most of the time in which the job's own writes are not on record.
-    pub(super) fn note_uncommitted_versions(&self) -> Option<()> {
-        let versions = Some(self.locking.versions(self.unrecorded.files.iter())).filter(|it| !it.is_empty())?;
-        let (file, bytes) = (self.open_uncommitted(true)?, holdfast_format::to_stored(&versions));
-        file.write_all_at(&bytes, 0).and_then(|()| file.set_len(bytes.len() as u64)).ok()
-    }
-
-    fn uncommitted_version(&self, id: FileId) -> Option<Version> {
-        let bytes = super::disk::read(&self.open_uncommitted(false)?, 0, 1 << 22).ok()?;
-        holdfast_format::from_stored::<HashMap<FileId, Version>>(&bytes).ok()?.remove(&id)
-    }
-
-    /// Whether nobody has a rank's lock on an empty file. Such a lock guards something else, so no version shows its use.
-    fn is_empty_and_free(&self, id: FileId) -> bool {
-        let is_free = |lock| {
-            let opened =
-                self.handles_of(id).next().filter(|it| version(&it.file).is_some_and(|(size, _)| size == 0))?;
-            let kernel = KernelLocks::on(&opened.file, opened.changeable).ok()?;
-            let is_free = kernel.set(Lock { mode: LockMode::Exclusive, ..lock });
-            kernel.release();
-            Some(is_free)
-        };
-        self.files[&id].locks.all().any(|lock| is_free(lock) == Some(true))
-    }
-
-    fn renew_locks(
-        &mut self,
-        id: FileId,
-        last: Option<&Version>,
-        was_empty_and_free: bool,
-    ) -> Result<Option<String>, String> {
+    fn renew_locks(&mut self, id: FileId) -> Result<Option<String>, String> {
         let contest = self.take_locks_again(id);
-        let Some(Opened { name, file, .. }) = self.handles_of(id).next() else { return Ok(None) };
+        let Some(Opened { name, .. }) = self.handles_of(id).next() else { return Ok(None) };
         if let Some(text) = contest {
             let doubt = format!("another process has a rank's lock on {name}");
             return self.go_on_despite(doubt, "end that process", false).map(|_| Some(format!("a rank {text}")));
         }
-        if was_empty_and_free {
-            let doubt = format!("a rank's lock on {name} has lapsed, and an empty file cannot show who has used it");
-            return self.go_on_despite(doubt, "cancel it if another program has", false).map(Some);
-        }
-        let doubt =
-            format!("{name} has changed while a rank's lock on it had lapsed, or at the last launcher's last moment");
-        let is_as = |known: Version| version(file) == Some(known);
-        let has_changed = last.is_some_and(|last| !is_as(*last) && !self.uncommitted_version(id).is_some_and(is_as));
-        has_changed
-            .then(|| self.go_on_despite(doubt, "cancel it if another program has written there", false))
-            .transpose()
+        let doubt = format!("a rank's lock on {name} has lapsed, so another program may have changed what it guards");
+        self.go_on_despite(doubt, "cancel it if one has", false).map(Some)
     }
 
     fn adopt_kept_locks(&mut self) {

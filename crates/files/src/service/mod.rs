@@ -276,7 +276,6 @@ impl FileService {
 
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
-        self.files.note_uncommitted_versions();
         self.files.sync().inspect_err(|_| self.void_records())
     }
 

@@ -16,12 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::Claim;
 use super::disk;
-use super::kernel_locks::Version;
 use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
 use super::paths::{Paths, Place};
 use super::undo;
-use crate::wire::{AS_ENTERED, FileId};
+use crate::wire::{AS_ENTERED, FileId, Timestamp};
 
 /// [`OpenFiles`] without the descriptors; or what has changed of that.
 #[derive(Default, Serialize, Deserialize)]
@@ -33,8 +32,8 @@ pub(super) struct Closed {
     claims: HashMap<Vec<u8>, Option<Claim>>,
     /// None for a file that has been unmapped.
     unfollowed: HashMap<FileId, Option<super::unfollowed::MappedFile>>,
-    /// How each file was when it was last seen under a rank's lock.
-    pub locked: HashMap<FileId, Version>,
+    /// Always empty. Format 2 has a place for it.
+    unused: HashMap<FileId, (u64, Timestamp)>,
     /// The boot's id and the inode of the records' folder, which tell where the handles' inodes mean the same.
     origin: Option<(Vec<u8>, u64)>,
 }
@@ -102,7 +101,6 @@ impl Closed {
         self.files.extend(later.files);
         self.claims.extend(later.claims);
         self.unfollowed.extend(later.unfollowed);
-        self.locked.extend(later.locked);
         self.origin = later.origin.or(self.origin.take());
     }
 
@@ -121,6 +119,12 @@ impl Closed {
                 if is_new { Path::new(&handle.path).parent() } else { Some(handle.path.as_ref()) }
             },
         )
+    }
+
+    /// The path of a file on which a rank has a lock.
+    pub fn locked_file(&self) -> Option<&Path> {
+        let is_locked = |id| self.files.get(id).is_some_and(|usage| usage.locks.all().next().is_some());
+        self.handles.values().flatten().filter(|handle| is_locked(&handle.id)).map(|it| it.path.as_ref()).min()
     }
 
     /// The copies beside an undo log of the files that had no name.
@@ -279,15 +283,14 @@ impl OpenFiles {
         let handles = self.handles.keys().map(|key| (*key, self.closed_handle(key))).collect();
         let claims = self.claims.by_name.iter().map(|(name, claim)| (name.clone(), Some(claim.clone()))).collect();
         let unfollowed = self.unfollowed.files.iter().map(|(id, file)| (*id, Some(file.clone()))).collect();
-        let (locked, origin) = (self.locking.versions(self.files.keys()), self.origin());
-        Closed { handles, files: self.files.clone(), claims, unfollowed, locked, origin }
+        Closed { handles, files: self.files.clone(), claims, unfollowed, unused: HashMap::new(), origin: self.origin() }
     }
 
     /// What has changed since the last call.
     pub fn take_changes(&mut self) -> Closed {
         let Unrecorded { handles, files, claims, unfollowed } = std::mem::take(&mut self.unrecorded);
         let unfollowed = unfollowed.into_iter().map(|id| (id, self.unfollowed.files.get(&id).cloned())).collect();
-        let (locked, origin) = (self.locking.versions(files.iter()), handles.iter().next().and_then(|_| self.origin()));
+        let origin = handles.iter().next().and_then(|_| self.origin());
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
         let claims = claims.iter().map(|name| (name.clone(), self.claims.by_name.get(name).cloned())).collect();
         Closed {
@@ -295,7 +298,7 @@ impl OpenFiles {
             files,
             claims,
             unfollowed,
-            locked,
+            unused: HashMap::new(),
             origin,
         }
     }
@@ -313,7 +316,7 @@ impl OpenFiles {
     /// Like [`Self::closed`], with copies of the files that have no name, such as Fortran's scratch files, beside the undo log.
     pub fn closed_for_rollback(&self) -> io::Result<Closed> {
         let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
-        let mut closed = Closed { locked: HashMap::new(), ..self.closed() };
+        let mut closed = self.closed();
         closed.unfollowed.values_mut().flatten().for_each(super::unfollowed::MappedFile::forget_state);
         for (key, handle) in closed.handles.iter_mut().filter_map(|(key, handle)| Some((key, handle.as_mut()?))) {
             let file = &self.handles[key].file;
