@@ -11,3 +11,8 @@
 **Cost.** After another's rename that path is the old one, until any thread uses a relative name or one with MPI asks.
 
 **Attacked** with a thread that calls `abspath` all along while two ranks enter, rename and remove folders, through kills before and after checkpoints and in the replay, a drain, a lost machine, three `attach`es and three `restart`s. All was as under MPICH.
+
+**Later.** That cost was a wrong answer where the rank's own child or background work had renamed the folder ([M473](m473-working-directory-renamed.md)). To ask after each command and collected child missed those that still ran.
+Now every thread asks, once the rank has had any process of its own, and those extra requests are gone (`threads-getcwd-follows-own-processes.py`). In such a rank, if it has entered another folder,
+`getcwd` is a file call like any other, so a varying number of them [stops a replay](m9-threads-and-files.md).
+Not taken: to ask only if the kernel's path has changed, since a replay finds it changed too early; or to record each call's answer, since a thread that makes fewer calls in a replay would be given an old one.

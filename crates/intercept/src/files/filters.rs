@@ -94,7 +94,6 @@ fn finish(filter: u64, is_stream_closed: bool) -> Result<usize> {
         files.lose_filter(filter);
     }
     files.refresh_mappings(true, true);
-    files.follow_working_folder();
     let Filter { buffer, .. } = files.filters.running.remove(&filter).expect("just seen");
     if !is_stream_closed {
         std::mem::forget(buffer);

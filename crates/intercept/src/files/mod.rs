@@ -113,6 +113,8 @@ pub(crate) struct Files {
     /// By this it follows a renaming.
     entered: Option<Handle>,
     is_folder_removed: bool,
+    /// The rank has started a child or command, or its script or an earlier program may have.
+    has_had_process: bool,
     /// The program's path when it joined.
     program: Vec<u8>,
     reported: BTreeSet<String>,
@@ -223,6 +225,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, caller_state: exec::Cal
     // Where the launcher's directory is missing, the agent starts ranks in a folder of its own. Anywhere else is where
     // a wrapper script has gone.
     let at_start = here.is_empty() || here.starts_with(holdfast_rank::scratch_dir().as_os_str().as_bytes());
+    let has_had_process = setting.is_some() || folder.is_some();
     let folder = folder.filter(|(kernels, _)| *kernels == here).map(|(_, jobs)| jobs);
     let places = Places::new(&launched_in, &variable("HOLDFAST_LOCAL_PATHS"));
     let mut files = Files {
@@ -236,6 +239,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, caller_state: exec::Cal
         folder: folder.unwrap_or_else(|| if at_start { launched_in } else { places.respell(here) }),
         entered: None,
         is_folder_removed: false,
+        has_had_process,
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
@@ -296,10 +300,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::Lock(descriptor, call), files)) => return locks::carry_out(files, descriptor, call),
         Some((Call::WorkingFolder(into), mut files)) => {
-            // Other threads ask as often as timing has it, which a replay could not repeat.
-            if !is_other_thread() {
-                files.follow_working_folder();
-            }
+            files.asks_for_working_folder().then(|| files.follow_working_folder());
             return structures::put_path(&files.folder, into);
         }
         Some((Call::Replacing(descriptors), mut files)) => {
@@ -418,7 +419,7 @@ pub(crate) fn report(text: impl FnOnce() -> String) {
 pub(crate) fn before_child(notice: impl FnOnce() -> String) {
     if let Some(mut files) = enter() {
         files.report(notice());
-        files.tell_node();
+        files.before_process();
         files.client.settle_all();
         holdfast_rank::demand_checkpoint();
     }
@@ -432,7 +433,6 @@ pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let request = Request::Run { command, folder, variables: environment.changes() };
     let answer = holdfast_rank::signals::endless_wait(|| client.request(&request));
     files.refresh_mappings(true, true);
-    files.follow_working_folder();
     drop(files);
     Some(answer.map(print_output))
 }
@@ -442,7 +442,7 @@ fn enter_for_command(command: &[u8]) -> Option<Entered> {
     children::before_process();
     let mut files = children::before_notice(order::enter_to_run(command)?);
     files.follow_working_folder();
-    files.tell_node();
+    files.before_process();
     if let Some(problem) = files.scratch_in_command(command) {
         drop(files);
         holdfast_rank::abort(1, &problem);

@@ -109,7 +109,7 @@ impl Files {
             Call::OnName(name, _) => self.leads_to_launcher(*name),
             Call::OnDescriptor(descriptor, _) => !is_other_thread() || self.is_at_launcher(*descriptor),
             Call::LocalFolder(_) | Call::Lock(..) | Call::Replacing(_) | Call::Mask(_) | Call::Sync => true,
-            Call::WorkingFolder(_) => self.entered.is_some() && !is_other_thread(),
+            Call::WorkingFolder(_) => self.asks_for_working_folder(),
             Call::LocalListing(..) | Call::Fails(_) => false,
         }
     }

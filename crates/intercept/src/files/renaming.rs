@@ -8,15 +8,19 @@ use super::Files;
 use super::names::{Name, NameOperation};
 use super::places::{Place, is_within, tidy};
 
-/// A child may have renamed the working directory, and the `getcwd` of a thread without MPI does not ask. Nor does such
-/// a thread ask here, since timing decides which of a pool's threads collects a child.
-pub(super) fn after_child() {
-    if !super::is_other_thread() && super::order::enter_out_of_turn().is_some_and(|files| files.entered.is_some()) {
-        super::enter().iter_mut().for_each(|files| _ = files.follow_working_folder());
-    }
-}
-
 impl Files {
+    /// Whether this thread's `getcwd` asks the launcher. A thread without MPI may call that as often as timing has it, which a
+    /// replay could not repeat. So it asks only once the rank has had a process of its own, which may rename the folder.
+    pub(super) fn asks_for_working_folder(&self) -> bool {
+        self.entered.is_some() && (self.has_had_process || !super::is_other_thread())
+    }
+
+    /// For before a child or command starts. What that leaves in the background may outlast it.
+    pub(super) fn before_process(&mut self) {
+        self.has_had_process = true;
+        self.tell_node();
+    }
+
     /// For the open folders that a call's names are relative to. Nothing is in one that has been removed, whatever has its name now.
     pub(super) fn follow_folders(&mut self, name: Name, operation: &NameOperation) -> Result<()> {
         let source = match *operation {

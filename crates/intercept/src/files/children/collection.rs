@@ -46,7 +46,6 @@ pub(super) fn collect(pid: pid_t) {
     close_ended();
     decoy::check();
     end_transcript_if_last();
-    crate::files::renaming::after_child();
 }
 
 impl Child {

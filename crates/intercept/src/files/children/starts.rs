@@ -61,7 +61,7 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         note_going_on();
         FIRST_START.store(key, Relaxed);
     }
-    files.tell_node();
+    files.before_process();
     // A record is stable before the next request leaves.
     files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
     if runs {
