@@ -26,6 +26,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [A failed replay is late, not lost](auto-restart.md)
 - [Format numbers, and upgrades](formats.md)
 - [What cannot be shown to be current is refreshed or refused](current-or-refused.md)
+- [A lock that has lapsed needs consent](lapsed-locks.md)
+- [A restart cuts only appends that are proven to be the job's](proven-appends.md)
 
 **Inside a rank**
 

@@ -158,3 +158,5 @@ Background work that had just made its last write was taken for cut short in 2 o
 and sooner if it closed its output. It now has a second, which a cancel waits out if a daemon is left. Then 42 of 42 runs held.
 
 **L821 and L10** were tried only by their scripts, in which each refusal names its cause. `disk-mounted-anew-needs-force.sh` asks for the right answer, and is expected to fail.
+
+**Since then,** [lapsed locks](lapsed-locks.md), [appends](proven-appends.md) and [`getcwd`](bugs/m580-threads-getcwd.md) have stricter rules.

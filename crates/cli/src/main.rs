@@ -51,11 +51,14 @@ Examples:
   holdfast status --pool a:7400";
 
 fn main() -> ExitCode {
-    if std::env::args_os().nth(1).is_some_and(|word| word == holdfast_files::KEEPER_ARGUMENT) {
-        return holdfast_files::keep_locks(keeper::follow).map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
-    }
-    if std::env::args_os().nth(1).is_some_and(|word| word == holdfast_files::RELAY_ARGUMENT) {
-        return holdfast_files::relay_calls().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    let role = match std::env::args_os().nth(1).unwrap_or_default().to_str() {
+        Some(holdfast_files::KEEPER_ARGUMENT) => Some(holdfast_files::keep_locks(keeper::follow)),
+        Some(holdfast_files::RELAY_ARGUMENT) => Some(holdfast_files::relay_calls()),
+        Some(holdfast_files::WATCHER_ARGUMENT) => Some(holdfast_files::watch_appends()),
+        _ => None,
+    };
+    if let Some(ended) = role {
+        return ended.map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
     }
     let outline = Arguments::command().ignore_errors(true).try_get_matches().unwrap_or_default();
     for (name, value) in outline.subcommand().into_iter().flat_map(current_pool::variables) {

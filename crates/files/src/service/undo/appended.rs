@@ -12,11 +12,6 @@ use super::{DryRun, copy, sync_folder};
 use crate::service::paths::Place;
 
 impl DryRun {
-    /// One of those files in which another writer has been noticed.
-    pub fn shared_file(&self) -> Option<&Path> {
-        self.appended.values().map(|(_, path)| path.as_path()).find(|path| self.shared.contains(*path))
-    }
-
     /// Copies the ends of those files to their full paths below `folder`, which is made if there are any. Returns the paths.
     pub fn keep_appended(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
         let keep = |now: &Path, from, path: &Path| {

@@ -14,11 +14,12 @@ mod gone;
 mod later;
 mod made;
 mod notes;
-mod other_writers;
+mod own_appends;
 mod parity;
 mod record;
 mod removal;
 mod rollback;
+mod watcher;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
@@ -41,6 +42,7 @@ pub use dry_run::DryRun;
 use gone::{GONE, Needed};
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
 pub use rollback::roll_back;
+pub use watcher::{WATCHER_ARGUMENT, watch_appends};
 
 /// The start of the name of a folder of undo logs. A job does not see those when it lists its directory.
 pub const UNDO_PREFIX: &str = ".holdfast-undo-";
@@ -81,7 +83,7 @@ pub struct UndoLog {
     named: Vec<PathBuf>,
     commands: HashMap<u64, commands::Supervised>,
     unwritten: HashMap<FileId, commands::Unwritten>,
-    other_writers: other_writers::OtherWriters,
+    watcher: watcher::Watcher,
 }
 
 /// A file whose attributes are logged, or need not be.
@@ -151,6 +153,7 @@ impl UndoLog {
         let create = |name| File::options().read(true).write(true).create(true).truncate(true).open(draft.join(name));
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
+        create(own_appends::PROOFS)?;
         note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
@@ -175,7 +178,7 @@ impl UndoLog {
             links,
             named: Vec::new(),
             commands: HashMap::new(),
-            other_writers: Default::default(),
+            watcher: Default::default(),
             unwritten: HashMap::new(),
         })
     }
@@ -256,7 +259,10 @@ impl UndoLog {
                 let may_disturb = flags.intersects(OFlags::ACCMODE) && !self.commands.is_empty();
                 let path = (may_disturb || flags.intersects(OFlags::CREATE | OFlags::TRUNC)).then(|| named(path, true));
                 let path = path.flatten().inspect(|path| _ = self.disturb_appends(path));
-                path.map_or(Ok(()), |path| self.before_open(path, flags))
+                let Some(path) = path else { return Ok(()) };
+                self.before_open(path.clone(), flags)?;
+                may_disturb.then(|| self.announce_open(&path, flags));
+                Ok(())
             }
             (
                 &Request::MakeFolder { path, .. } | &Request::Symlink { path, .. } | &Request::Link { to: path, .. },

@@ -8,6 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::fs::OFlags;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::record::Record;
@@ -54,26 +55,30 @@ pub(super) fn ends_with_appended(path: &Path, from: u64, note: Option<&Note>) ->
     }
 }
 
+pub(super) fn with_checksum(value: &impl Serialize) -> Vec<u8> {
+    let body = holdfast_format::to_stored(value);
+    postcard::to_allocvec(&(crc32fast::hash(&body), body)).expect("plain data")
+}
+
+/// The sound value that `bytes` begin with, and the rest.
+pub(super) fn take_checked<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let ((checksum, body), rest) = postcard::take_from_bytes::<(u32, &[u8])>(bytes).ok()?;
+    Some((holdfast_format::from_stored(body).ok().filter(|_| crc32fast::hash(body) == checksum)?, rest))
+}
+
 pub(super) fn write(folder: &Path, notes: &[(u64, Note)]) -> io::Result<()> {
     if notes.is_empty() {
         return Ok(());
     }
-    let encode = |note| {
-        let body = holdfast_format::to_stored(note);
-        postcard::to_allocvec(&(crc32fast::hash(&body), body)).expect("plain data")
-    };
     let mut file = File::options().append(true).open(folder.join(NOTES))?;
-    file.write_all(&Vec::from_iter(notes.iter().flat_map(encode))).and_then(|()| file.sync_data())
+    file.write_all(&Vec::from_iter(notes.iter().flat_map(with_checksum))).and_then(|()| file.sync_data())
 }
 
 /// The records of the log in `folder` that are to be undone, each with its offset and its note.
 pub(super) fn noted_records(folder: &Path) -> io::Result<Vec<(u64, Record, Option<Note>)>> {
     let (bytes, mut notes) = (fs::read(folder.join(NOTES)).unwrap_or_default(), HashMap::new());
     let mut rest = &bytes[..];
-    while let Ok(((checksum, body), later)) = postcard::take_from_bytes::<(u32, &[u8])>(rest)
-        && let Some(note) =
-            holdfast_format::from_stored::<(u64, Note)>(body).ok().filter(|_| crc32fast::hash(body) == checksum)
-    {
+    while let Some((note, later)) = take_checked::<(u64, Note)>(rest) {
         if notes.get(&note.0) != Some(&Note::Cancelled) {
             notes.extend([note]);
         }

@@ -1,0 +1,44 @@
+# A restart cuts only appends that are proven to be the job's (L40)
+
+## The problem
+
+The launcher sees a command's opens, and not its writes. It [looked for signs](current-or-refused.md#attacked) of another writer, and without one `restart` cut all that the file had gained, with code 0.
+It missed a writer that kept the file open, came by another hard link or from another computer, or wrote after the launcher's death.
+
+## The rule
+
+The burden is turned round. For each record of an append, the launcher stores up to which size the file is proven to be the job's (`files/src/service/undo/own_appends.rs`).
+`restart` names each file from which it would cut more, and changes nothing without `--force`. So whatever fails now costs a refusal.
+
+A proof needs a local file system, a lease that shows no writer at first, and then one of these:
+
+- `inotify` has seen no more opens than the job has announced, less those of readers that have closed it. Those count only if a lease for writing showed no reader at first. That is checked within milliseconds of each write.
+- A lease shows no writer now, and there have been no more closes by writers than that. This covers readers that stay. It is tried at a command's calls and its end only, since a lease makes `touch` fail while it lasts.
+
+A process of its own, `holdfast watch-appends`, does this, and stays until the job's writers have closed their files. A thread of the launcher was tried first, and failed
+`restart-beside-old-command.py`, whose command goes on appending without a launcher.
+
+The folder and the file each have a watch. That covers other names, and keeps the kernel from merging two like events in a row.
+
+| Option | Why not |
+| --- | --- |
+| Hold up each `write` of a command | A filter cannot pick by file, so every write would wait, and might fail with `EINTR`. Children share their rank's filter. |
+| Give the command a pipe or a file of its own | `fstat`, `lseek` and readers would see something else. |
+| Cut, and end with 1 unless the bytes come back | `date >> log` never passes, and two jobs that log the same line always do. |
+| Always ask | Every job with `>>` in a command would need `--force`. |
+
+## What it costs
+
+Only with `--archive`, once a command or child appends: that process and a round trip to it for each call, two watches for each file, and one more sync at the command's end. The proofs have a file of their own, so no stored type has changed.
+
+`restart` now needs `--force`, though no other program may exist, if such a file is on NFS, Lustre or FUSE, or is another user's; if a rank had it open for writing first;
+and if a command wrote there shortly before the launcher's computer was lost.
+
+## The limit
+
+Linux tells no unprivileged process who has opened a file. So a stranger's open passes for the job's if one of the job's on that file has failed unforeseeably in the 2 s before,
+as for lack of descriptors; or if it coincides with another open so closely that their events merge. In that case its close still takes the proof back, unless that merges too or comes after the command's end.
+
+## Tests
+
+`restart-notices-other-writers.py` and `restart-refuses-unwatched-appends.py`. No NFS was at hand.
