@@ -17,3 +17,7 @@ And a disk that hung held up every launch without a word, even of a job without 
 Passing over every mount that the job is not known to have written, since a disk that fails while the job runs may have lost a command's writes.
 
 **Later** the [seccomp filter](../seccomp-filter.md) came to report what was unseen here.
+
+**After `attach` and `restart`** every mount still counted as used. A restart now begins with none, since its set is durable. A launcher keeps the used mounts among the job's records
+(`files/src/service/used_mounts.rs`), and removes that file while any command has a process, which might go on unseen. Without the file, or in another boot, the next launcher takes all for used.
+That costs an unsynced removal and a small write for each command. The test is `dead-mount-ends-attached-job.py`.

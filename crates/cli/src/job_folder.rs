@@ -310,7 +310,9 @@ impl JobFolder {
     pub fn retire(&self) {
         let (_guard, from) = (holdfast_launcher::fence::Guard::enter(), self.path());
         holdfast_files::release_kept_locks(from);
-        ["diary", "replies", "keeper"].iter().for_each(|name| _ = fs::remove_file(from.join(name)));
+        ["diary", "replies", "keeper", holdfast_files::MOUNTS_FILE]
+            .iter()
+            .for_each(|name| _ = fs::remove_file(from.join(name)));
         holdfast_files::end_recorded_commands(from);
         let keep = |name: &&str| {
             let (from, to) = (from.join(name), self.home.join(name));

@@ -144,6 +144,7 @@ impl FileService {
         witness: impl FnMut(Doubt) -> io::Result<()> + 'static,
     ) {
         self.witness = Some(Box::new(witness));
+        self.files.used_mounts.keep_in(&records);
         (self.files.records, self.files.syncs) = (Some(records), syncs);
     }
 
@@ -314,7 +315,8 @@ impl FileService {
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
         let Snapshot { mut files, unanswered, input, mapped, broken_lock, background } = Snapshot::sum(snapshots)?;
         self.files.locking.broken = broken_lock;
-        (!snapshots.is_empty()).then(|| self.files.used_mounts.add_all());
+        // Only a checkpoint has a `background`, and all that came before it is durable.
+        (!snapshots.is_empty() && background.is_none()).then(|| self.files.used_mounts.inherit());
         self.files.background().zip(background).inspect(|(all, kept)| all.retain(kept));
         self.actions.extend(self.flaw().map(Action::Notice));
         self.input.restore(input, &mut self.files.paths);
