@@ -34,10 +34,12 @@ Only with `--archive`, once a command or child appends: that process and a round
 `restart` now needs `--force`, though no other program may exist, if such a file is on NFS, Lustre or FUSE, or is another user's; if a rank had it open for writing first;
 and if a command wrote there shortly before the launcher's computer was lost.
 
-## The limit
+## Open
 
 Linux tells no unprivileged process who has opened a file. So a stranger's open passes for the job's if one of the job's on that file has failed unforeseeably in the 2 s before,
 as for lack of descriptors; or if it coincides with another open so closely that their events merge. In that case its close still takes the proof back, unless that merges too or comes after the command's end.
+
+That is no limit. To always ask would close it. So might a supervisor that opens the file itself, takes a lease for writing on that description, and hands it to the command. Children would need the same from their agent.
 
 ## Tests
 
