@@ -3,8 +3,10 @@
 use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, RESTORED, START, VERIFY};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Result;
 use rustix::time::{ClockId, clock_gettime};
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -44,6 +46,11 @@ pub(crate) fn request(request: u32, value: u64) -> Result<usize> {
     rustix::io::retry_on_intr(|| unsafe {
         kernel::call(libc::SYS_seccomp, [request as usize, value as usize, 0, 0, 0, 0])
     })
+}
+
+/// Opens a file without the mark, so that the supervisor has it logged and synced as a child's. No write to it will be seen.
+pub(crate) fn open_seen(path: &[u8], flags: OFlags) -> Result<OwnedFd> {
+    rustix::io::retry_on_intr(|| rustix::fs::open(path, flags, Mode::empty()))
 }
 
 pub(crate) fn after_attach() {

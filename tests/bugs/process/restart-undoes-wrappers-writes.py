@@ -18,17 +18,19 @@ int main(int argc, char **argv) {
     return MPI_Finalize();
 }
 """
-WRAPPER = """import os, subprocess as sp, sys, time
+WRAPPER = """import mmap, os, subprocess as sp, sys, time
 log = open("log", sys.argv[2], 0)
 while os.path.exists("before"): time.sleep(0.02)
+if log.mode == "ab+": mapped = mmap.mmap(log.fileno(), 0)
 child = sp.Popen([sys.argv[1], sys.argv[3]], stdout=sp.PIPE, close_fds=False)
 child.stdout.readline()
-if log.readable(): os.pwrite(log.fileno(), b"%d" % (int(log.read()) + 1), 0)
+if log.mode == "ab+": mapped[0] += 1
+elif log.readable(): os.pwrite(log.fileno(), b"%d" % (int(log.read()) + 1), 0)
 else: log.write(b"2")
 open("done", "w").close()
 sys.exit(child.wait())
 """
-CASES = [("ab", "", "12"), ("r+b", "", "2"), ("ab", "true", "12"), ("r+b", "true", "2")]
+CASES = [("ab", "", "12"), ("r+b", "", "2"), ("ab", "true", "12"), ("r+b", "true", "2"), ("a+b", "", "2")]
 
 
 def fault(folder, program, mode, child, expected):

@@ -14,7 +14,7 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use holdfast_image_format::supervision::SIGNALS;
-use holdfast_sandbox::Policy;
+use holdfast_sandbox::{Access, Policy};
 use libc::{c_long, seccomp_notif};
 use rustix::event::PollFlags;
 use rustix::fs::{self, Mode, OFlags};
@@ -313,6 +313,16 @@ impl<Rank: SupervisedRank> Server<Rank> {
         (!path.starts_with(self.rank.scratch()) && !is_machines(path.as_os_str().as_bytes())).then_some(path)
     }
 
+    /// Likewise, or if it is one that the job may only read, but its user may change.
+    fn inputs_path(&self, name: &[u8]) -> Option<PathBuf> {
+        let is_machines = |path: &Path| INSTALLED.iter().chain(&MACHINE).any(|it| path.starts_with(it));
+        self.jobs_path((name, true)).or_else(|| {
+            let path = Some(Path::new(std::ffi::OsStr::from_bytes(name))).filter(|it| !is_machines(it));
+            let path = path.map(holdfast_sandbox::resolved).filter(|it| !is_machines(it))?;
+            (self.maker.paths.access(&path) == Access::Read && !self.rank.is_declared_local(&path)).then_some(path)
+        })
+    }
+
     /// If the call is the rank's own, and so made without libc: whether that replays.
     fn as_raw(&self, call: &seccomp_notif) -> Option<bool> {
         self.rank.process().filter(|(rank, _)| is_thread_of(*rank, call.pid)).map(|(_, is_replaying)| is_replaying)
@@ -321,7 +331,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
     fn before_read(&mut self, call: &seccomp_notif) -> Result<()> {
         let find = |is_replaying| {
             let (name, opens) = name_read_by(call)?;
-            let path = self.jobs_path((&self.agents_name(&name), true)).filter(|path| opens || !path.is_dir())?;
+            let path = self.inputs_path(&self.agents_name(&name)).filter(|path| opens || !path.is_dir())?;
             Some((path, opens, is_replaying))
         };
         let found = self.as_raw(call).and_then(find);

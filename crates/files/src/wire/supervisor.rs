@@ -61,6 +61,28 @@ pub fn needs_file(number: i64, [_, offset, origin, ..]: [u64; 6]) -> bool {
     }
 }
 
+/// Installed software and its settings, which every machine of a pool has alike.
+pub const INSTALLED: [&str; 16] = [
+    "/usr",
+    "/lib",
+    "/lib32",
+    "/lib64",
+    "/libx32",
+    "/bin",
+    "/sbin",
+    "/etc",
+    "/opt",
+    "/nix",
+    "/snap",
+    "/gnu",
+    "/boot",
+    "/var/lib",
+    "/var/cache",
+    "/var/db",
+];
+/// What each machine has of its own.
+pub const MACHINE: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/var/run"];
+
 /// Whether the path is in Python's cache, which any process may fill anew.
 pub fn is_bytecode(path: &[u8]) -> bool {
     path.split(|&byte| byte == b'/').any(|part| part == b"__pycache__")

@@ -1,30 +1,11 @@
 //! Whose file a path names.
 
+use holdfast_files::wire::supervisor::{INSTALLED, MACHINE};
 pub(super) use holdfast_files::wire::supervisor::{is_bytecode, is_shared_memory};
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 
-/// Installed software and its settings, which every machine of a pool has alike.
-const INSTALLED: [&str; 16] = [
-    "/usr",
-    "/lib",
-    "/lib32",
-    "/lib64",
-    "/libx32",
-    "/bin",
-    "/sbin",
-    "/etc",
-    "/opt",
-    "/nix",
-    "/snap",
-    "/gnu",
-    "/boot",
-    "/var/lib",
-    "/var/cache",
-    "/var/db",
-];
 const TEMPORARY: [&str; 3] = ["/tmp", "/var/tmp", "/dev/shm"];
-const MACHINE: [&str; 5] = ["/proc", "/sys", "/dev", "/run", "/var/run"];
 /// Files that change by themselves, and that programs read to print or share.
 const CHANGING: [&str; 14] = [
     "/proc/self/status",

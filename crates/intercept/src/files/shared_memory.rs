@@ -86,7 +86,7 @@ impl Files {
         // The answer follows all that the rank has written.
         self.client.request(&Request::Settle)?;
         let (named, status) = (self.client.status_at(&path, true), self.client.status(handle)?);
-        let here = holdfast_rank::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty()).map(File::from);
+        let here = crate::supervisor::open_seen(&path, OFlags::RDWR | OFlags::CLOEXEC).map(File::from);
         let own = here.as_ref().ok().and_then(|file| rustix::fs::fstat(file).ok());
         let is_same = own.is_some_and(|own| own.st_ino == status.id.inode);
         let is_usable = is_same || own.is_some() && !self.places.is_in_directory(&path);

@@ -87,8 +87,7 @@ impl State {
         let description = shared.borrow();
         let flags = OFlags::from_bits_retain(description.flags as u32) | OFlags::CLOEXEC;
         let flags = if appends { flags | OFlags::APPEND } else { flags };
-        // Without the mark, so that the supervisor has the file logged and synced as a child's. No write to it will be seen.
-        let open = |path: &[u8]| rustix::io::retry_on_intr(|| rustix::fs::open(path, flags, Mode::empty()));
+        let open = |path: &[u8]| crate::supervisor::open_seen(path, flags);
         let file = match &description.backing {
             Backing::Random => open(b"/dev/urandom")?,
             Backing::Changing { path, .. } => open(path)?,
