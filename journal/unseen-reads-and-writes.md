@@ -5,7 +5,7 @@
 
 ## A wrapper's files
 
-At the handover a wrapper opens its files again on its machine. It did so with the library's mark, so the supervisor never heard of them. Without the mark they are logged and synced as a child's.
+At the handover a wrapper opens its files again on its machine. It did so with the library's mark, so the supervisor never heard of them. Without the mark they are logged and synced as a child's. So is one that it maps for writing.
 
 That alone is not enough. The undo log takes all of a rank's children for one command, which ended as soon as the *program* had collected a child of its own. What the wrapper wrote later would count as the user's.
 Now only the process that has started the first child can end that command, unless it is gone.
@@ -13,7 +13,9 @@ Now only the process that has started the first child can end that command, unle
 ## Inputs without libc
 
 A restored rank names each descriptor of the kernel's that reads a job's file, and the supervisor adds what a replay so opens. None may have changed since the checkpoint, up to the first look after the replay.
-The supervisor looks every 100 ms and at the rank's exit. A rank that was restored with such a descriptor also asks before each message, print, file call and snapshot, until its replay is over. A plain solver asks once, at its exit.
+While there is one, a flag in shared memory has the rank ask before each message, print, file call and snapshot, and at its exit. A plain solver never asks.
+The supervisor also looks every 100 ms. At first only that guarded what a replay had opened itself, and a wrong line fitted between two looks.
+Files that the job may only read had been passed over, though their user may change them. They now count, unless they are installed.
 
 - **A copy in the checkpoint** lacks what is written between the checkpoint and the read, and hides later changes.
 - **To pick `read`** would put a round trip of some 12 microseconds on every pipe and socket, in the first run too, since only that has the bytes to record.

@@ -20,8 +20,8 @@ static CAPTURED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 static DEMANDS: AtomicU32 = AtomicU32::new(0);
 /// A child has run since the supervisor last heard that there is none.
 static IS_AMID_CHILDREN: AtomicBool = AtomicBool::new(false);
-/// A replay can read one of the job's files through a descriptor of the kernel's.
-static HAS_INPUTS: AtomicBool = AtomicBool::new(false);
+/// A replay is under way, or what it has read without libc is yet to be verified.
+static IS_WATCHING: AtomicBool = AtomicBool::new(false);
 /// This process, or one that it goes on from, has taken a lost one's place.
 static HAS_REPLAYED: AtomicBool = AtomicBool::new(false);
 
@@ -56,6 +56,7 @@ pub(crate) fn open_seen(path: &[u8], flags: OFlags) -> Result<OwnedFd> {
 pub(crate) fn after_attach() {
     RANK.store(this_process(), Relaxed);
     HAS_REPLAYED.store(holdfast_rank::may_be_repeating(), Relaxed);
+    watch_inputs(HAS_REPLAYED.load(Relaxed));
 }
 
 pub(crate) fn before_snapshot() {
@@ -76,22 +77,27 @@ pub(crate) fn after_snapshot(restored: bool) {
         // A process that has handed over has changed nothing within the same tick.
         request(RESTORED, CAPTURED[usize::from(is_moved)].load(Relaxed)).ok();
         let inputs =
-            if is_moved && !HAS_INPUTS.load(Relaxed) { Vec::new() } else { crate::files::joining::unserved_inputs() };
+            if is_moved && !IS_WATCHING.load(Relaxed) { Vec::new() } else { crate::files::joining::unserved_inputs() };
         inputs.iter().for_each(|number| _ = request(INPUT, *number as u64));
-        (!inputs.is_empty()).then(verify_inputs);
+        watch_inputs(HAS_REPLAYED.load(Relaxed));
     }
 }
 
-/// Never returns if a replay may have read newer bytes than the first run, without libc.
-pub(crate) fn verify_inputs() {
-    let has_inputs = request(VERIFY, 0) == Ok(1);
-    HAS_INPUTS.store(has_inputs, Relaxed);
-    holdfast_rank::watch_replayed_sends(has_inputs);
+fn watch_inputs(is_wanted: bool) {
+    IS_WATCHING.store(is_wanted, Relaxed);
+    holdfast_rank::watch_replayed_sends(is_wanted);
 }
 
+/// Never returns if a replay may have read newer bytes than the first run, without libc.
 #[inline]
 pub(crate) fn before_output() {
-    HAS_INPUTS.load(Relaxed).then(verify_inputs);
+    if IS_WATCHING.load(Relaxed) {
+        match holdfast_rank::has_raw_inputs() {
+            Some(true) => _ = request(VERIFY, 0),
+            Some(false) => {}
+            None => watch_inputs(false),
+        }
+    }
 }
 
 /// Whether the supervisor may have seen the children do what no transcript has, such as signal the rank.

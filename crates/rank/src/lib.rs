@@ -293,6 +293,15 @@ pub fn events() -> Option<u64> {
     try_enter().map(|mut runtime| runtime.journal.index + runtime.unnumbered_readings() + heard())
 }
 
+/// As [`holdfast_shm::ProcessSlot::has_raw_inputs`]. None once it can have no more. In doubt it is true.
+pub fn has_raw_inputs() -> Option<bool> {
+    // The thread that is inside may be restoring the process, and have yet to map the arena.
+    let Some(runtime) = runtime::visit_if_free() else { return Some(under_agent()) };
+    let is_replaying = runtime.may_be_repeating();
+    let has_some = runtime.link.process_slot().has_raw_inputs.load(std::sync::atomic::Ordering::SeqCst);
+    (has_some || is_replaying).then_some(has_some)
+}
+
 /// Whether an earlier process of this rank may have done what the caller is about to. Nothing that replays may depend on it.
 pub fn may_be_repeating() -> bool {
     visit().may_be_repeating()

@@ -44,6 +44,8 @@ pub struct ProcessSlot {
     pub is_replaying: AtomicBool,
     /// It must serve no message out of turn, until the agent finds that no rank of the job replays.
     pub keeps_to_turn: AtomicBool,
+    /// Its replay has opened files without libc, which its supervisor must verify before any output.
+    pub has_raw_inputs: AtomicBool,
     /// Its own nice value while the agent lets it run ahead, and otherwise [`ProcessSlot::NO_NICENESS`].
     own_niceness: AtomicI32,
     /// For a checkpoint of it.
@@ -62,6 +64,7 @@ impl ProcessSlot {
         self.choices.reset();
         self.waits.reset();
         self.is_polling.store(false, SeqCst);
+        self.has_raw_inputs.store(false, SeqCst);
         self.demands.reset();
         self.set_own_niceness(None);
         self.is_replaying.store(replays, SeqCst);

@@ -3,6 +3,7 @@
 """Without libc, a replay must neither read newer bytes through a descriptor of its checkpoint, nor append to a temporary file again."""
 import os
 import signal
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import HERE, Job, build, fresh, main
@@ -24,10 +25,11 @@ static void await(const char *name) {
 int main(int argc, char **argv) {
     char text[4] = "";
     MPI_Init(&argc, &argv);
-    long input = raw(SYS_open, (long)"input", O_RDONLY, 0);
+    long input = *argv[2] == 'l' ? -1 : raw(SYS_open, (long)"input", O_RDONLY, 0);
     close(creat("opened", 0644)), await("go");
     // The socket bars further checkpoints.
     socket(AF_UNIX, SOCK_STREAM, 0);
+    if (input < 0) input = raw(SYS_open, (long)"input", O_RDONLY, 0);
     while (exists("stall")) raw(SYS_prctl, 15, (long)"stalled", 0), raw(SYS_poll, 0, 0, 2);
     raw(SYS_lseek, input, -3, SEEK_END), raw(SYS_read, input, (long)text, 3);
     raw(SYS_write, input = raw(SYS_open, (long)argv[1], O_WRONLY | O_CREAT | O_APPEND, 0644), (long)"x", 1), raw(SYS_close, input, 0, 0);
@@ -38,7 +40,9 @@ int main(int argc, char **argv) {
 """
 # The code, stdout, the log, and the file that is named.
 CASES = {"unchanged": (0, "old\n", "", None), "before": (1, "", "", "input"), "amid": (1, "", "", "input"),
-         "appends": (1, "", "x", "log"), "appends-declared": (0, "old\n", "xx", None)}
+         "late-amid": (1, "", "", "input"), "appends": (1, "", "x", "log"), "appends-declared": (0, "old\n", "xx", None)}
+if sys.argv[1:] == ["goes-on"]:
+    CASES = {"before": (0, "old\n", "", None), "appends": (0, "old\n", "x", None)}
 # The restorer compares only a file's size and its start.
 OFFSET = 1 << 17
 
@@ -56,7 +60,7 @@ def is_stalled(job):
 def run(folder, program, case):
     cwd, log = fresh(folder, case), folder / f"{case}.log"
     log.touch(), (cwd / "input").touch(), write(cwd / "input", b"old")
-    job = Job(cwd, "-n", 1, "--machines", 3, "--checkpoint-every", "200ms", program, log if "appends" in case else "/dev/null",
+    job = Job(cwd, "-n", 1, "--machines", 3, "--checkpoint-every", "200ms", program, log if "appends" in case else "/dev/null", case,
               env={"HOLDFAST_LOCAL_PATHS": str(log)} if "declared" in case else {})
     job.until("the file is open", (cwd / "opened").exists)
     saved = len(job.events("saved"))
@@ -65,11 +69,11 @@ def run(folder, program, case):
     job.until("it holds", (cwd / "holding").exists)
     if case == "before":
         write(cwd / "input", b"new")
-    if case == "amid":
+    if "amid" in case:
         (cwd / "stall").touch()
     os.kill(job.where(0)["pid"], signal.SIGKILL)
     (cwd / "end").touch()
-    if case == "amid":
+    if "amid" in case:
         job.until("the replay is about to read", lambda: is_stalled(job))
         write(cwd / "input", b"new"), (cwd / "stall").unlink()
     code = job.wait()

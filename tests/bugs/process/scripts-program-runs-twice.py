@@ -25,6 +25,8 @@ def importing(words, statement, afterwards=""):
 APPEND = "print(end='p', file=open('count', 'a'), flush=True)"
 STOPPED = {"code": 1, "stdout": ""}
 REFUSED = {**STOPPED, "stderr": "count twice", "count": "sp"}
+if sys.argv[1:] == ["goes-on"]:
+    main(lambda folder: run_all(folder, {"random": (script("open(os.urandom(8).hex(), 'w')"), {"stdout": ""}, None)}))
 main(lambda folder: run_all(folder, {
     "own": (script(APPEND), REFUSED, None),
     "counter": (script("was = open('count').read(); open('count', 'w').write(was + 'p')"), REFUSED, None),

@@ -218,12 +218,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
             INPUT => {
                 let path = std::fs::read_link(format!("/proc/{}/fd/{value}", call.pid)).or(Err(Errno::BADF))?;
                 let path = PathBuf::from(OsString::from_vec(self.agents_name(path.as_os_str().as_bytes())));
-                self.raw_calls.as_mut().ok_or(Errno::INVAL)?.inputs.insert(path);
+                self.add_input(path);
             }
-            VERIFY => {
-                self.verify_inputs();
-                return Ok(self.has_inputs().into());
-            }
+            VERIFY => self.verify_inputs(),
             START => self.episode.before_start(&self.rank)?,
             END => {
                 self.rank.outlives_power_cuts().then(|| self.sync());
@@ -252,12 +249,17 @@ impl<Rank: SupervisedRank> Server<Rank> {
         self.raw_calls.as_ref().is_some_and(|it| !it.inputs.is_empty())
     }
 
+    fn add_input(&mut self, path: PathBuf) {
+        self.raw_calls.as_mut().map(|it| it.inputs.insert(path));
+        self.rank.set_has_raw_inputs(self.has_inputs());
+    }
+
     fn verify_inputs(&mut self) {
         if self.has_inputs()
             && let Some(((_, is_replaying), raw_calls)) = self.rank.process().zip(self.raw_calls.as_mut())
-            && let Some(path) = raw_calls.changed_input(is_replaying)
         {
-            self.stop_for_raw("has opened", &path);
+            raw_calls.changed_input(is_replaying).inspect(|path| self.stop_for_raw("has opened", path));
+            self.rank.set_has_raw_inputs(self.has_inputs());
         }
     }
 
@@ -339,7 +341,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         if !raw_calls.may_read(&path, is_replaying) {
             return self.refuse_raw(call, "reads", &path);
         }
-        raw_calls.inputs.extend((opens && is_replaying && !raw_calls::is_runtimes(call)).then_some(path));
+        (opens && is_replaying && !raw_calls::is_runtimes(call)).then(|| self.add_input(path));
         Ok(())
     }
 

@@ -27,6 +27,8 @@ pub trait SupervisedRank: Send + 'static {
     fn tell_launcher(&self, news: Vec<u8>) -> bool;
     /// Something has happened that no replay could repeat.
     fn demand_checkpoint(&self);
+    /// Whether the rank must ask before any output.
+    fn set_has_raw_inputs(&self, has_some: bool);
     /// Ends the job. The `reason` goes on from "rank 3 ".
     fn stop_job(&self, reason: String);
 }

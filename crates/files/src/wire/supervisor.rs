@@ -17,7 +17,7 @@ pub const END: u32 = JOIN + 3;
 pub const EXIT: u32 = JOIN + 4;
 /// From a restored rank. The next argument is a descriptor of the kernel's, by which it can read one of the job's files.
 pub const INPUT: u32 = JOIN + 5;
-/// From a rank that may be about to show what it has read without libc. The answer is 1 while it must ask again.
+/// From a rank that may be about to show what it has read without libc.
 pub const VERIFY: u32 = JOIN + 6;
 /// Before [`RESTORED`], from a rank that has only ever been moved, and so repeats nothing.
 pub const MOVED: u32 = JOIN + 7;

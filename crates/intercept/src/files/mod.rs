@@ -368,7 +368,7 @@ pub(crate) fn refresh_mappings() {
 
 /// The code to end with, once the script that started the program has run to its end.
 pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
-    crate::supervisor::verify_inputs();
+    crate::supervisor::before_output();
     // A thread that fails must not wait for another, which may be blocked in MPI for ever.
     let ends_well = code == 0 || holdfast_rank::is_finalized();
     if !ends_well && !holdfast_rank::recording() {
