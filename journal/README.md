@@ -45,6 +45,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [An episode of children ends in a record or a checkpoint](episodes.md)
 - [Mixed machines](mixed-machines.md)
 - [Programs built for Open MPI, and the MPI-5 ABI](other-interfaces.md)
+- [The binaries that people have](replaced-libraries.md)
 - [One build for glibc 2.28 and later](installing.md)
 - [Uninitialised bytes, and a second stack](second-stack.md)
 - [Keeping a job's program, and forgetting ended jobs](kept-programs.md)

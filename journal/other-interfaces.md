@@ -19,7 +19,7 @@ None of the rejected options was built, and the layer's cost a call has not been
 
 **Open MPI's Fortran is not thin.** Its handles are other integers, its status has another length, its `MPI_IN_PLACE` is a
 common block, and `use mpi_f08` has a library of wrappers with Open MPI's own names. That would be a second set of bindings,
-so such a program is refused by name, and is built again.
+so such a program was at first refused by name. [It is served now](replaced-libraries.md).
 
 **How it was checked.** `tests/programs/conversions.c` uses each kind of argument. But for its windows, which came later, it
 also passed under MPICH 5.0.2's own `libmpi_abi` and under Open MPI 5.0.11. Debian's ScaLAPACK for Open MPI 4.1 passes its

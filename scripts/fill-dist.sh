@@ -39,20 +39,20 @@ for library in libgfortran.so.5 libquadmath.so.0 libstdc++.so.6 libgcc_s.so.1; d
   put "$(gcc -print-file-name=$library)" "$runtime/$library"
 done
 # The linker wants the names without a number, and mpi4py would take another MPI's libmpi.so if we had none.
-for name in "" fort cxx; do
-  for alias in "libmpi$name.so.12" "libmpi$name.so" "libmpich$name.so"; do
-    link "libmpich$name.so.12" "lib/$alias"
-  done
-done
+for name in "" fort cxx; do link "libmpich$name.so.12" "lib/libmpich$name.so"; done
+for name in "" cxx; do link "libmpich$name.so.12" "lib/libmpi$name.so"; done
+[[ ! -L dist/lib/libmpifort.so ]] || rm dist/lib/libmpifort.so
+[[ -e dist/lib/libmpifort.so ]] || echo 'INPUT(libmpifort.so.12 libmpichfort.so.12)' >dist/lib/libmpifort.so
 
 # One layer gives both other interfaces, and takes its own from its name.
 name_layer() { scripts/lower-glibc.py "$1" && patchelf --set-soname "$layer" "$1"; }
 for layer in libmpi_abi.so.1 libmpi.so.40; do put "$built/libmpi_abi.so" "lib/$layer" name_layer; done
 link libmpi_abi.so.1 lib/libmpi_abi.so
-link libmpi.so.40 lib/libmpi_cxx.so.40
 
 # The usual MPI commands, and MPICH's headers and Fortran modules for the compilers among them.
 portable "$built/mpiexec" bin/mpiexec
 link mpiexec bin/mpirun
 for name in mpicc mpicxx mpic++ mpifort mpif90 mpif77; do put scripts/commands/mpicc "bin/$name"; done
 for header in "/usr/include/$(gcc -print-multiarch)"/mpich/*; do put "$header" "include/${header##*/}"; done
+
+scripts/link-bindings.py dist/lib

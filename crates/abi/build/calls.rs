@@ -3,31 +3,31 @@
 const KINDS: [&str; 11] =
     ["Comm", "Datatype", "Errhandler", "File", "Group", "Info", "Message", "Op", "Request", "Session", "Win"];
 
-struct Call<'a> {
+pub struct Call<'a> {
     /// Without `MPI_`.
-    name: &'a str,
-    result: &'a str,
-    parameters: Vec<Parameter<'a>>,
+    pub name: &'a str,
+    pub result: &'a str,
+    pub parameters: Vec<Parameter<'a>>,
 }
 
-struct Parameter<'a> {
+pub struct Parameter<'a> {
     /// Without `const`, stars and brackets.
-    base: &'a str,
-    name: &'a str,
-    is_const: bool,
-    is_pointer: bool,
-    is_array: bool,
+    pub base: &'a str,
+    pub name: &'a str,
+    pub is_const: bool,
+    pub is_pointer: bool,
+    pub is_array: bool,
 }
 
 /// `header` is `mpi.h` after the preprocessor.
-pub fn generate(header: &str) -> String {
+pub fn parse(header: &str) -> Vec<Call<'_>> {
     let mut calls: Vec<_> = header.split(';').filter_map(Call::parse).collect();
     calls.sort_by_key(|call| call.name);
     calls.dedup_by_key(|call| call.name);
     // The conversions of handles are written by hand.
     calls.retain(|call| !["Info_c2f", "Info_f2c", "File_c2f", "File_f2c"].contains(&call.name));
     assert!(calls.len() > 600, "mpi.h has only {} calls", calls.len());
-    calls.iter().map(Call::entry_point).collect()
+    calls
 }
 
 impl<'a> Parameter<'a> {
@@ -39,7 +39,7 @@ impl<'a> Parameter<'a> {
         Some(Parameter { base, name: words.next().unwrap_or_default(), is_const, is_pointer, is_array })
     }
 
-    fn kind(&self) -> Option<String> {
+    pub fn kind(&self) -> Option<String> {
         let kind = self.base.strip_prefix("MPI_").or(self.base.strip_prefix("MPIO_"))?;
         KINDS.contains(&kind).then(|| format!("Kind::{kind}"))
     }
@@ -53,7 +53,7 @@ impl<'a> Call<'a> {
         Some(Call { name, result, parameters })
     }
 
-    fn entry_point(&self) -> String {
+    pub fn entry_point(&self) -> String {
         let labels: Vec<_> = (0..self.parameters.len()).map(|index| format!("a{index}")).collect();
         let arguments = self.parameters.iter().zip(&labels).map(|(parameter, label)| {
             // The tool interface is declined whatever it is given.
@@ -65,11 +65,14 @@ impl<'a> Call<'a> {
             "double" => ("f64", "std::convert::identity"),
             _ => ("usize", "std::convert::identity"),
         };
-        format!("forward!({:?}({}) -> {result}, {finish});\n", self.name, Vec::from_iter(arguments).join(", "))
+        // Open MPI 4 has the persistent collectives as an extension.
+        let alias = if self.name.ends_with("_init") { format!("\"MPIX_{}\"", self.name) } else { String::new() };
+        let arguments = Vec::from_iter(arguments).join(", ");
+        format!("forward!({:?} [{alias}] ({arguments}) -> {result}, {finish});\n", self.name)
     }
 
     /// The label of the first of these parameters that the call has.
-    fn label(&self, names: &[&str]) -> Option<String> {
+    pub fn label(&self, names: &[&str]) -> Option<String> {
         let index = names.iter().find_map(|name| self.parameters.iter().position(|it| it.name == *name))?;
         Some(format!("a{index}"))
     }
@@ -100,11 +103,11 @@ impl<'a> Call<'a> {
     }
 
     /// The expression that the library is given, if it is not the argument itself.
-    fn convert(&self, parameter: &Parameter, it: &str) -> Option<String> {
+    pub fn convert(&self, parameter: &Parameter, it: &str) -> Option<String> {
         let is_value = !parameter.is_pointer && !parameter.is_array;
         let item = match (parameter.base, parameter.name) {
             _ if parameter.kind().is_some() => parameter.kind()?,
-            ("MPI_Status", _) => "Status".into(),
+            ("MPI_Status" | "MPI_F08_status", _) | (_, "f_status") => "Status".into(),
             ("int", name) if name.ends_with("weights") => return Some(format!("weights({it})")),
             ("int", "assert") => return Some(format!("ASSERTION.flags_to_library({it})")),
             ("int", "amode") if is_value => return Some(format!("FILE_MODE.flags_to_library({it})")),
@@ -126,6 +129,11 @@ impl<'a> Call<'a> {
         if is_value {
             return Some(format!("({item}).to_library({it} as _) as usize"));
         }
+        self.copy(parameter, &item, it)
+    }
+
+    /// The expression for a converted copy of what a parameter points to.
+    pub fn copy(&self, parameter: &Parameter, item: &str, it: &str) -> Option<String> {
         let access = match () {
             () if parameter.is_const || parameter.is_array && self.name == "Type_struct" => "In",
             () if item == "Status" || self.updates(parameter) && parameter.base != "int" => "InOut",
@@ -161,13 +169,18 @@ impl<'a> Call<'a> {
     }
 }
 
-fn callback_form(type_name: &str) -> Option<String> {
-    let name = type_name.strip_prefix("MPI_")?;
-    let kind = match name.split('_').next()? {
+/// The kind of handle that a callback is given, by the name of its type.
+pub fn callbacks_kind(name: &str) -> Option<&str> {
+    Some(match name.split('_').next()? {
         "Type" => "Datatype",
         "Copy" | "Delete" => "Comm",
         kind => kind,
-    };
+    })
+}
+
+fn callback_form(type_name: &str) -> Option<String> {
+    let name = type_name.strip_prefix("MPI_")?;
+    let kind = callbacks_kind(name)?;
     match name {
         "User_function" | "User_function_c" => Some("Form::Operation".into()),
         "Grequest_query_function" => Some("Form::Query".into()),

@@ -16,16 +16,18 @@ pub trait Item: Copy {
     /// What the library takes for no array.
     const NULL: usize = 0;
     /// The size of one in 32-bit words, in the program and in the library.
-    fn words(self) -> (usize, usize);
+    fn words(self) -> (usize, usize) {
+        (1, 1)
+    }
     fn read(self, program: &[u32], library: &mut [u32]);
     fn write(self, library: &[u32], program: &mut [u32]);
 }
 
-fn join(words: &[u32]) -> usize {
+pub fn join(words: &[u32]) -> usize {
     words.iter().rfold(0, |value, word| value << 32 | *word as usize)
 }
 
-fn split(value: usize, words: &mut [u32]) {
+pub fn split(value: usize, words: &mut [u32]) {
     words.iter_mut().zip([value as u32, (value >> 32) as u32]).for_each(|(word, half)| *word = half);
 }
 
@@ -44,10 +46,6 @@ impl Item for Kind {
 }
 
 impl Item for &Integers {
-    fn words(self) -> (usize, usize) {
-        (1, 1)
-    }
-
     fn read(self, program: &[u32], library: &mut [u32]) {
         library[0] = self.to_library(program[0] as i32) as u32;
     }
@@ -62,10 +60,6 @@ impl Item for &Integers {
 pub struct Flags(pub &'static Integers);
 
 impl Item for Flags {
-    fn words(self) -> (usize, usize) {
-        (1, 1)
-    }
-
     fn read(self, program: &[u32], library: &mut [u32]) {
         library[0] = self.0.flags_to_library(program[0] as usize) as u32;
     }
@@ -80,6 +74,21 @@ impl Item for Flags {
 pub struct Status;
 
 static STATUS_FIELDS: [&Integers; 3] = [&RANK, &TAG, &ERROR];
+
+impl Status {
+    /// Lets a callback of the program's edit the library's status.
+    ///
+    /// # Safety
+    /// `library` must point to one.
+    pub unsafe fn lend<T>(self, library: usize, edit: impl FnOnce(usize) -> T) -> T {
+        // SAFETY: the caller says so.
+        let (library, mut status) = (unsafe { std::slice::from_raw_parts_mut(library as *mut u32, 5) }, [0; 8]);
+        self.write(library, &mut status);
+        let result = edit(status.as_mut_ptr() as usize);
+        self.read(&status, library);
+        result
+    }
+}
 
 impl Item for Status {
     const NULL: usize = 1;
@@ -150,7 +159,7 @@ impl<T: Item> Drop for Converted<T> {
 /// An attribute's value. Some of the predefined ones point to an integer with a meaning.
 pub struct Attribute {
     program: *mut *const i32,
-    keyval: i32,
+    meaning: Option<&'static Integers>,
     library: *const i32,
 }
 
@@ -160,7 +169,20 @@ impl Attribute {
     /// # Safety
     /// `program` must be valid for writing, for as long as the result lasts.
     pub unsafe fn new(program: usize, keyval: usize) -> Attribute {
-        Attribute { program: program as _, keyval: KEYVAL.to_library(keyval as i32), library: Attribute::UNWRITTEN }
+        Attribute { program: program as _, meaning: Attribute::meaning(keyval), library: Attribute::UNWRITTEN }
+    }
+
+    pub fn meaning(keyval: usize) -> Option<&'static Integers> {
+        const HOST: i32 = 0x6440_0003;
+        const IO: i32 = 0x6440_0005;
+        const WIN_CREATE_FLAVOR: i32 = 0x6600_0007;
+        const WIN_MODEL: i32 = 0x6600_0009;
+        match KEYVAL.to_library(keyval as i32) {
+            HOST | IO => Some(&RANK),
+            WIN_CREATE_FLAVOR => Some(&FLAVOR),
+            WIN_MODEL => Some(&MODEL),
+            _ => None,
+        }
     }
 
     pub fn pointer(&mut self) -> usize {
@@ -170,19 +192,11 @@ impl Attribute {
 
 impl Drop for Attribute {
     fn drop(&mut self) {
-        const HOST: i32 = 0x6440_0003;
-        const IO: i32 = 0x6440_0005;
-        const WIN_CREATE_FLAVOR: i32 = 0x6600_0007;
-        const WIN_MODEL: i32 = 0x6600_0009;
-        let meaning = match self.keyval {
-            _ if self.library == Attribute::UNWRITTEN => return,
-            HOST | IO => Some(&RANK),
-            WIN_CREATE_FLAVOR => Some(&FLAVOR),
-            WIN_MODEL => Some(&MODEL),
-            _ => None,
-        };
+        if self.library == Attribute::UNWRITTEN {
+            return;
+        }
         // SAFETY: those attributes point to an integer, and the caller of `new` vouches for the rest.
-        unsafe { *self.program = meaning.and_then(|it| it.find(*self.library)).map_or(self.library, |it| it) };
+        unsafe { *self.program = self.meaning.and_then(|it| it.find(*self.library)).map_or(self.library, |it| it) };
     }
 }
 

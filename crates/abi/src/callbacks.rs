@@ -4,7 +4,8 @@
 
 use std::sync::OnceLock;
 
-use crate::arguments::{Item, Status};
+use crate::arguments::Status;
+use crate::fortran;
 use crate::library::fail;
 use crate::values::{ERROR, Kind};
 
@@ -19,6 +20,7 @@ pub enum Form {
     Errhandler(Kind),
     /// Copies or deletes one.
     Attribute(Kind),
+    Fortran(fortran::Form),
 }
 
 macro_rules! trampolines {
@@ -70,10 +72,7 @@ unsafe extern "C" fn trampoline<const ROW: usize, const COLUMN: usize>(
 unsafe fn invoke(form: Form, function: Function, [a, b, c, d, e, f]: [usize; 6]) -> i32 {
     // SAFETY: the caller says so.
     unsafe {
-        let handle_at = |kind: Kind, address: usize| match kind {
-            Kind::File => kind.to_program(*(address as *const usize)),
-            _ => kind.to_program(*(address as *const u32) as usize),
-        };
+        let handle_at = |kind: Kind, address: usize| kind.to_program(kind.librarys_at(address));
         ERROR.to_library(match form {
             Form::Attribute(kind) => function(kind.to_program(a), b, c, d, e, f),
             Form::Operation => {
@@ -84,13 +83,8 @@ unsafe fn invoke(form: Form, function: Function, [a, b, c, d, e, f]: [usize; 6])
                 let (mut handle, mut code) = (handle_at(kind, a), ERROR.to_program(*(b as *const i32)));
                 function(&raw mut handle as usize, &raw mut code as usize, 0, 0, 0, 0)
             }
-            Form::Query => {
-                let (library, mut status) = (std::slice::from_raw_parts_mut(b as *mut u32, 5), [0; 8]);
-                Status.write(library, &mut status);
-                let code = function(a, status.as_mut_ptr() as usize, 0, 0, 0, 0);
-                Status.read(&status, library);
-                code
-            }
+            Form::Query => Status.lend(b, |status| function(a, status, 0, 0, 0, 0)),
+            Form::Fortran(form) => fortran::invoke(form, function as usize, [a, b, c, d, e, f]),
         })
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::arguments::*;
 use crate::callbacks::{Form, callback, copy_value};
-use crate::library::{INTERFACE, Interface, call, fail};
+use crate::fortran;
+use crate::library::{call, fail};
 use crate::values::*;
 
 /// Exports a function of machine words under each of the names. Its body is an `unsafe` block.
@@ -26,7 +27,7 @@ macro_rules! export {
 
 /// Likewise as `MPI_$name` and `PMPI_$name`.
 macro_rules! export_call {
-    ($name:expr, ($($argument:ident),*) -> $result:ty = $body:expr) => {
+    ($name:expr $(; $alias:literal)?, ($($argument:ident),*) -> $result:ty = $body:expr) => {
         #[allow(unused_unsafe, clippy::too_many_arguments, reason = "the calls differ")]
         const _: () = {
             /// # Safety
@@ -36,51 +37,30 @@ macro_rules! export_call {
                 // SAFETY: see the crate's documentation.
                 unsafe { $body }
             }
-            export!([concat!("MPI_", $name), concat!("PMPI_", $name)] ($($argument),*) -> $result = body($($argument),*));
+            export!([concat!("MPI_", $name), concat!("PMPI_", $name) $(, $alias)?] ($($argument),*) -> $result = body($($argument),*));
         };
     };
 }
 
 /// A call that gives the library each `$converted` argument, and its result to `$finish`.
 macro_rules! forward {
-    ($name:literal($($argument:ident = $converted:expr),*) -> $result:ty, $finish:expr) => {
-        export_call!($name, ($($argument),*) -> $result = ($finish)(call!($name($($converted),*) -> $result)));
+    ($name:literal [$($alias:literal)?] ($($argument:ident = $converted:expr),*) -> $result:ty, $finish:expr) => {
+        export_call!($name $(; $alias)?, ($($argument),*) -> $result = ($finish)(call!($name($($converted),*) -> $result)));
     };
 }
 
-#[allow(unused_parens, clippy::all, reason = "it is generated")]
+#[allow(unused_braces, unused_parens, unused_variables, clippy::all, reason = "it is generated")]
 mod generated {
     use super::*;
     include!(concat!(env!("OUT_DIR"), "/calls.rs"));
 }
 
-/// The standard wants a predefined handle's own value, which is below this. The library's are all above.
-const PREDEFINED_MAX: usize = 4096;
-
-fn to_integer(kind: Kind, handle: usize) -> i32 {
-    match kind {
-        _ if handle < PREDEFINED_MAX => handle as i32,
-        // SAFETY: it takes any handle.
-        Kind::File => unsafe { call!("File_c2f"(kind.to_library(handle)) -> i32) },
-        _ => kind.to_library(handle) as i32,
-    }
-}
-
-fn from_integer(kind: Kind, integer: usize) -> usize {
-    match integer as u32 as usize {
-        integer if *INTERFACE == Interface::Standard && integer < PREDEFINED_MAX => integer,
-        // SAFETY: it takes any integer.
-        integer if kind == Kind::File => kind.to_program(unsafe { call!("File_f2c"(integer) -> usize) }),
-        integer => kind.to_program(integer),
-    }
-}
-
 macro_rules! integer_handles {
     ($($prefix:literal $kind:ident)*) => {$(
-        export_call!(concat!($prefix, "_toint"), (handle) -> i32 = to_integer(Kind::$kind, handle));
-        export_call!(concat!($prefix, "_c2f"), (handle) -> i32 = to_integer(Kind::$kind, handle));
-        export_call!(concat!($prefix, "_fromint"), (integer) -> usize = from_integer(Kind::$kind, integer));
-        export_call!(concat!($prefix, "_f2c"), (integer) -> usize = from_integer(Kind::$kind, integer));
+        export_call!(concat!($prefix, "_toint"), (handle) -> i32 = Kind::$kind.to_integer(handle));
+        export_call!(concat!($prefix, "_c2f"), (handle) -> i32 = Kind::$kind.to_integer(handle));
+        export_call!(concat!($prefix, "_fromint"), (integer) -> usize = Kind::$kind.of_integer(integer));
+        export_call!(concat!($prefix, "_f2c"), (integer) -> usize = Kind::$kind.of_integer(integer));
     )*};
 }
 
@@ -96,15 +76,6 @@ unsafe fn put(address: usize, value: i32) -> i32 {
     unsafe { *(address as *mut i32) = value };
     0
 }
-
-macro_rules! status_fields {
-    ($($field:literal $offset:literal)*) => {$(
-        export_call!(concat!("Status_get_", $field), (status, to) -> i32 = put(to, *((status + $offset) as *const i32)));
-        export_call!(concat!("Status_set_", $field), (status, value) -> i32 = put(status + $offset, value as i32));
-    )*};
-}
-
-status_fields!("source" 0 "tag" 4 "error" 8);
 
 export_call!("Abi_get_version", (major, minor) -> i32 = put(major, 1) | put(minor, 0));
 export_call!("Abi_get_info", (info) -> i32 = {
@@ -129,17 +100,21 @@ macro_rules! unsupported {
 }
 
 unsupported! {
-    Abi_get_fortran_booleans Abi_get_fortran_info Abi_set_fortran_booleans Abi_set_fortran_info Buffer_flush Buffer_iflush
+    Abi_get_fortran_booleans Abi_get_fortran_info Abi_set_fortran_booleans Abi_set_fortran_info Buffer_iflush
     Comm_attach_buffer Comm_attach_buffer_c Comm_detach_buffer Comm_detach_buffer_c Comm_flush_buffer Comm_iflush_buffer
     Get_hw_resource_info Precv_init_c Psend_init_c Remove_error_class Remove_error_code Remove_error_string
-    Request_get_status_all Request_get_status_any Request_get_status_some Session_attach_buffer Session_attach_buffer_c
+    Session_attach_buffer Session_attach_buffer_c
     Session_detach_buffer Session_detach_buffer_c Session_flush_buffer Session_iflush_buffer Type_get_value_index
 }
 
 #[unsafe(no_mangle)]
-static MPI_F_STATUS_IGNORE: usize = 0;
+static mut MPI_F_STATUS_IGNORE: *const [i32; 6] = &raw const fortran::mpi_fortran_status_ignore_;
 #[unsafe(no_mangle)]
-static MPI_F_STATUSES_IGNORE: usize = 0;
+static mut MPI_F_STATUSES_IGNORE: *const [i32; 6] = &raw const fortran::mpi_fortran_statuses_ignore_;
+#[unsafe(no_mangle)]
+static mut MPI_F08_STATUS_IGNORE: *const [i32; 6] = &raw const fortran::mpi_fortran_status_ignore_;
+#[unsafe(no_mangle)]
+static mut MPI_F08_STATUSES_IGNORE: *const [i32; 6] = &raw const fortran::mpi_fortran_statuses_ignore_;
 
 // Open MPI's predefined callbacks are functions.
 export!(["OMPI_C_MPI_DUP_FN", "OMPI_C_MPI_COMM_DUP_FN", "OMPI_C_MPI_TYPE_DUP_FN", "OMPI_C_MPI_WIN_DUP_FN"]
@@ -148,6 +123,21 @@ export!(["OMPI_C_MPI_NULL_COPY_FN", "OMPI_C_MPI_COMM_NULL_COPY_FN", "OMPI_C_MPI_
     (_object, _keyval, _state, _value, _copy, flag) -> i32 = put(flag, 0));
 export!(["OMPI_C_MPI_NULL_DELETE_FN", "OMPI_C_MPI_COMM_NULL_DELETE_FN", "OMPI_C_MPI_TYPE_NULL_DELETE_FN", "OMPI_C_MPI_WIN_NULL_DELETE_FN"]
     () -> i32 = 0);
+
+// In Fortran too.
+export!(["ompi_comm_dup_fn_f", "ompi_type_dup_fn_f", "ompi_win_dup_fn_f"] (_object, _keyval, _state, value, copy, flag, ierror)
+    -> i32 = put(ierror, copy_value(0, 0, 0, *(value as *const usize), copy, flag)));
+export!(["ompi_dup_fn_f"] (_object, _keyval, _state, value, copy, flag, ierror)
+    -> i32 = put(copy, *(value as *const i32)) | put(flag, 1) | put(ierror, 0));
+export!(["ompi_null_copy_fn_f", "ompi_comm_null_copy_fn_f", "ompi_type_null_copy_fn_f", "ompi_win_null_copy_fn_f"]
+    (_object, _keyval, _state, _value, _copy, flag, ierror) -> i32 = put(flag, 0) | put(ierror, 0));
+export!(["ompi_null_delete_fn_f", "ompi_comm_null_delete_fn_f", "ompi_type_null_delete_fn_f", "ompi_win_null_delete_fn_f"]
+    (_object, _keyval, _value, _state, ierror) -> i32 = put(ierror, 0));
+
+export!(["ompi_f_sync_reg_f"] () -> i32 = 0);
+// Only `use mpi_f08` is told where the buffer was.
+export!(["ompi_buffer_detach_f08"] (at, size, ierror) -> i32 = fortran::report(ierror, call!("Buffer_detach"(at, size) -> i32)));
+export!(["OMPI_Affinity_str"] () -> i32 = fail("OMPI_Affinity_str: Holdfast does not support this call"));
 
 // Before version 5, Open MPI's mpi.h makes every C++ program name these, though few use the C++ bindings that they are
 // part of. The layer is also installed as their library, `libmpi_cxx.so.40`.

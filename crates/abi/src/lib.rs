@@ -1,4 +1,4 @@
-//! The MPI-5 standard's binary interface and Open MPI's, as a layer over `libmpich.so.12`.
+//! The MPI-5 standard's binary interface and Open MPI's, with its Fortran, as a layer over `libmpich.so.12`.
 //!
 //! It is installed as `libmpi_abi.so.1` and as `libmpi.so.40`, and takes its interface from that name. Each call converts
 //! its arguments, calls the library, and converts the results. The layer has no state that a replay would not repeat.
@@ -11,6 +11,7 @@
 mod arguments;
 mod callbacks;
 mod calls;
+mod fortran;
 mod library;
 mod values;
 

@@ -56,9 +56,12 @@ pub fn fail(message: &str) -> ! {
 
 /// Calls the library's `PMPI_$name`, in an `unsafe` block.
 macro_rules! call {
-    ($name:literal($($argument:expr),*) -> $result:ty) => {{
+    ($name:literal($($argument:expr),*) -> $result:ty) => {
+        $crate::library::call!(symbol concat!("PMPI_", $name), ($($argument),*) -> $result)
+    };
+    (symbol $name:expr, ($($argument:expr),*) -> $result:ty) => {{
         static ADDRESS: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| $crate::library::symbol(concat!("PMPI_", $name, "\0")));
+            std::sync::LazyLock::new(|| $crate::library::symbol(concat!($name, "\0")));
         let function: unsafe extern "C" fn($($crate::library::word!($argument)),*) -> $result = std::mem::transmute(*ADDRESS);
         function($($argument),*)
     }};

@@ -91,6 +91,8 @@ impl Installation {
         let (major, minor) = holdfast_glibc::version();
         prepend(environment, "LD_LIBRARY_PATH", &self.libraries.join(format!("glibc-{major}.{minor}")));
         prepend(environment, "LD_LIBRARY_PATH", &self.libraries);
+        // It keeps the MPI that an RPATH leads to from starting.
+        prepend(environment, "LD_PRELOAD", &self.libraries.join("libholdfast_first.so"));
         prepend(environment, "LD_PRELOAD", &self.mpi);
     }
 }

@@ -6,8 +6,10 @@ use std::ffi::{CStr, CString, c_int, c_void};
 use std::ops::Range;
 
 const PAGE: usize = 4096;
-const DT_STRTAB: u64 = 5;
+pub(crate) const DT_NEEDED: u64 = 1;
+pub(crate) const DT_STRTAB: u64 = 5;
 const DT_SYMTAB: u64 = 6;
+pub(crate) const DT_SONAME: u64 = 14;
 
 /// Calls `test` with each object and its headers until it holds, and says whether it did.
 fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) -> bool {
@@ -75,14 +77,14 @@ pub(crate) fn paths() -> Vec<Vec<u8>> {
 }
 
 /// The tags and values of an object's dynamic section.
-fn dynamic_entries(object: &dl_phdr_info, headers: &[Elf64_Phdr]) -> Vec<[u64; 2]> {
-    let Some(dynamic) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) else { return Vec::new() };
+fn dynamic_entries<'a>(object: &'a dl_phdr_info, headers: &[Elf64_Phdr]) -> &'a [[u64; 2]] {
+    let Some(dynamic) = headers.iter().find(|header| header.p_type == libc::PT_DYNAMIC) else { return &[] };
     let first = (object.dlpi_addr + dynamic.p_vaddr) as *const [u64; 2];
     // SAFETY: the dynamic section is mapped, and ends with a zero tag.
-    (0..).map(|index| unsafe { first.add(index).read() }).take_while(|&[tag, _]| tag != 0).collect()
+    unsafe { std::slice::from_raw_parts(first, (0..).take_while(|&index| (*first.add(index))[0] != 0).count()) }
 }
 
-fn value_of(entries: &[[u64; 2]], tag: u64) -> Option<u64> {
+pub(crate) fn value_of(entries: &[[u64; 2]], tag: u64) -> Option<u64> {
     entries.iter().find(|entry| entry[0] == tag).map(|entry| entry[1])
 }
 
@@ -93,14 +95,26 @@ fn address_of(object: &dl_phdr_info, entries: &[[u64; 2]], tag: u64) -> Option<u
 
 /// Whether any object asks for one of these libraries by name.
 pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
-    const DT_NEEDED: u64 = 1;
     any_object(&mut |object, headers| {
         let entries = dynamic_entries(object, headers);
-        let Some(strings) = address_of(object, &entries, DT_STRTAB) else { return false };
+        let Some(strings) = address_of(object, entries, DT_STRTAB) else { return false };
         // SAFETY: a needed library's name is an offset into the strings.
         let name = |offset| unsafe { CStr::from_ptr((strings + offset) as _) };
         entries.iter().any(|&[tag, offset]| tag == DT_NEEDED && libraries.contains(&name(offset)))
     })
+}
+
+/// Visits the path and the soname of each library that has one.
+pub(crate) fn each_soname(mut visit: impl FnMut(&[u8], &[u8])) {
+    any_object(&mut |object, headers| {
+        let entries = dynamic_entries(object, headers);
+        if let Some((strings, offset)) = address_of(object, entries, DT_STRTAB).zip(value_of(entries, DT_SONAME)) {
+            // SAFETY: the loader gives each object's name as a C string, and a soname is an offset into the strings.
+            let [path, soname] = [object.dlpi_name, (strings + offset) as _].map(|it| unsafe { CStr::from_ptr(it) });
+            visit(path.to_bytes(), soname.to_bytes());
+        }
+        false
+    });
 }
 
 /// An object's dynamic symbols.
@@ -116,7 +130,7 @@ impl<'a> Symbols<'a> {
         const DT_HASH: u64 = 4;
         const DT_GNU_HASH: u64 = 0x6fff_fef5;
         let entries = dynamic_entries(object, headers);
-        let address = |tag| address_of(object, &entries, tag);
+        let address = |tag| address_of(object, entries, tag);
         // SAFETY: the tables are mapped. Only a hash table tells how many symbols there are: the old kind in its second
         // word, and GNU's by the end of its last chain, which follows four words, a Bloom filter and the buckets.
         unsafe {
@@ -199,12 +213,12 @@ pub(crate) fn imports() -> Vec<Vec<Import>> {
     let mut all = Vec::new();
     any_object(&mut |object, headers| {
         let (entries, base, mut imports) = (dynamic_entries(object, headers), object.dlpi_addr, Vec::new());
-        let address = |tag| address_of(object, &entries, tag);
+        let address = |tag| address_of(object, entries, tag);
         let page = |offset: u64| (base + offset) as usize / PAGE;
         let relro = headers.iter().find(|header| header.p_type == libc::PT_GNU_RELRO);
         let read_only = relro.map_or(0..0, |header| page(header.p_vaddr)..page(header.p_vaddr + header.p_memsz));
         for [table, size] in TABLES {
-            let found = (address(table), value_of(&entries, size), address(DT_SYMTAB), address(DT_STRTAB));
+            let found = (address(table), value_of(entries, size), address(DT_SYMTAB), address(DT_STRTAB));
             let (Some(table @ 1..), Some(size), Some(symbols), Some(strings)) = found else { continue };
             // SAFETY: the tables are mapped. A relocation has an offset, a symbol's index with its kind, and an addend.
             unsafe {
@@ -225,21 +239,23 @@ pub(crate) fn imports() -> Vec<Vec<Import>> {
     all
 }
 
-/// The folders in which the loader seeks a library for the program, in order.
-pub(crate) fn search_path() -> Vec<Vec<u8>> {
+/// The folders in which the loader seeks a library for the code at `caller`, or else for the program, in order.
+pub(crate) fn search_path(caller: usize) -> Vec<Vec<u8>> {
+    const RTLD_DL_LINKMAP: c_int = 2;
     const RTLD_DI_SERINFO: c_int = 4;
     const RTLD_DI_SERINFOSIZE: c_int = 5;
     // A `Dl_serinfo` has its size and count, and then for each folder its name and flags.
     let mut head = [0_usize; 4];
     // SAFETY: the first call says how much room the second needs, which points the names to C strings within that.
     unsafe {
-        let program = libc::dlopen(std::ptr::null(), libc::RTLD_LAZY);
-        if libc::dlinfo(program, RTLD_DI_SERINFOSIZE, head.as_mut_ptr().cast()) != 0 {
+        let mut object = libc::dlopen(std::ptr::null(), libc::RTLD_LAZY);
+        libc::dladdr1(caller as _, &mut std::mem::zeroed(), &raw mut object, RTLD_DL_LINKMAP);
+        if libc::dlinfo(object, RTLD_DI_SERINFOSIZE, head.as_mut_ptr().cast()) != 0 {
             return Vec::new();
         }
         let mut whole = head.to_vec();
         whole.resize(head.len() + head[0].div_ceil(8), 0);
-        libc::dlinfo(program, RTLD_DI_SERINFO, whole.as_mut_ptr().cast());
+        libc::dlinfo(object, RTLD_DI_SERINFO, whole.as_mut_ptr().cast());
         let names = whole[2..].iter().step_by(2).take(head[1] as u32 as usize);
         names.map(|name| CStr::from_ptr(*name as _).to_bytes().to_vec()).collect()
     }

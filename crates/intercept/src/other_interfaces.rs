@@ -24,10 +24,10 @@ fn preloading(layer: &CStr) -> Vec<u8> {
 
 /// Such a program would call our functions, since they are preloaded, but with handles that mean nothing to them.
 pub(crate) fn refuse_unserved() {
-    if loaded::needs_any(&[c"libmpi_mpifh.so.40", c"libmpi.so.20"]) {
+    if loaded::needs_any(&[c"libmpi.so.20"]) {
         holdfast_rank::abort(
             1,
-            "the program, or a library of its, is built for Open MPI's Fortran or for Open MPI 2; build it again with \
+            "the program, or a library of its, is built for Open MPI 2; build it again with \
              Holdfast's or MPICH's mpicc or mpifort",
         );
     }

@@ -1,15 +1,33 @@
 //! Libraries that must get the program's MPI calls before this one, which is preloaded: tools that wrap those calls, and
-//! the layer for [other interfaces](crate::other_interfaces).
+//! the layer for [other interfaces](crate::other_interfaces). Also ours for those of a [replaced](crate::replaced) MPI.
 //!
 //! Only the loader knows which a program has, so the process starts again with them preloaded first.
 
-use std::ffi::{CString, OsStr, c_char};
+use std::ffi::{CString, OsStr, c_char, c_int};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 
-use crate::{kernel, loaded, other_interfaces};
+use crate::{kernel, loaded, other_interfaces, replaced};
 
 /// While a process starts again, what `LD_PRELOAD` is to be afterwards. A program's tools are not its children's.
 const FOR_CHILDREN: &str = "HOLDFAST_PRELOAD";
+
+/// The constructor of `libholdfast_first.so`, which the loader runs before any other, and so before a replaced MPI's.
+#[unsafe(no_mangle)]
+extern "C" fn holdfast_before_constructors(_: c_int, arguments: *const *const c_char, variables: *mut *mut c_char) {
+    unsafe extern "C" {
+        static mut environ: *mut *mut c_char;
+    }
+    // SAFETY: the process has one thread until libc's constructor has set this, to the same.
+    unsafe {
+        if !environ.is_null() || holdfast_rank::valgrind::is_running() || replaced::replacements().is_empty() {
+            return;
+        }
+        environ = variables;
+    }
+    if std::env::var_os("HOLDFAST_RANK").is_some() && std::env::var_os(FOR_CHILDREN).is_none() {
+        put_wrappers_first(arguments);
+    }
+}
 
 /// Returns only if none needs to come first. Then nothing of the process may have used its environment yet.
 pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
@@ -30,6 +48,10 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
         preloaded.extend([b":", loaded::own_path()].concat());
     }
     let (mut first, layer) = (bypassed_tools(), other_interfaces::missing_layer(&preloaded));
+    let replacements = replaced::replacements();
+    if !replacements.is_empty() && !holdfast_rank::valgrind::is_running() {
+        first.extend(fortran_tools().into_iter().chain(replacements));
+    }
     if preloaded.is_empty() || first.is_empty() && layer.is_none() && !is_behind_libc {
         return;
     }
@@ -85,6 +107,16 @@ fn bypassed_tools() -> Vec<Vec<u8>> {
         let is_call = |name: &[u8]| matches!(name, [b'M', b'P', b'I', b'_', _, b'a'..=b'z', ..]);
         let passes_on = |name: &[u8]| name == b"dlsym" || name.strip_prefix(b"P").is_some_and(is_call);
         !is_part_of_an_mpi(path) && symbols.imported().any(passes_on) && symbols.defined().any(is_call)
+    })
+}
+
+/// Those that wrap Fortran's calls, which preloaded bindings would hide.
+fn fortran_tools() -> Vec<Vec<u8>> {
+    loaded::later_libraries(|path, symbols| {
+        let passes_on = |name: &[u8]| name == b"dlsym" || name.starts_with(b"pmpi");
+        !is_part_of_an_mpi(path)
+            && symbols.imported().any(passes_on)
+            && symbols.defined().any(|it| it.starts_with(b"mpi_"))
     })
 }
 

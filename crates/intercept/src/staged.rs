@@ -1,4 +1,5 @@
-//! `dlopen` of a staged library after a restore. The loader still searches the folder of the machine where the rank started.
+//! `dlopen` of a [replaced](crate::replaced) library, or of a staged one after a restore.
+//! Then the loader still searches the folder of the machine where the rank started.
 
 use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
@@ -8,7 +9,7 @@ use std::sync::OnceLock;
 use holdfast_rank::stack::EntryPoint;
 
 use crate::kernel::{hidden, interpose};
-use crate::{files, from_program, loaded};
+use crate::{files, from_program, loaded, replaced};
 
 /// Jumps to libc's, which takes its caller's search path from the return address.
 ///
@@ -19,20 +20,58 @@ use crate::{files, from_program, loaded};
 unsafe extern "C" fn dlopen() {
     std::arch::naked_asm!(
         "push rsi; push rdi; push 0",
-        "lea rdi, [rsp + 8]",
+        "mov rsi, [rsp + 24]; call {}",
+        "lea rdi, [rsp + 8]; mov rsi, [rsp + 24]",
         "call [rip + {}]",
         "pop rdi; pop rdi; pop rsi",
         "jmp rax",
+        sym open_replacements,
         sym BEFORE_DLOPEN,
     )
 }
 
+/// Runs on the program's stack, as the constructors of what it opens must.
+extern "C" fn open_replacements(name: *const c_char, caller: usize) {
+    type Open = unsafe extern "C" fn(*const c_char, libc::c_int) -> usize;
+    type Next = unsafe extern "C" fn(*const c_char, usize, *mut (*const c_char, libc::c_int)) -> Option<Open>;
+    let mut next = (std::ptr::null(), 0);
+    // SAFETY: those are the entry point's parameters and result.
+    unsafe {
+        let find = std::mem::transmute::<EntryPoint, Next>(NEXT_REPLACEMENT);
+        let mut last = 0;
+        while let Some(opened) =
+            find(name, caller, &raw mut next).map(|open| open(next.0, next.1)).filter(|it| *it != last)
+        {
+            last = opened;
+        }
+    }
+}
+
+/// Returns libc's `dlopen` if it has left the arguments for that in `next`.
+static NEXT_REPLACEMENT: EntryPoint =
+    holdfast_rank::entry_point!(|name: *const c_char, caller: usize, next: *mut (*const c_char, libc::c_int)| {
+        // SAFETY: `name` is null or a C string, and `next` is the caller's. Of libc's function only the address is used.
+        unsafe {
+            let found =
+                (!name.is_null()).then(|| replaced::to_open_before(CStr::from_ptr(name).to_bytes(), caller)).flatten();
+            let Some((path, flags)) = found else { return 0 };
+            holdfast_rank::note_loading();
+            *next = (CString::new(path.into_os_string().into_vec()).expect("it is a path").into_raw(), flags);
+            hidden!("dlopen", EntryPoint) as usize
+        }
+    });
+
 /// May replace the name, and returns libc's `dlopen`.
-static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *const c_char| {
+static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *const c_char, caller: usize| {
     // SAFETY: `name` points to null or a C string, and the flags follow it. Of libc's function only the address is used.
     unsafe {
         if !(*name).is_null() && name.add(1).cast::<libc::c_int>().read() & libc::RTLD_NOLOAD == 0 {
             holdfast_rank::note_loading();
+        }
+        if let Some(path) =
+            (!(*name).is_null()).then(|| replaced::substitute(CStr::from_ptr(*name).to_bytes(), caller)).flatten()
+        {
+            *name = path.into_raw();
         }
         if let Some(path) = (from_program() && !(*name).is_null()).then(|| substitute(CStr::from_ptr(*name))).flatten()
         {
@@ -87,7 +126,7 @@ fn substitute(name: &CStr) -> Option<CString> {
         false if is_staged() => None,
         false => files::libraries::substitute_sought(
             bytes,
-            loaded::search_path().into_iter().filter(|it| !is_agents(it)).collect(),
+            loaded::search_path(0).into_iter().filter(|it| !is_agents(it)).collect(),
         ),
     })
 }

@@ -114,7 +114,7 @@ pub fn libraries(
     for line in String::from_utf8_lossy(&listing).lines().map(str::trim) {
         let (name, place) = line.split_once(" => ").unwrap_or((line, line));
         match place.rsplit_once(" (0x") {
-            _ if matches!(name, "libmpi_mpifh.so.40" | "libmpi.so.20") => return Err(Unfit::OpenMpi),
+            _ if name == "libmpi.so.20" => return Err(Unfit::OpenMpi),
             Some((path, _)) if path.contains('/') => found.push(inspector.folder().join(path)),
             None if place == "not found" => return Err(Unfit::MissingLibrary(name.into())),
             _the_vdso => {}

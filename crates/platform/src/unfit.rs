@@ -19,10 +19,7 @@ pub enum Unfit {
     Unreadable { path: PathBuf, cause: io::Error },
     #[error("cannot find the library {0}")]
     MissingLibrary(String),
-    #[error(
-        "it is built for Open MPI's Fortran or for Open MPI 2; build it again with Holdfast's or MPICH's \
-         mpicc or mpifort"
-    )]
+    #[error("it is built for Open MPI 2; build it again with Holdfast's or MPICH's mpicc or mpifort")]
     OpenMpi,
     #[error("its {0} is not the one that the job was started with")]
     Differs(String),

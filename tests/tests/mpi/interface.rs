@@ -98,6 +98,7 @@ fn every_symbol_that_a_program_or_binding_may_need_exists() {
     let stock = output(Command::new("gcc").arg("-print-file-name=libmpich.so.12"));
     let bindings = ["libmpichfort.so.12", "libmpichcxx.so.12"].map(|name| symbols(&lib.join(name), "--undefined-only"));
     let mut needed = symbols(Path::new(stock.trim()), "--defined-only");
+    needed.extend(symbols(&in_repository("build/other-mpis/mpich/lib/libmpi.so.12"), "--defined-only"));
     needed.retain(|name| {
         ["MPI_", "PMPI_", "MPIX_", "PMPIX_", "MPIR_Dup_fn"].iter().any(|prefix| name.starts_with(prefix))
             || bindings.iter().any(|binding| binding.contains(name))

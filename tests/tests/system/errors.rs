@@ -166,12 +166,12 @@ fn another_mpis_launcher_is_refused() {
 }
 
 #[test]
-fn a_fortran_program_for_open_mpi_is_named_as_such_also_behind_a_script() {
+fn a_program_for_open_mpi_2_is_named_as_such_also_behind_a_script() {
     let (site, _lane) = site();
     let (work, source) = (site.path("work"), programs::repository().join("tests/programs/misfit.c"));
     site.desk.script(&format!(
-        "cd '{}'; echo 'int ompi_mpi_comm_world;' | gcc -shared -fPIC -Wl,-soname,libmpi_mpifh.so.40 -o libmpi_mpifh.so.40 -x c -
-        mpicc.mpich -o misfit '{}' -Wl,--no-as-needed libmpi_mpifh.so.40 -Wl,-rpath,$PWD; echo ./misfit 0 > job.sh",
+        "cd '{}'; echo 'int ompi_mpi_comm_world;' | gcc -shared -fPIC -Wl,-soname,libmpi.so.20 -o libmpi.so.20 -x c -
+        mpicc.mpich -o misfit '{}' -Wl,--no-as-needed libmpi.so.20 -Wl,-rpath,$PWD; echo ./misfit 0 > job.sh",
         work.display(),
         source.display()
     ));

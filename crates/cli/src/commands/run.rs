@@ -30,7 +30,7 @@ Examples:
 
 /// Run an MPI program, print its output, and exit with its code
 ///
-/// The program is any executable built for MPICH, one in C built for Open MPI or the MPI-5 ABI, or a script that starts
+/// The program is any executable built for MPICH, Open MPI or the MPI-5 ABI, or a script that starts
 /// one. Every machine keeps a copy of it, so it may be rebuilt meanwhile; what a script starts must be at the same path
 /// everywhere, or be staged. Its output files appear in the current directory.
 #[derive(clap::Args)]

@@ -13,12 +13,12 @@ use crate::error::{Error, Result, error};
 use crate::progress;
 use crate::request::{self, Generalised, Phase};
 
-fn is(phase: Phase, handle: i32) -> bool {
+pub fn is(phase: Phase, handle: i32) -> bool {
     request::phase(handle).is_ok_and(|found| found == phase)
 }
 
 /// The program's array of requests, all of them valid.
-fn checked(requests: &mut Array<i32>, count: i32) -> Result<&mut [i32]> {
+pub fn checked(requests: &mut Array<i32>, count: i32) -> Result<&mut [i32]> {
     let requests = requests.edit(count.count()?)?;
     requests.iter().try_for_each(|&handle| request::phase(handle).map(drop))?;
     Ok(requests)
@@ -51,7 +51,7 @@ fn test(request: Out<i32>, flag: Out<i32>, status: Statuses) -> Result {
 }
 
 #[call(Request_get_status)]
-fn request_get_status(request: i32, flag: Out<i32>, status: Statuses) -> Result {
+pub fn request_get_status(request: i32, flag: Out<i32>, status: Statuses) -> Result {
     status.check(1)?;
     let ended = has_ended(request)?;
     if is(Phase::Inactive, request) {
@@ -64,9 +64,17 @@ fn request_get_status(request: i32, flag: Out<i32>, status: Statuses) -> Result 
 
 /// Finishes the requests at `places` in turn. If any fails, every status says how its own went.
 fn finish_each(requests: &mut [i32], places: impl Iterator<Item = usize>, statuses: Statuses) -> Result {
+    report_each(places, statuses, |place| request::finish(&mut requests[place]))
+}
+
+pub fn report_each(
+    places: impl Iterator<Item = usize>,
+    statuses: Statuses,
+    mut outcome_at: impl FnMut(usize) -> Result<request::Outcome>,
+) -> Result {
     let mut failure: Option<Error> = None;
     for (index, place) in places.enumerate() {
-        let result = request::finish(&mut requests[place]).and_then(|outcome| {
+        let result = outcome_at(place).and_then(|outcome| {
             statuses.put(index, outcome.status);
             outcome.result
         });
@@ -99,7 +107,7 @@ fn testall(count: i32, mut requests: Array<i32>, flag: Out<i32>, statuses: Statu
 }
 
 /// The places of the requests that are done, after a wait or a poll for the first. `None` if none is active.
-fn done_among(requests: &[i32], block: bool) -> Option<Vec<usize>> {
+pub fn done_among(requests: &[i32], block: bool) -> Option<Vec<usize>> {
     let active: Vec<usize> = (0..requests.len()).filter(|&place| !is(Phase::Inactive, requests[place])).collect();
     let done = || active.iter().copied().filter(|&place| is(Phase::Done, requests[place]));
     match (active.len(), block) {

@@ -18,6 +18,7 @@ mod files;
 mod groups;
 mod info;
 mod movement;
+mod newer;
 mod one_sided;
 mod packing;
 mod partitioned;

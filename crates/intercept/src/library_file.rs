@@ -1,0 +1,78 @@
+//! What a library's file says of the others that it needs, before it is loaded.
+//!
+//! The crates for this pick code by processor, which a checkpoint would carry to another, or read whole symbol tables.
+
+use std::ffi::{CStr, OsStr};
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use crate::loaded::{DT_NEEDED, DT_SONAME, DT_STRTAB, value_of};
+
+const DT_RPATH: u64 = 15;
+const DT_RUNPATH: u64 = 29;
+
+pub(crate) struct LibraryFile {
+    pub path: PathBuf,
+    pub soname: Option<PathBuf>,
+    pub needed: Vec<PathBuf>,
+    /// Searched before `LD_LIBRARY_PATH`, also for what those libraries need.
+    pub rpath: Vec<PathBuf>,
+    /// Searched after it.
+    pub runpath: Vec<PathBuf>,
+}
+
+impl LibraryFile {
+    /// A name without a slash is sought in the folders.
+    pub fn find(name: &Path, folders: &[PathBuf]) -> Option<LibraryFile> {
+        match name.as_os_str().as_bytes().contains(&b'/') {
+            true => LibraryFile::read(name.into()),
+            false => folders.iter().find_map(|folder| LibraryFile::read(folder.join(name))),
+        }
+    }
+
+    fn read(path: PathBuf) -> Option<LibraryFile> {
+        let file = File::open(&path).ok()?;
+        let (entries, strings) = dynamic_section(&file)?;
+        let texts = |tag| {
+            Vec::from_iter(
+                entries.iter().filter(|it| it[0] == tag).flat_map(|it| text(&file, strings.wrapping_add(it[1]))),
+            )
+        };
+        let origin = path.parent()?.to_string_lossy();
+        let expand = |list: PathBuf| list.to_string_lossy().replace("${ORIGIN}", &origin).replace("$ORIGIN", &origin);
+        let folders = |tag| texts(tag).pop().map_or(Vec::new(), |list| std::env::split_paths(&expand(list)).collect());
+        let runpath = folders(DT_RUNPATH);
+        let rpath = if runpath.is_empty() { folders(DT_RPATH) } else { Vec::new() };
+        Some(LibraryFile { soname: texts(DT_SONAME).pop(), needed: texts(DT_NEEDED), rpath, runpath, path })
+    }
+}
+
+/// Its tags and values, and where in the file its strings are.
+fn dynamic_section(file: &File) -> Option<(Vec<[u64; 2]>, u64)> {
+    let header = words::<8>(file, 0).filter(|header| header[0].to_le_bytes().starts_with(b"\x7fELF\x02"))?;
+    // Each has its type, offset, address, physical address and size.
+    let segments =
+        Vec::from_iter((0..header[7] & 0xffff).map_while(|at| words::<5>(file, header[4].wrapping_add(at * 56))));
+    let dynamic = segments.iter().find(|it| it[0] as u32 == libc::PT_DYNAMIC)?;
+    let entries = (0..dynamic[4] / 16).map_while(|at| words::<2>(file, dynamic[1].wrapping_add(at * 16)));
+    let entries = Vec::from_iter(entries.take_while(|entry| entry[0] != 0));
+    let address = value_of(&entries, DT_STRTAB)?;
+    let holder = segments.iter().find(|it| it[0] as u32 == libc::PT_LOAD && address.wrapping_sub(it[2]) < it[4])?;
+    Some((entries, address.wrapping_sub(holder[2]).wrapping_add(holder[1])))
+}
+
+fn words<const COUNT: usize>(file: &File, offset: u64) -> Option<[u64; COUNT]> {
+    let mut words = [[0; 8]; COUNT];
+    file.read_exact_at(words.as_flattened_mut(), offset).ok()?;
+    Some(words.map(u64::from_le_bytes))
+}
+
+fn text(file: &File, offset: u64) -> Option<PathBuf> {
+    [256, 1 << 16].into_iter().find_map(|room| {
+        let mut bytes = vec![0; room];
+        file.read_at(&mut bytes, offset).ok()?;
+        Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes()).into())
+    })
+}
