@@ -48,12 +48,6 @@ The path inside a machine has not changed. Between agents the noise would hide a
 **Tests.** `tests/bugs/process/replay-differs-unseen.py`, and `crates/sim/tests/simulator/unrepeatable.rs`. There one message, line or request differs in each process and leaves no other trace,
 under the random faults of four kinds of scenario, and the usual checkers judge every job that ends with 0.
 
-**Left.** A file request that a launcher carried out and never committed has no checksum on record. If its rank is lost too, and asks for something else on replay, the first write may stay.
-To close that, its checksum would have to be synced before it is carried out, which is one more sync for each batch of requests.
-
-A job ends once each rank's exit has been published, whatever is still replaying. So nobody checks a replay's messages to a rank that has exited, if that rank's machine is lost or silent
-(`replay-exits-unchecked.py`: code 0 with two values). Holding the sender's exit until its receivers have resumed would cover only the silent machine. The lost one needs the job's end to wait for the replay of a rank that had finished.
-
 **Attacked** with real jobs. One that sends and prints times and receives by wildcard ended right after `restart`, after `attach` and after a further loss, with either kind of protection.
 A cycle counter that had gone over a direct connection stopped the replay, also after its receiver had moved, and after `MPI_Finalize`. Threads that print in a racing order stop a replay after `attach`, as they always did without one.
 The attack found the gap at a job's end. It also found that a restart still spliced two executions with code 0, in stdout and in file requests.
@@ -64,3 +58,21 @@ A running checksum needs the one before, so those streams stay unchecked until t
 
 **An old test relied on the bug.** `a_replay_that_differs_after_a_rescue_…` exchanged cycle counters, and expected a global rollback to finish the job. Saved checkpoints held other counters than the replay sent, which is now noticed.
 Its program now differs only in the first replay. Its faults and assertions are the same. Nobody else has checked that change.
+
+## The last two gaps
+
+**A change that was never committed.** A launcher wrote to a file and died, and so did the rank. Its replay wrote elsewhere, and the job ended with code 0 and both writes (`uncommitted-write-unchecked.py`).
+Now the checksums of all requests that have come go on record before any of them takes effect, and a successor holds the rank to all of them. That cannot deadlock,
+since the rank had written those requests knowing only committed replies. It costs one more synced write for each batch that changes something, and none for one that only reads.
+Comparing the replayed change with the file would be free, but cannot see a write that the replay does not make.
+
+**A job's end.** A job ended once each exit was in. A receiver that had exited and was then lost took its checksums along, and nobody checked its sender's replay (`replay-exits-unchecked.py`).
+Now code 0 waits until each rank that has had several processes is abreast in its last (`protocol/src/launcher/last_replays.rs`). A difference then shows in that receiver's own output, or has left no trace.
+The question is that of a flush barrier, so no packet has changed. A job without a loss or move asks nothing. Otherwise it costs a round trip, or the replay of a rank that was lost after its exit.
+
+| Not built | Why not |
+| --- | --- |
+| An exit carries the checksums of what its rank has received | Each log that was read in place would be read once more at every job's end, and it needs another format |
+| Agents hold exits back until rounds find no replay | Four rounds, and a rank passes for caught up if the launcher's word is late |
+
+The simulator's launcher now leaves uncommitted requests behind, and a job that ends with 0 must have repeated them.

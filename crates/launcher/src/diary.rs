@@ -71,6 +71,9 @@ struct Book {
     unwritten: VecDeque<Vec<u8>>,
     /// There are doubts for a commit to settle.
     has_doubts: bool,
+    /// Of the requests that have come. They go on record before any takes effect, or else with the next commit.
+    checksums: Vec<(Stream, Checksum)>,
+    relied_on: Reliance,
 }
 
 impl Book {
@@ -78,6 +81,16 @@ impl Book {
         self.has_doubts |= matches!(entry, Entry::Doubt(_));
         self.unwritten.push_back(to_stored(entry));
         self.flush()
+    }
+
+    /// If this launcher and the rank were both lost, nothing else could tell whether a replay asks for the same change.
+    fn before_change(&mut self, doubt: Option<Doubt>) -> io::Result<()> {
+        if !self.checksums.is_empty() {
+            let checksums = std::mem::take(&mut self.checksums);
+            self.append(&Entry::ReliedOn(self.relied_on, checksums))?;
+        }
+        self.flush()?;
+        doubt.map_or(Ok(()), |doubt| self.append(&Entry::Doubt(doubt)))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -120,10 +133,8 @@ pub(crate) struct Diary {
     replies: Vec<Stretch>,
     /// How far each rank's requests are served, as of the last commit.
     served: BTreeMap<Stream, Offset>,
-    relied_on: Reliance,
-    /// Where the last checksum on record of each stream lies, and those that are to go with the next commit.
+    /// Where the last checksum that the book has of each stream lies.
     summed: BTreeMap<Stream, Offset>,
-    checksums: Vec<(Stream, Checksum)>,
 }
 
 impl Diary {
@@ -146,7 +157,17 @@ impl Diary {
             file.set_len(sound_length)?;
         }
         let (size, unwritten) = (sound_length, VecDeque::new());
-        let mut book = Book { path, syncs, file, size, reserved: 0, unwritten, has_doubts: true };
+        let mut book = Book {
+            path,
+            syncs,
+            file,
+            size,
+            reserved: 0,
+            unwritten,
+            has_doubts: true,
+            checksums: Vec::new(),
+            relied_on: Reliance::default(),
+        };
         book.sync_folder()?;
         let requests = tapes.all_published().filter(|(stream, _)| *stream == Stream::file_requests(stream.from));
         let served: BTreeMap<_, _> = requests.collect();
@@ -165,24 +186,13 @@ impl Diary {
         }
         let book = Rc::new(RefCell::new(book));
         let witness = book.clone();
-        files.set_witness(folder, syncs, move |doubt| {
-            let mut book = witness.borrow_mut();
-            book.flush().and_then(|()| book.append(&Entry::Doubt(doubt)))
-        });
-        let summed = tapes.all_published().collect();
-        Ok(Diary {
-            book,
-            summed,
-            checksums: Vec::new(),
-            rewrite_at: 0,
-            replies: Vec::new(),
-            served,
-            relied_on: Reliance::default(),
-        })
+        files.set_witness(folder, syncs, move |doubt| witness.borrow_mut().before_change(doubt));
+        let summed = checksums.keys().map(|stream| (*stream, 0)).chain(tapes.all_published()).collect();
+        Ok(Diary { book, summed, rewrite_at: 0, replies: Vec::new(), served })
     }
 
     /// Notes what has `arrived`. That is written at once, since the output is about to be, but the checksums of requests
-    /// wait for their commit.
+    /// wait until they are needed.
     pub fn note_arrivals(
         &mut self,
         launcher: &Launcher,
@@ -191,14 +201,14 @@ impl Diary {
         let (mut book, reliance, mut printed) = (self.book.borrow_mut(), launcher.relied_on(), Vec::new());
         for stream in arrived.filter(|stream| stream.lane != Lane::Exit) {
             let summed = self.summed.entry(stream).or_default();
-            let noted = if stream.lane == Lane::Files { &mut self.checksums } else { &mut printed };
+            let noted = if stream.lane == Lane::Files { &mut book.checksums } else { &mut printed };
             for checksum in launcher.checksums(stream).map(|all| all.beyond(*summed)).into_iter().flatten() {
                 *summed = checksum.at;
                 noted.push((stream, checksum));
             }
         }
-        if reliance.below > self.relied_on.below || !printed.is_empty() {
-            self.relied_on = reliance;
+        if reliance.below > book.relied_on.below || !printed.is_empty() {
+            book.relied_on = reliance;
             book.append(&Entry::ReliedOn(reliance, printed))?;
         }
         Ok(book.flush()?)
@@ -231,11 +241,11 @@ impl Diary {
         }
         book.has_doubts = false;
         let Commit { files: changes, doubts } = files.commit(false);
-        let checksums = std::mem::take(&mut self.checksums);
+        let checksums = std::mem::take(&mut book.checksums);
         book.append(&Entry::Commit { trimmed, replies, served, files: changes.into(), doubts, checksums })?;
         if book.size >= self.rewrite_at {
             let all = self.summed.keys().filter_map(|stream| Some((*stream, checksums_of(*stream)?))).collect();
-            let relied_on = Entry::ReliedOn(self.relied_on, list(&all));
+            let relied_on = Entry::ReliedOn(book.relied_on, list(&all));
             book.replace(&[self.whole(files, tapes), relied_on]).map_err(Uncommitted::failed)?;
             self.rewrite_at = 2 * book.size + SLACK;
         }

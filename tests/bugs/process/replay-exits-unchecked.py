@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug W2. Expected to fail.
+# Bug W2.
 """A replay sends something else and exits, before its receiver, which had exited and is lost too, has replayed."""
 import sys
 
@@ -15,7 +15,8 @@ def test(folder):
     pool.crash(job.where(2)["machine"])
     job.kill_rank(1)
     (job.cwd / "stop").touch()
-    job.wait(40)
+    job.until("the last exit is in", lambda: len(job.stdout.split()) == 2 or job.process.poll() is not None)
+    job.wait(2)
     slow.unlink()
     code, values = job.wait(), job.stdout.split()
     is_one_run = code == 0 and len(values) == 2 and values[0] == values[1]

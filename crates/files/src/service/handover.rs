@@ -74,8 +74,8 @@ impl Doubt {
     }
 }
 
-/// Writes a doubt down.
-pub(super) type Witness = Box<dyn FnMut(Doubt) -> io::Result<()>>;
+/// Hears that a request is about to take effect, and writes down any doubt that it leaves.
+pub(super) type Witness = Box<dyn FnMut(Option<Doubt>) -> io::Result<()>>;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Snapshot {
@@ -135,13 +135,13 @@ impl OpenFiles {
 }
 
 impl FileService {
-    /// Has `witness` told of each [`Doubt`] before the request is carried out, which waits if that fails; and asks for [`Action::Commit`].
+    /// Has `witness` told of each change, with any [`Doubt`], before it is made, which waits if that fails; and asks for [`Action::Commit`].
     /// Open files that the job removes are kept in `records`. With `syncs`, commits are durable, so direct writes are too.
     pub fn set_witness(
         &mut self,
         records: PathBuf,
         syncs: bool,
-        witness: impl FnMut(Doubt) -> io::Result<()> + 'static,
+        witness: impl FnMut(Option<Doubt>) -> io::Result<()> + 'static,
     ) {
         self.witness = Some(Box::new(witness));
         self.files.used_mounts.keep_in(&records);
@@ -387,7 +387,9 @@ impl FileService {
         if self.witness.is_none() || self.lasting_doubts.contains_key(&rank) {
             return Ok(());
         }
-        let Some(mut doubt) = self.doubt(rank, request) else { return Ok(()) };
+        let Some(mut doubt) = self.doubt(rank, request) else {
+            return self.witness.as_mut().filter(|_| request.has_effect()).map_or(Ok(()), |witness| witness(None));
+        };
         let mut record = None;
         // In a home folder a command needs the launcher to make names, so its end without one says nothing.
         if let (Request::Run { .. }, Doubt::Unrepeatable(text), Some(records)) = (request, &doubt, &self.files.records)
@@ -397,7 +399,7 @@ impl FileService {
             let (text, mounts) = (text.clone(), Mounts::at(self.files.file_systems().places()));
             (record, doubt) = (Some(Record::at(records, id)), Doubt::Command { rank, id, text, mounts });
         }
-        self.witness.as_mut().expect("just seen")(doubt.clone())
+        self.witness.as_mut().expect("just seen")(Some(doubt.clone()))
             .inspect_err(|_| self.spent[1].extend(record.take()))?;
         self.errands.records.extend(record.map(|record| (rank, (record, false))));
         if let Doubt::Append { handle, .. } = doubt {

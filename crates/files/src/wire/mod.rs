@@ -1,5 +1,6 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
+mod effects;
 pub mod script;
 pub mod supervisor;
 

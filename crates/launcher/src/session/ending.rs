@@ -39,7 +39,7 @@ impl Session {
         self.exits.settle(published, now);
         self.launcher.take_failing().into_iter().for_each(|ending| self.exits.fail(ending, now));
         let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
-        if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.ending.is_none())
+        if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.launcher.ending().is_none())
             && if self.exits.is_aborted() { self.has_last_writes(now) } else { !self.files.awaits_background() }
         {
             let ending = self.files.broken_lock().filter(|_| ending.code == 0).map_or(ending, |name| {
@@ -51,7 +51,10 @@ impl Session {
             self.files.suspect_children();
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
             match self.make_durable() {
-                Ok(()) => self.end(flaw.map_or(ending, Ending::failure)),
+                Ok(()) => match flaw.map_or(ending, Ending::failure) {
+                    ending @ Ending { code: 0, .. } => self.launcher.finish(ending),
+                    ending => self.end(ending),
+                },
                 Err(reason) => self.end(Ending::failure(format!("{reason}; put that right and run the job again"))),
             }
         }
@@ -86,7 +89,7 @@ impl Session {
     pub(super) fn leave_files(&mut self, ending: &Ending) {
         let (Some(lease), _guard) = (&self.lease, Guard::enter()) else { return };
         // The copy would take a file from under the next job.
-        if !lease.is_long_over() || self.ending.as_ref() == Some(ending) {
+        if !lease.is_long_over() || self.launcher.ending() == Some(ending) {
             self.files.fence_grants().into_iter().for_each(|failure| self.chronicle.warn(failure));
         }
         self.diary.take().into_iter().for_each(Diary::discard);

@@ -159,7 +159,6 @@ pub struct Session {
     owns_pool: bool,
     how_to_go_back: Option<String>,
     has_told_of_halt: bool,
-    ending: Option<Ending>,
     /// Since when it has waited for the last writes of a job that is aborted.
     flushing_since: Option<Instant>,
     leaving: bool,
@@ -237,7 +236,6 @@ impl Session {
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             has_told_of_halt: false,
-            ending: None,
             flushing_since: None,
             leaving: false,
             polled_at: 0,
@@ -305,7 +303,7 @@ impl Session {
         let job = self.launcher.job();
         let id = job.map(|(id, _)| id).or(self.wanted);
         let decreed = id.and_then(|id| self.launcher.pool().jobs.get(&id)?.ending.as_ref());
-        if let Some(ending) = decreed.or(self.ending.as_ref().filter(|_| self.owns_pool)) {
+        if let Some(ending) = decreed.or(self.launcher.ending().filter(|_| self.owns_pool)) {
             Some(Parting::Ended(ending.clone()))
         } else if let Some((id, _)) = job.filter(|(_, job)| job.launcher.1 != self.me) {
             Some(Parting::Superseded(id))
@@ -438,10 +436,7 @@ impl Session {
     }
 
     fn end(&mut self, ending: Ending) {
-        if self.ending.is_none() {
-            self.ending = Some(ending.clone());
-            self.launcher.end(ending);
-        }
+        self.launcher.end(ending);
     }
 
     fn follow_archive(&mut self) {
@@ -452,7 +447,7 @@ impl Session {
         };
         let warnings = archive_publisher.echoes.warnings.drain(..).chain(archive_publisher.warnings.drain(..));
         warnings.for_each(|text| self.chronicle.warn(text));
-        if self.ending.is_none()
+        if self.launcher.ending().is_none()
             && let Err(error) = archive_publisher.follow(&mut self.launcher, &mut self.files, &self.tapes, now)
         {
             self.chronicle.warn(format!("a generation was not archived: {error}"));

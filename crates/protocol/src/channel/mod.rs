@@ -464,9 +464,10 @@ impl Streams {
         self.inbound.values().map(|inbound| inbound.delivered).sum()
     }
 
-    /// Whether `rank` has written all that its receivers have, and each that it knows of has said how much that is.
+    /// Whether `rank` has written all that its receivers have, and each that it knows of has found it the same.
     pub fn is_abreast(&self, tapes: &mut dyn Tapes, rank: Rank) -> bool {
-        self.outbound.range(sent_by(rank)).all(|(_, out)| out.flow.is_some()) && self.lagging(tapes, rank).is_none()
+        let has_matched = |out: &Outbound| out.flow.as_ref().is_some_and(|flow| flow.check.is_done());
+        self.outbound.range(sent_by(rank)).all(|(_, out)| has_matched(out)) && self.lagging(tapes, rank).is_none()
     }
 
     /// Fails the job if `rank`, which has exited, sent less than it did before.

@@ -11,7 +11,7 @@ use crate::membership::context::Context;
 use crate::types::ids::*;
 
 /// A machine says nothing while the rank replays, and is asked again.
-const RETRY: Millis = 50;
+pub(super) const RETRY: Millis = 50;
 
 struct FlushBarrier {
     serial: u64,

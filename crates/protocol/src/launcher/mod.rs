@@ -4,6 +4,7 @@ pub mod archive;
 mod errand;
 pub(crate) mod event_order;
 pub(crate) mod flush_barriers;
+mod last_replays;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub struct Launcher {
     job: Option<JobId>,
     streams: Streams,
     flush_barriers: FlushBarriers,
+    last_replays: last_replays::LastReplays,
     children: Answering,
     news: News,
     ending: Option<Ending>,
@@ -95,6 +97,7 @@ impl Launcher {
             job: None,
             streams,
             flush_barriers: FlushBarriers::default(),
+            last_replays: Default::default(),
             children: Answering::default(),
             news: News::default(),
             ending: None,
@@ -336,6 +339,9 @@ impl Launcher {
                 (JobFrame::ChildRequest(request), Some(mut context)) => {
                     self.children.handle_request(&mut context, *request)
                 }
+                (JobFrame::Sounded { rank, epoch, serial: last_replays::SERIAL, .. }, _) => {
+                    self.last_replays.handle_checked(rank, epoch)
+                }
                 (JobFrame::Sounded { rank, epoch, serial, end }, _) => {
                     self.flush_barriers.handle_end(rank, epoch, serial, end)
                 }
@@ -347,6 +353,7 @@ impl Launcher {
             for (stream, end) in self.streams.take_written(&mut context, tapes) {
                 self.streams.clear(&mut context, tapes, stream, end);
             }
+            self.last_replays.advance(&mut context).into_iter().for_each(|ending| self.end(ending));
         }
         if now >= self.next_tick {
             self.next_tick = now + TICK;
@@ -398,10 +405,12 @@ impl Launcher {
         match self.errand.take() {
             Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
             Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {
-                // A replay need not repeat what had come and was never published.
-                let inherited = std::mem::take(&mut self.inherited);
+                // A replay need not repeat output that was never published. But any request may have been carried out.
+                let mut inherited = std::mem::take(&mut self.inherited);
+                let mut kept = Vec::from_iter(inherited.extract_if(.., |stream, _| stream.lane == Lane::Files));
                 let published = |(stream, end): &(Stream, Offset)| Some((*stream, inherited.get(stream)?.up_to(*end)?));
-                self.streams.adopt_checksums(&context, &[], &Vec::from_iter(received.iter().filter_map(published)));
+                kept.extend(received.iter().filter_map(published));
+                self.streams.adopt_checksums(&context, &[], &kept);
                 self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &sent, &received)
             }
             None => {

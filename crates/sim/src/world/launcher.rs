@@ -24,6 +24,8 @@ pub(super) struct Console {
     pub job: Option<JobId>,
     memory: Memory,
     published: BTreeMap<Stream, Vec<u8>>,
+    /// The file requests that earlier launchers may have carried out, committed or not.
+    carried_out: Vec<(Stream, Vec<u8>)>,
     /// The ranks that have exited, and whose output is all in.
     complete: u32,
     /// For each rank that is being flushed: whose request waits for that, and what it had written by then.
@@ -52,6 +54,7 @@ pub(super) struct Legacy {
     checksums: BTreeMap<Stream, Checksums>,
     logs: Vec<(Stream, Tape)>,
     published: BTreeMap<Stream, Vec<u8>>,
+    carried_out: Vec<(Stream, Vec<u8>)>,
     /// The job has ended, and is to be restarted from its archive.
     has_stopped: bool,
     /// The last launcher left because the job had halted.
@@ -71,21 +74,39 @@ impl Legacy {
 }
 
 impl Console {
-    fn bequeath(&self, job: JobId, has_stopped: bool) -> Legacy {
+    fn bequeath(&mut self, job: JobId, has_stopped: bool) -> Legacy {
         let logs = self.memory.logs.iter().map(|(stream, log)| (*stream, log.tape.clone())).collect();
         let mut published = self.published.clone();
         published.retain(|stream, _| stream.lane != Lane::Exit);
         let relied_on = self.launcher.relied_on();
-        let checksums =
+        let mut checksums =
             self.launcher.checksums_up_to(published.iter().map(|(stream, all)| (*stream, all.len() as Offset)));
-        Legacy { job, relied_on, checksums, logs, published, has_stopped, has_halted: false, go_back: false }
+        let mut carried_out = self.carried_out.clone();
+        for stream in self.unpublished.iter().filter(|stream| stream.lane == Lane::Files) {
+            let committed = published.get(stream).map_or(&[][..], |all| all);
+            carried_out.push((*stream, [committed, self.memory.unread(*stream, committed.len() as Offset)].concat()));
+        }
+        // A restart undoes them.
+        carried_out.retain(|_| !has_stopped);
+        checksums.extend(carried_out.iter().filter_map(|(it, _)| Some((*it, self.launcher.checksums(*it)?.clone()))));
+        Legacy {
+            job,
+            relied_on,
+            checksums,
+            logs,
+            published,
+            carried_out,
+            has_stopped,
+            has_halted: false,
+            go_back: false,
+        }
     }
 
     /// Begins a set when a generation has been committed.
     fn begin_draft(&mut self) -> Option<Draft> {
         let (id, job) = self.launcher.job()?;
         self.generation.replace(job.generation).filter(|seen| *seen != job.generation && self.draft.is_none())?;
-        let checkpoint = self.bequeath(id, true);
+        let (checkpoint, (_, job)) = (self.bequeath(id, true), self.launcher.job()?);
         let cut = Cut::new(job, checkpoint.relied_on.below, checkpoint.sent(), checkpoint.received())?;
         Some(Draft::new(id, job.generation, cut, checkpoint, Uploads::new(job, &self.launcher.pool().members)))
     }
@@ -130,6 +151,7 @@ impl World<'_> {
         let (mut errand, mut job, mut predecessor) = (Errand::Submit(spec.clone()), None, None);
         let (mut memory, mut published, mut checksums) = (Memory::default(), BTreeMap::new(), BTreeMap::new());
         let (go_back, has_halted) = self.legacies.get(&site).map(|it| (it.go_back, it.has_halted)).unwrap_or_default();
+        let carried_out = self.legacies.get(&site).map(|it| it.carried_out.clone()).unwrap_or_default();
         if let Some(legacy) = self.legacies.remove(&site) {
             let (sent, received) = (legacy.sent(), legacy.received());
             legacy.logs.into_iter().for_each(|(stream, tape)| memory.open_log(stream, tape));
@@ -155,6 +177,7 @@ impl World<'_> {
             job,
             memory,
             published,
+            carried_out,
             complete: 0,
             flushing: BTreeMap::new(),
             flushed: Vec::new(),
@@ -304,6 +327,11 @@ impl World<'_> {
         }
         if let Some(ending) = ending {
             self.trace(site, || format!("ENDS {ending:?}"));
+            let Console { carried_out, published, .. } = self.console(site);
+            let is_repeated = |(it, first): &(_, Vec<u8>)| published.get(it).is_some_and(|all| all.starts_with(first));
+            if ending.code == 0 && !carried_out.iter().all(is_repeated) {
+                self.violate(Promise::Output, "a lost launcher has carried out other file requests".into());
+            }
             self.mark(site, if ending.code == 0 { "a job completes" } else { "a job fails" });
             if ending.code == 0 && self.cluster_log.pool.jobs[&job].spec.seeded {
                 self.mark(site, "a job completes after a restart from its archive");
@@ -343,8 +371,8 @@ impl World<'_> {
         while console.complete < size && console.is_complete(Rank(console.complete)) {
             console.complete += 1;
         }
-        if console.complete == size {
-            console.launcher.end(Ending { code: 0, reason: None });
+        if console.complete == size && console.launcher.ending().is_none() {
+            console.launcher.finish(Ending { code: 0, reason: None });
         }
         if let Some(job) = console.job {
             news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));

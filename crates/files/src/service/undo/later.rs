@@ -14,7 +14,6 @@ use rustix::fs::{AtFlags, FileType, OFlags, Timespec, Timestamps, UTIME_NOW};
 use super::record::LOG;
 use super::{DryRun, UNDO_PREFIX, UndoLog, copy, sync_folder};
 use crate::service::paths::Place;
-use crate::wire::Request;
 
 /// An empty file with the time of the job's last change, by the file system's clock.
 pub(super) const LAST_CHANGE: &str = "last-change";
@@ -53,17 +52,6 @@ impl UndoLog {
     pub(super) fn expect_change(&mut self) {
         self.last_change.set_modified(SystemTime::now() + CALL_TIME).ok();
         self.is_changing = true;
-    }
-}
-
-/// Whether `request` may change a file's contents, status or names.
-pub(super) fn changes(request: &Request) -> bool {
-    match *request {
-        Request::Open { flags, .. } => OFlags::from_bits_retain(flags).intersects(OFlags::CREATE | OFlags::TRUNC),
-        Request::Write { .. } | Request::Resize { .. } | Request::SetMode { .. } | Request::SetTimes { .. } => true,
-        Request::MakeFolder { .. } | Request::Symlink { .. } | Request::Link { .. } => true,
-        Request::Remove { .. } | Request::Rename { .. } => true,
-        _ => false,
     }
 }
 

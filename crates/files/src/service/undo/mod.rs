@@ -221,7 +221,7 @@ impl UndoLog {
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
         self.begin_request();
-        let (changes, start) = (later::changes(request), self.log.1);
+        let (changes, start) = (request.changes_file(), self.log.1);
         changes.then(|| self.expect_change());
         let logged = self.log_request(request, file, paths, is_open);
         // Syncs may have taken long.
