@@ -66,12 +66,28 @@ cannot go on a stream that replays, and the first reader may be the rank that ha
 
 **Attacked** by reading. If the machines that had the file did not answer in time, one that lacked it settled the comparison alone. They are now asked again. No test shows that.
 
-## Still open
+## Every look counts
 
-A file that all the machines asked lack is read as it is, since it may be a cache or an input that is meant to be on one machine.
-If only lost machines had another version of a file that the rank had not read, nothing shows it. The result is that of a run on the machines that are left.
-A thread that does not use MPI records nothing while another is inside the runtime, and children record nothing. Only opening and loading count, and not `stat` or a listing, so a module that Python does not find is not compared.
-Files over 256 MiB are sampled, since a data set may have terabytes. Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.
+**How it showed.** A rank looked at a name before and after a restore, saw two things, and ended with code 0. That held for `stat`, `access`, `readlink`, a listing, a child's script,
+a thread's read amid another's MPI call, and a byte that the sample of a long file missed (`installed-seen-twice.py`).
+
+**Rule.** The rank remembers what each look has shown (`rank/src/installed`), under a lock of its own and across `exec`. Another file, size or link passes a machine over at once.
+A name that only one of two machines has does so when it is used, since Python lists its module path, and pools with an extra package here and there must keep working.
+
+- The seccomp filter now picks reads and `execve` in every process. The supervisor keeps what children and calls without libc have named, and the rank fetches that before any transcript or snapshot, and at its exit.
+- The agent sums files of over 256 MiB whole, once for each inode and time of change. A rank asks only at a snapshot, since a replay reads all later bytes again, and is checked by what it writes.
+
+**Cost.** Each of the loader's opens, and each look of a child's, waits for the supervisor. A signal could interrupt that, so the handlers' trampoline winds the loader's `openat` back.
+The first snapshot after a long file is opened stands still until its machine has read that. A `restart` now also needs the tools that the ranks' children have run.
+
+**Rejected.** Reading a child's mappings at its `exit_group`, to spare the loader: glibc crashes if a signal interrupts that call.
+Serving remembered listings: a program that polls a folder would never see a new file.
+
+## Limits
+
+A file that a rank had not used before it moved is its new machine's. The run is then one that stock MPI gives with the rank placed there.
+Times, owners, modes and inode numbers are not compared, since they differ in any pool that is not cloned from one image.
+Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.
 
 **Tried** for `cpuid`: having the kernel trap it (`ARCH_SET_CPUID`), and answering in a handler of `SIGSEGV`. A Python that blocks its signals and then loads OpenSSL died of that, with no fault, and many processors cannot trap it.
 **Measured** for files: only listing what is installed took 4.5 s on one host (134,000 files, 6.8 GB), and machines that differ in any file that the job never reads would all be passed over.

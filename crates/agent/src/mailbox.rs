@@ -30,8 +30,8 @@ pub(crate) enum JobNews {
     Dialled(u64, std::net::TcpStream),
     Spilled(u64, io::Result<()>),
     Loaded(u64, Stream),
-    /// Whether other machines have the same installed file, unless none has answered.
-    Compared(u64, Option<bool>),
+    /// The answer to a question about an installed file, unless other machines must be asked again.
+    Compared(u64, Option<u64>),
     /// A transfer has met a block on disk that does not match its checksum.
     Damaged(Parcel),
 }

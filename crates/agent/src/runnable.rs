@@ -7,8 +7,9 @@ use holdfast_platform::Processor;
 use holdfast_protocol::MachineId;
 use holdfast_sandbox::Access;
 use holdfast_shm::descriptors::STAGED_PATH;
-use holdfast_shm::{FileVersion, file_version};
+use holdfast_shm::{FileVersion, SAMPLED_BYTES, file_version};
 use holdfast_wire::Program;
+use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -55,6 +56,21 @@ struct Checked {
 
 fn version(path: &Path) -> Option<[i64; 4]> {
     path.metadata().ok().map(|file| [file.ino() as i64, file.size() as i64, file.ctime(), file.ctime_nsec()])
+}
+
+/// A long file is read once for all jobs, until it changes.
+fn whole_version(file: &std::fs::File) -> Option<FileVersion> {
+    type Known = Arc<Mutex<Option<([i64; 3], FileVersion)>>>;
+    static BY_INODE: Mutex<BTreeMap<(u64, u64), Known>> = Mutex::new(BTreeMap::new());
+    let status = file.metadata().ok()?;
+    let kept = || BY_INODE.lock().expect("a panic aborts").entry((status.dev(), status.ino())).or_default().clone();
+    let known = if status.len() > SAMPLED_BYTES { kept() } else { Known::default() };
+    let (mut known, stamp) =
+        (known.lock().expect("a panic aborts"), [status.len() as i64, status.ctime(), status.ctime_nsec()]);
+    if known.is_none_or(|(then, _)| then != stamp) {
+        *known = Some((stamp, file_version(status.len(), u64::MAX, |piece, at| file.read_at(piece, at).ok())?));
+    }
+    known.map(|(_, version)| version)
 }
 
 fn versions(program: &Program) -> Vec<Option<[i64; 4]>> {
@@ -126,7 +142,7 @@ impl Runnable {
         let policy = self.confinement.policy(&self.installation, self.program.all_grants()).ok()?;
         let path = path.canonicalize().ok().filter(|path| path.is_file() && policy.access(path) != Access::Hidden)?;
         let file = std::fs::File::open(path).ok()?;
-        file_version(file.metadata().ok()?.len(), |piece, at| file.read_at(piece, at).ok())
+        whole_version(&file)
     }
 
     fn check_until_fit(&self) {

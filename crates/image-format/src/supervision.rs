@@ -9,6 +9,9 @@ use libc::*;
 pub const POSITIONED: [i64; 7] =
     [SYS_lseek, SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2];
 
+/// Where the dynamic loader lies in a rank's processes, whose addresses are not random.
+pub const LOADER: core::ops::Range<u64> = 0x2aaa_aaaa_b000..0x2aaa_aaae_0000;
+
 /// The calls that only look at a name, each with the argument that has its path. A folder's descriptor may come before.
 #[rustfmt::skip]
 pub const LOOKS: [(i64, usize); 9] = [
@@ -34,13 +37,13 @@ const CHANGES: [i64; 22] = [
 /// Whether the supervisor needs to hear of this call only where it bypasses the library.
 #[inline]
 pub fn is_passive(number: i64) -> bool {
-    POSITIONED.contains(&number) || LOOKS.iter().any(|it| it.0 == number)
+    POSITIONED.contains(&number)
 }
 
 /// Whether the filter may pick this call, unless it has its mark.
 #[inline]
 pub fn is_supervised(number: i64) -> bool {
-    is_passive(number) || CHANGES.contains(&number) || SIGNALS.iter().any(|it| it.0 == number)
+    is_passive(number) || CHANGES.contains(&number) || SIGNALS.iter().chain(&LOOKS).any(|it| it.0 == number)
 }
 
 /// Each call has its own, since a signal handler may find another's in the register. Zero if it needs none.

@@ -42,7 +42,7 @@ pub(crate) fn mark_for(number: c_long) -> usize {
 }
 
 pub(crate) fn request(request: u32, value: u64) -> Result<usize> {
-    // SAFETY: no request takes a pointer, and the kernel knows none of them.
+    // SAFETY: the kernel knows no request, and the supervisor writes only to the room that `READS` offers.
     rustix::io::retry_on_intr(|| unsafe {
         kernel::call(libc::SYS_seccomp, [request as usize, value as usize, 0, 0, 0, 0])
     })
@@ -62,6 +62,7 @@ pub(crate) fn after_attach() {
 pub(crate) fn before_snapshot() {
     before_output();
     after_children();
+    crate::files::installed::note_supervised();
     for (time, clock) in CAPTURED.iter().zip([ClockId::RealtimeCoarse, ClockId::Realtime]) {
         time.store(Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64, Relaxed);
     }
@@ -121,11 +122,13 @@ pub(crate) fn after_children() {
     let is_alone = || !holdfast_rank::has_children() && holdfast_rank::tree::Tree::own_orphan().is_none();
     if IS_AMID_CHILDREN.load(Relaxed) && is_alone() {
         IS_AMID_CHILDREN.store(false, Relaxed);
+        crate::files::installed::note_supervised();
         request(END, 0).ok();
     }
 }
 
 pub(crate) fn before_exit() {
     after_children();
+    crate::files::installed::note_supervised();
     request(EXIT, 0).ok();
 }

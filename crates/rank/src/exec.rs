@@ -98,6 +98,7 @@ impl Runtime {
             logs: self.ports.logs.places(),
             sources: self.ports.sources.places(),
             snapshot_wanted: self.snapshot_wanted,
+            installed: crate::installed::seen().bequeath(),
             caller_state,
         };
         exec_state.encode()
@@ -110,6 +111,7 @@ impl Runtime {
             (self.journal.index, self.journal.offset, self.journal.early) = place;
         }
         self.snapshot_wanted = exec_state.snapshot_wanted;
+        crate::installed::seen().inherit(&exec_state.installed);
     }
 }
 

@@ -53,7 +53,7 @@ pub use hooks::{
     Hooks, OPENED_TOGETHER, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading,
     note_told_alone, set_hooks, told_alone, watch_replayed_sends, watch_sends,
 };
-pub use installed::{note_installed, note_opened};
+pub use installed::{Look, Use, note_installed};
 pub use keyed::{earlier_record, keyed_outcome, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};

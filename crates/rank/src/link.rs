@@ -2,11 +2,8 @@
 
 use holdfast_shm::{Arena, Attention, Cursor, ExecState, Note, ProcessSlot, Spinning, Ticket, descriptors};
 use rustix::time::{ClockId, clock_gettime};
-use std::collections::BTreeSet;
 use std::os::fd::{BorrowedFd, FromRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering::*};
-
-use crate::installed::{Opened, find_difference};
 
 /// Whether the send in progress is unhurried, and whether one has been since the last [`crate::hurry`].
 pub(crate) static UNHURRIED: AtomicBool = AtomicBool::new(false);
@@ -18,8 +15,6 @@ pub(crate) struct Link {
     pub arena: Arena,
     /// Its cursors move on as mail is read and notes are written.
     pub ticket: Ticket,
-    /// The installed files that this process has found to be as its determinants say.
-    pub matched_files: BTreeSet<Vec<u8>>,
     /// Where the records to replay begin.
     pub replay_start: Cursor,
 }
@@ -41,7 +36,7 @@ pub(crate) fn ticket_in(file: impl std::os::fd::AsFd) -> Option<Ticket> {
 
 impl Link {
     /// Takes the process slot that the inherited ticket names, unless the process has it by an exec state.
-    pub fn open(exec_state: Option<&ExecState>, opened: &Opened) -> Result<Link, String> {
+    pub fn open(exec_state: Option<&ExecState>) -> Result<Link, String> {
         let is_new = exec_state.is_none();
         let ticket = exec_state.map(|exec_state| exec_state.ticket.clone()).or_else(read_ticket);
         let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init, or it has already run an MPI program. \
@@ -52,7 +47,7 @@ impl Link {
         // SAFETY: the agent set these up for the arena, and an earlier link is forgotten rather than dropped.
         let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| unsafe { OwnedFd::from_raw_fd(raw) });
         let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
-        let mut link = Link { arena, replay_start: ticket.replay, matched_files: BTreeSet::new(), ticket };
+        let mut link = Link { arena, replay_start: ticket.replay, ticket };
         let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
         let last = link.process_slot().pid.swap(pid, SeqCst);
         if is_new && last != 0 {
@@ -62,7 +57,7 @@ impl Link {
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
         PROCESS_SLOT.store(std::ptr::from_ref(link.process_slot()).cast_mut(), Relaxed);
-        if is_new && let Some(reason) = find_difference(&mut link, opened) {
+        if is_new && let Some(reason) = crate::installed::seen().find_difference(&mut link) {
             link.note(&Note::CannotRun(reason));
             crate::runtime::exit(holdfast_image::RESTORE_FAILED);
         }

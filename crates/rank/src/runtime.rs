@@ -2,7 +2,6 @@
 
 use holdfast_shm::Note;
 use std::cell::UnsafeCell;
-use std::collections::BTreeSet;
 use std::ops::{Deref, DerefMut};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
@@ -11,7 +10,6 @@ use std::time::Duration;
 use crate::deadlock::Elapsed;
 use crate::direct::Direct;
 use crate::file_order::FileOrder;
-use crate::installed::Opened;
 use crate::journal::Journal;
 use crate::keyed::Keyed;
 use crate::link::Link;
@@ -44,9 +42,6 @@ pub(crate) struct Runtime {
     pub readings: Readings,
     pub unnumbered: Unnumbered,
     pub file_order: FileOrder,
-    /// The paths that [`crate::installed`] has recorded since the last snapshot.
-    pub installed: BTreeSet<Vec<u8>>,
-    pub opened: Opened,
     pub keyed: Keyed,
     pub marks: crate::marks::Marks,
     pub rerun: Option<Rerun>,
@@ -167,7 +162,7 @@ pub fn attach_until_exec() -> World {
 
 fn join() -> World {
     let exec_state = exec::exec_state();
-    let link = Link::open(exec_state.as_ref(), &Opened::default()).unwrap_or_else(|problem| {
+    let link = Link::open(exec_state.as_ref()).unwrap_or_else(|problem| {
         eprintln!("holdfast: {problem}");
         exit(1)
     });
@@ -390,8 +385,6 @@ impl Runtime {
             readings: Readings::default(),
             unnumbered: Unnumbered::default(),
             file_order: FileOrder::default(),
-            installed: BTreeSet::new(),
-            opened: Opened::default(),
             keyed: Keyed::default(),
             marks: Default::default(),
             rerun: Rerun::from_environment(link.ticket.rank),

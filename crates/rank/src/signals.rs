@@ -65,6 +65,7 @@ extern "C" fn trampoline() {
 
 extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut ucontext_t) -> usize {
     extern "C" fn nothing() {}
+    restart_loaders_open(&mut interrupted.uc_mcontext.gregs);
     if !is_inside() || NESTED.get().is_some() {
         HANDLERS[signal as usize].load(Relaxed)
     } else if FAULTS.contains(&signal) || IS_OVERDUE.get() {
@@ -72,6 +73,17 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
     } else {
         defer(signal, details, interrupted);
         nothing as *const () as usize
+    }
+}
+
+/// The loader's `openat` waits for the supervisor, and it would take an interruption for a missing library. So that call is
+/// wound back, as `SA_RESTART` would have it.
+fn restart_loaders_open(registers: &mut [libc::greg_t]) {
+    use libc::{REG_RAX, REG_RCX, REG_RDI, REG_RIP};
+    let [result, after_call, folder, next] = [REG_RAX, REG_RCX, REG_RDI, REG_RIP].map(|it| registers[it as usize]);
+    let is_loaders = next == after_call && crate::supervision::LOADER.contains(&(next as u64));
+    if is_loaders && result == -c_long::from(libc::EINTR) && folder as c_int == libc::AT_FDCWD {
+        (registers[REG_RAX as usize], registers[REG_RIP as usize]) = (libc::SYS_openat, next - 2);
     }
 }
 

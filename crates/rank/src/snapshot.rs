@@ -6,6 +6,7 @@ use holdfast_shm::{Arena, Mail, Note, descriptors};
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
+use crate::installed;
 use crate::link::{Link, inherited, seconds};
 use crate::lull::Lull;
 use crate::runtime::{Runtime, exit};
@@ -104,14 +105,17 @@ impl Runtime {
         self.was_captured = true;
         self.record_repetitions();
         crate::unnumbered::unrecorded::expect_replay();
+        installed::seen().defer(self, true);
         hooks::run(|hooks| (hooks.before_snapshot)());
         let descriptors: Vec<_> =
             descriptors::ALL.into_iter().chain([descriptors::STAGED]).chain(self.direct.descriptors()).collect();
         let exclusions = Exclusions { ranges: &[Arena::IN_RANKS], descriptors: &descriptors };
         self.elapsed.total();
-        self.installed.clear();
         let began = seconds(ClockId::ThreadCPUTime);
-        self.opened.before_snapshot();
+        // No thread may be captured while it has this.
+        let mut seen = installed::seen();
+        seen.defer(self, true);
+        seen.before_snapshot(&mut self.link);
         let is_demanded = self.link.process_slot().demands.are_unmet();
         let is_awaited = self.link.process_slot().demands.are_awaited();
         // The program may have loaded more code since it joined.
@@ -121,6 +125,7 @@ impl Runtime {
             lock_order::set_captured(true);
             capture_then(inherited(descriptors::SNAPSHOT), &exclusions, heap::lock(), taken)
         });
+        drop(seen);
         hooks::run(|hooks| (hooks.after_snapshot)(matches!(captured, Ok(Capture::Restored))));
         match captured {
             Ok(Capture::Taken { .. }) => {}
@@ -134,6 +139,7 @@ impl Runtime {
             }
             Err(error) => self.give_up_snapshot(error.to_string()),
         }
+        installed::seen().defer(self, false);
         lock_order::set_captured(false);
         crate::demands::IS_CAPTURED.store(false, SeqCst);
     }
@@ -162,7 +168,7 @@ impl Runtime {
     }
 
     fn rejoin(&mut self) {
-        let link = Link::open(None, &self.opened).unwrap_or_else(|problem| {
+        let link = Link::open(None).unwrap_or_else(|problem| {
             eprintln!("holdfast: {problem}");
             exit(RESTORE_FAILED)
         });

@@ -23,7 +23,7 @@ pub use arena::{Arena, BLOCK, Pressure, SEGMENT_BLOCKS, Spinning};
 pub use connection::SharedConnection;
 pub use demands::Demands;
 pub use doorbell::{Attention, Doorbell};
-pub use installed::{Comparison, FileVersion, file_version};
+pub use installed::{Comparison, FileVersion, SAMPLED_BYTES, file_version};
 pub use mail::{ExecState, Mail, Note, Port, Ticket, descriptors};
 pub use outcomes::{OutcomeHeader, collect_outcomes};
 pub use process_slot::{ProcessSlot, ProcessSlotId};

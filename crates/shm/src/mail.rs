@@ -99,6 +99,8 @@ pub struct ExecState {
     pub journal: Option<(u64, Offset, u64)>,
     /// The agent has asked for one, and will not ask again.
     pub snapshot_wanted: bool,
+    /// What it has seen of installed files.
+    pub installed: Vec<u8>,
     /// Whatever else the new program must be told.
     pub caller_state: Vec<u8>,
 }
@@ -153,6 +155,8 @@ pub enum Note {
     CannotRun(String),
     /// The rank waits to hear whether the job's other machines have the same installed file at this path.
     Compare(std::ffi::OsString),
+    /// It waits for the checksum of all of this installed file.
+    Sum(std::ffi::OsString),
     /// The head of the log for a port that had none.
     Opened(Port, Cursor),
     /// A log that the agent watches has grown.

@@ -3,6 +3,7 @@
 
 use holdfast_net::RequestId;
 use holdfast_protocol::cluster::Pool;
+use holdfast_protocol::types::checksum::crc;
 use holdfast_protocol::{Epoch, MachineId, Rank};
 use holdfast_shm::ProcessSlotId;
 use holdfast_wire::{Request, Response, request};
@@ -56,7 +57,7 @@ impl Job {
             let (path, serial) = (path.clone(), self.services.serial());
             self.installed.awaited.values_mut().filter(|it| it.0 == path).for_each(|it| _ = it.1.get_or_insert(serial));
             if self.installed.agreed.contains(&path) {
-                self.handle_compared(serial, Some(true));
+                self.handle_compared(serial, Some(1));
                 continue;
             }
             let (job, runnable, others) = (self.id, self.runnable.clone(), self.references(pool, me));
@@ -78,7 +79,7 @@ impl Job {
                 if !is_known {
                     std::thread::sleep(ASK_AGAIN);
                 }
-                mailbox.send(News::Job(job, JobNews::Compared(serial, is_known.then_some(agrees))));
+                mailbox.send(News::Job(job, JobNews::Compared(serial, is_known.then_some(agrees.into()))));
             });
         }
     }
@@ -102,17 +103,28 @@ impl Job {
     }
 
     /// With no verdict, the machines are chosen and asked again.
-    pub(super) fn handle_compared(&mut self, serial: u64, agrees: Option<bool>) {
+    pub(super) fn handle_compared(&mut self, serial: u64, answer: Option<u64>) {
         let settled = Vec::from_iter(self.installed.awaited.extract_if(.., |_, (_, of)| *of == Some(serial)));
         for (rank, (path, _)) in settled {
             let Some(process) = self.processes.get(&rank) else { continue };
-            let Some(agrees) = agrees else {
+            let Some(answer) = answer else {
                 self.installed.handle_question(rank, path);
                 continue;
             };
-            self.installed.agreed.extend(agrees.then_some(path));
-            made(&self.arena).process_slot(process.process_slot).comparison.answer(agrees);
+            self.installed.agreed.extend((answer == 1).then_some(path));
+            made(&self.arena).process_slot(process.process_slot).comparison.answer(answer);
         }
+    }
+
+    /// Begins to sum a long file for a rank.
+    pub(super) fn sum_installed(&mut self, rank: Rank, path: OsString) {
+        let (job, serial) = (self.id, self.services.serial());
+        let (runnable, mailbox) = (self.runnable.clone(), self.services.mailbox.clone());
+        self.installed.awaited.insert(rank, (path.clone(), Some(serial)));
+        holdfast_net::spawn(c"installed", move || {
+            let version = runnable.and_then(|runnable| runnable.installed_version(path.as_ref()));
+            mailbox.send(News::Job(job, JobNews::Compared(serial, Some(crc(&version.unwrap_or_default())))));
+        });
     }
 
     /// Answers another machine's question.

@@ -111,6 +111,7 @@ impl Job {
                     self.reports.push_back(Report::CannotSnapshot(rank, reason));
                 }
                 Note::Vacated => process.pid = None,
+                Note::Sum(path) => self.sum_installed(rank, path),
                 Note::Compare(path) => self.installed.handle_question(rank, path),
                 Note::CannotRun(reason) => process.unfit = Some(reason),
                 Note::Signals(signal) => process.own_signal = Some(signal),

@@ -4,6 +4,7 @@ mod aliases;
 mod background;
 mod bpf;
 mod capture;
+mod child_reads;
 mod child_writers;
 mod children;
 mod claims;

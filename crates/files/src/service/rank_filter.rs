@@ -1,6 +1,6 @@
 //! The seccomp filter over a rank and all that it starts. It picks whatever could change a job's file, or reach the rank, unseen.
 
-use holdfast_image_format::supervision::{LOOKS, POSITIONED, SIGNALS, mark};
+use holdfast_image_format::supervision::{LOADER, LOOKS, POSITIONED, SIGNALS, mark};
 use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, c_long, seccomp_notif};
 
 use super::bpf::*;
@@ -21,14 +21,12 @@ const I386_OTHERS: [(u32, c_long); 13] = {
 };
 /// But this one has its offset in two.
 const I386_LLSEEK: u32 = 140;
-/// Where the dynamic loader lies in a rank's processes, whose addresses are not random.
-const LOADER: std::ops::Range<u64> = 0x2aaa_aaaa_b000..0x2aaa_aaae_0000;
 /// glibc keeps this from programs. By it the MPI program asks its wrapper for the rank's place.
 const OWN_SIGNAL: u32 = 32;
 const ELF_HEADER: u32 = 64;
 
-/// For a rank that `replays`, it picks reads too.
-pub(super) fn filter(replays: bool) -> Steps {
+/// It picks reads too, by which children come to depend on installed files.
+pub(super) fn filter() -> Steps {
     // What a ring does cannot be seen. Programs do without one, as they must in most containers.
     let refused = [
         load(NUMBER),
@@ -39,19 +37,26 @@ pub(super) fn filter(replays: bool) -> Steps {
     let others = I386_OTHERS.map(|(number, _)| case(number, &[NOTIFY])).concat();
     let i386 = [refused.clone(), system_calls::i386_changes(), others, vec![ALLOW]].concat();
     let mut steps = [load(ARCHITECTURE), case(I386, &i386), refused].concat();
-    let mut picked = system_calls::changes(replays);
+    let mut picked = system_calls::changes(true);
     let programs_signal = |at| [when(argument(at), BPF_JEQ, OWN_SIGNAL, &[ALLOW]), only_if(at, BPF_JGE, 1)].concat();
     picked.extend(SIGNALS.map(|(number, at)| (number, programs_signal(at))));
     picked.extend(POSITIONED.map(|number| (number, positioned(number))));
-    picked.extend(LOOKS.into_iter().filter(|_| replays).map(|(number, _)| (number, look(number))));
+    picked.extend(LOOKS.map(|(number, _)| (number, look(number))));
     for (number, then) in picked {
         let marked = when(argument(5) + UPPER, BPF_JEQ, (mark(number) >> 32) as u32, &[ALLOW]);
         assert_ne!(mark(number), 0, "call {number} has a mark");
         steps.extend(case(number as u32, &[marked, then].concat()));
     }
     steps.extend(case(libc::SYS_seccomp as u32, &only_if(0, BPF_JGE, JOIN)));
+    steps.extend(case(libc::SYS_execve as u32, &[NOTIFY]));
     steps.push(ALLOW);
     steps
+}
+
+/// Any other call is picked, or goes on to the next step.
+fn allow_loader() -> Steps {
+    let within = [test(BPF_JGE, LOADER.end as u32, &[NOTIFY]), test(BPF_JGE, LOADER.start as u32, &[ALLOW])];
+    when(INSTRUCTION + UPPER, BPF_JEQ, (LOADER.start >> 32) as u32, &[load(INSTRUCTION), within.concat()].concat())
 }
 
 fn positioned(number: c_long) -> Steps {
@@ -61,21 +66,16 @@ fn positioned(number: c_long) -> Steps {
             [moves, only_if(2, BPF_JEQ, libc::SEEK_SET as u32)].concat()
         }
         // The loader reads libc's program headers so, in every process.
-        libc::SYS_pread64 => {
-            let within = [test(BPF_JGE, LOADER.end as u32, &[NOTIFY]), test(BPF_JGE, LOADER.start as u32, &[ALLOW])];
-            let lower = [load(INSTRUCTION), within.concat()].concat();
-            let by_loader = when(INSTRUCTION + UPPER, BPF_JEQ, (LOADER.start >> 32) as u32, &lower);
-            [when(argument(3), BPF_JEQ, ELF_HEADER, &by_loader), vec![NOTIFY]].concat()
-        }
+        libc::SYS_pread64 => [when(argument(3), BPF_JEQ, ELF_HEADER, &allow_loader()), vec![NOTIFY]].concat(),
         _ => vec![NOTIFY],
     }
 }
 
-/// But for `fstat`, which libc makes of these.
+/// But for `fstat`, which libc makes of these; and for the loader's, since only its `openat` can be repeated after a signal.
 fn look(number: c_long) -> Steps {
     let flags = [(libc::SYS_newfstatat, 3), (libc::SYS_statx, 2)].into_iter().filter(|it| it.0 == number);
     let on_descriptor = flags.flat_map(|(_, at)| when(argument(at), BPF_JSET, libc::AT_EMPTY_PATH as u32, &[ALLOW]));
-    on_descriptor.chain([NOTIFY]).collect()
+    on_descriptor.chain(allow_loader()).chain([NOTIFY]).collect()
 }
 
 /// The number and arguments of the native call that does the same. None for a 32-bit call that changes a name.

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use holdfast_image_format::supervision::SIGNALS;
+use holdfast_image_format::supervision::{LOADER, SIGNALS};
 use holdfast_sandbox::{Access, Policy};
 use libc::{c_long, seccomp_notif};
 use rustix::event::PollFlags;
@@ -22,6 +22,7 @@ use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvFlags, SendFlags};
 
 use super::bpf::Steps;
+use super::child_reads::ChildReads;
 use super::child_writers::ChildWriters;
 use super::episode::Episode;
 use super::guards::{Guards, LOOK};
@@ -53,7 +54,7 @@ impl RankSupervisor {
         }
         let ((socket, other), (report, result)) = (socket_pair()?, channel());
         let (number, policy, raw_calls) = (other.as_raw_fd(), policy.clone(), rank.repeats_since().map(RawCalls::new));
-        let mut filter = rank_filter::filter(raw_calls.is_some());
+        let mut filter = rank_filter::filter();
         filter.splice(..0, policy.system_v.iter().flat_map(|_| holdfast_sandbox::SystemV::filter()));
         relay::add(&socket)?;
         let supervisor = RankSupervisor { sockets: [socket, other], filter };
@@ -70,6 +71,7 @@ impl RankSupervisor {
                     guards: Guards::default(),
                     episode: Episode::default(),
                     writers: ChildWriters::default(),
+                    reads: ChildReads::default(),
                     repeated: RepeatedWrites::default(),
                     raw_calls,
                     rank,
@@ -136,6 +138,7 @@ struct Server<Rank> {
     guards: Guards,
     episode: Episode,
     writers: ChildWriters,
+    reads: ChildReads,
     repeated: RepeatedWrites,
     /// None in the rank's first process.
     raw_calls: Option<RawCalls>,
@@ -176,7 +179,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
         if self.maker.answer_system_v(&call, |reason| self.rank.stop_job(reason)) {
             return;
         }
+        self.note_read(&call);
         match rank_filter::as_native(&call) {
+            Some((libc::SYS_execve, _)) => return self.maker.respond(&call, None),
             Some((libc::SYS_seccomp, [request, value, ..])) => {
                 let result = self.serve_request(&call, request as u32, value);
                 return self.maker.respond(&call, Some(result));
@@ -212,6 +217,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             CHECKSUMS => {
                 return self.maker.hand_over(call, &self.repeated.checksums(self.rank.directory())?, OFlags::CLOEXEC);
             }
+            READS => return self.reads.tell(call, &self.maker, value),
             JOIN => return self.guards.add(call, &self.maker),
             RESTORED => self.after_restore(call, Duration::from_nanos(value)),
             MOVED => self.raw_calls.iter_mut().for_each(|it| it.is_moved = true),
@@ -328,6 +334,14 @@ impl<Rank: SupervisedRank> Server<Rank> {
     /// If the call is the rank's own, and so made without libc: whether that replays.
     fn as_raw(&self, call: &seccomp_notif) -> Option<bool> {
         self.rank.process().filter(|(rank, _)| is_thread_of(*rank, call.pid)).map(|(_, is_replaying)| is_replaying)
+    }
+
+    /// The rank notes by itself what it reads through libc, and what the loader maps for it.
+    fn note_read(&mut self, call: &seccomp_notif) {
+        let is_known = || LOADER.contains(&call.data.instruction_pointer) || raw_calls::is_runtimes(call);
+        if self.rank.process().is_some() && !(self.as_raw(call).is_some() && is_known()) {
+            self.reads.note(call);
+        }
     }
 
     fn before_read(&mut self, call: &seccomp_notif) -> Result<()> {

@@ -237,6 +237,7 @@ pub(super) fn name_read_by(notification: &seccomp_notif) -> Option<(Vec<u8>, boo
     let name = match (call_of(notification), look) {
         (Some(Call::Open(name, _)), _) => name,
         (Some(Call::OpenHow), _) | (_, Some((_, 1))) => Name::At(0),
+        _ if c_long::from(notification.data.nr) == libc::SYS_execve => Name::Path(0),
         (_, look) => Name::Path(look?.1),
     };
     Some((Caller::of(notification).ok()?.path(name).ok()?, look.is_none()))

@@ -28,6 +28,17 @@ pub const BEGIN: u32 = JOIN + 16;
 pub const CHECKSUMS: u32 = BEGIN + 1;
 /// From one that runs those children again, with each word of that file in turn.
 pub const EXPECT: u32 = BEGIN + 2;
+/// From a rank that asks what its children, and its calls without libc, have looked at. The next argument is the address of two
+/// lists, each of [`READS_BYTES`]: the last answer, which is then forgotten, and room for the next, whose length is the result.
+pub const READS: u32 = JOIN + 32;
+/// An entry is one of the next three, a path and a zero.
+pub const READS_BYTES: usize = 16 << 10;
+/// It was opened or executed.
+pub const OPENED: u8 = b'o';
+/// Its status was asked for.
+pub const SOUGHT: u8 = b's';
+/// It was read as a link.
+pub const READ_LINK: u8 = b'l';
 
 /// A limit that the kernel ignores, and that all of a child's descendants inherit. Its hard value names their guard.
 pub const GUARD_MARK: libc::__rlimit_resource_t = libc::RLIMIT_LOCKS;

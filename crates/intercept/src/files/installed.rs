@@ -5,6 +5,9 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 
+use holdfast_files::wire::supervisor::{OPENED, READ_LINK, READS, READS_BYTES};
+use holdfast_rank::{Look, Use, marked, note_installed};
+
 use super::names::own_program;
 use super::places::{self, Place, Places};
 use crate::loaded;
@@ -40,10 +43,54 @@ fn source_of(bytecode: &[u8]) -> Option<Vec<u8>> {
     Some([folder, b"/", module, b".py"].concat())
 }
 
-/// The program is about to open `path`.
-pub(super) fn note_opening(path: &[u8]) {
+fn own(look: Look) -> Use {
+    Use { look, shows_entries: false, is_childs: false }
+}
+
+/// Python lists these again on each machine, only to find the modules that it imports.
+fn is_on_module_path(folder: &[u8]) -> bool {
+    let (folder, named) = (places::tidy(folder), std::env::var_os("PYTHONPATH").unwrap_or_default());
+    let name = folder.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
+    matches!(name, b"site-packages" | b"dist-packages" | b"lib-dynload")
+        || name.starts_with(b"python3")
+        || named.as_bytes().split(|byte| *byte == b':').any(|it| places::tidy(it) == folder)
+}
+
+fn note(path: &[u8], look: Look, is_childs: bool) {
     let path = if places::is_bytecode(path) { source_of(path) } else { Some(path.to_vec()) };
-    path.filter(|path| is_software(path)).inspect(|path| holdfast_rank::note_opened(path));
+    if let Some(path) = path.filter(|path| is_software(path) && !(is_childs && is_agents(path))) {
+        let shows_entries = look == Look::Listing && !is_on_module_path(&path);
+        note_installed(&path, Use { look, shows_entries, is_childs });
+    }
+}
+
+/// The program is about to use `path`.
+pub(super) fn note_look(path: &[u8], look: Look) {
+    note(path, look, false);
+}
+
+/// It is about to open a file that is on its machine alone, outside the installed folders.
+pub(super) fn note_outside(path: &[u8]) {
+    note_installed(path, own(Look::Contents));
+}
+
+/// Notes what only the supervisor has seen.
+pub(crate) fn note_supervised() {
+    let mut lists = vec![0u8; 2 * READS_BYTES];
+    while let Ok(length @ 1..) = crate::supervisor::request(READS, lists.as_mut_ptr() as u64) {
+        lists.copy_within(READS_BYTES.., 0);
+        lists[length] = 0;
+        for (how, path) in lists[..length].split(|byte| *byte == 0).filter_map(<[u8]>::split_first) {
+            let is_folder = || marked::stat(path).is_ok_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFDIR);
+            let look = match *how {
+                OPENED if is_folder() => Look::Listing,
+                OPENED => Look::Contents,
+                READ_LINK => Look::Link,
+                _ => Look::Status,
+            };
+            note(path, look, true);
+        }
+    }
 }
 
 pub(crate) fn after_attach() {
@@ -65,13 +112,13 @@ pub(crate) fn note_libraries() {
     let paths = loaded::paths();
     SERVED.try_lock().iter_mut().for_each(|all| all.retain(|path, is_served| *is_served || paths.contains(path)));
     for path in paths.iter().filter(|path| !is_agents(path)) {
-        is_software(path).then(|| holdfast_rank::note_installed(path));
+        is_software(path).then(|| note_installed(path, own(Look::Code)));
         let is_new =
             |mut all: MutexGuard<BTreeMap<_, _>>| !all.contains_key(path) && all.insert(path.clone(), false).is_none();
         if path.contains(&b'/') && SERVED.try_lock().is_ok_and(is_new) {
             let folder = if path.starts_with(b"/") { Ok(Default::default()) } else { rustix::process::getcwd([]) };
             let path = places::tidy(&[folder.unwrap_or_default().as_bytes(), b"/", path].concat());
-            PLACES.is_workspace(&path).then(|| holdfast_rank::note_installed(&path));
+            PLACES.is_workspace(&path).then(|| note_installed(&path, own(Look::Code)));
         }
     }
 }
@@ -81,5 +128,5 @@ pub(crate) fn note_scripts_program(is_kept: bool) {
     let paths = loaded::paths().into_iter().chain((!is_kept).then(own_program));
     let absolute = paths.filter_map(|path| std::path::absolute(OsStr::from_bytes(&path)).ok());
     let absolute = absolute.map(|path| path.into_os_string().into_vec());
-    absolute.filter(|path| !is_agents(path)).for_each(|path| holdfast_rank::note_installed(&path));
+    absolute.filter(|path| !is_agents(path)).for_each(|path| note_installed(&path, own(Look::Code)));
 }

@@ -1,12 +1,14 @@
 //! Calls that name a file by its path.
 
 use holdfast_files::wire::{Answer, DEVICES, Entry, OPEN_FILES, Request, Target, Timestamp};
+use holdfast_rank::Look;
 use libc::c_int;
 use rustix::io::{Errno, Result};
 use std::ffi::CString;
 
 use super::Files;
 use super::descriptors::{Backing, Operation, borrowed, is_ours};
+use super::installed::{note_look, note_outside};
 use super::places::{self, Place};
 use super::structures::{self, StatusInto};
 use crate::identity;
@@ -81,7 +83,11 @@ impl Files {
                 return Err(Errno::XDEV);
             }
             (Place::Installed | Place::Changing, operation) if changes => return Err(self.refuse(&path, &operation)),
-            (Place::Installed, NameOperation::Open { .. }) => super::installed::note_opening(&path),
+            (Place::Installed, NameOperation::Open { .. }) => note_look(&path, Look::Contents),
+            (Place::Installed, NameOperation::ReadLink(_)) => note_look(&path, Look::Link),
+            (Place::Installed, NameOperation::Status { .. } | NameOperation::Access(_)) => {
+                note_look(&path, Look::Status)
+            }
             (Place::Changing, NameOperation::Open { flags, .. }) => {
                 // The launcher must know that the program may tell its nodes apart.
                 path.ends_with(b"/hostname").then(identity::host);
@@ -143,7 +149,7 @@ impl Files {
             }
             // An interpreter's installation need not be at the launcher, wherever it lies.
             Err(Errno::NOENT | Errno::ACCESS) if may_be_here && !changes && self.may_be_installed(&path) => {
-                opening.inspect(|_| holdfast_rank::note_opened(&path));
+                opening.inspect(|_| note_outside(&path));
                 let path = CString::new(path).expect("made of C strings");
                 Ok(Verdict::KernelAt { argument, path })
             }
@@ -234,6 +240,7 @@ impl Files {
         if self.places.of(&path) != Place::Installed {
             return Ok(Verdict::Kernel);
         }
+        note_look(&path, Look::Listing);
         let (folder, mut entries) = (borrowed(descriptor)?, Vec::new());
         let Ok(listing) = rustix::io::retry_on_intr(|| rustix::fs::Dir::read_from(folder)) else {
             return Ok(Verdict::Kernel);
