@@ -46,10 +46,15 @@ def drop_disowned(folder):
         return line.split()[1] if line.startswith("say ") else "0"
 
     def drop(rank, first, count):
-        """What the rank prints next must be that line again, with other contents."""
+        """What the rank prints next must be that line again, with other contents, unless the new job was ended before its round."""
         own = [at for at, line in enumerate(printed) if speaker(line) == rank]
-        old, new = printed[own[first]], printed[own[first + count]]
-        assert old != new and place(old) == place(new), f"{count} lines from {old!r} are disowned, but {new!r} follows"
+        old = printed[own[first]]
+        if first + count == len(own):
+            rounds = int((folder / f"record.{rank}").read_text().split()[-1])
+            assert int(place(old)[-1]) >= rounds, f"{count} lines from {old!r} are disowned, but nothing follows"
+        else:
+            new = printed[own[first + count]]
+            assert old != new and place(old) == place(new), f"{count} lines from {old!r} are disowned, but {new!r} follows"
         for at in reversed(own[first : first + count]):
             del printed[at]
 
