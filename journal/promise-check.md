@@ -383,8 +383,41 @@ At d549ddea, before either fix, the whole check ran in six shares at once (`--se
 
 With seed 144702, every checked promise held through 152 faults and 411 restores.
 
-The check has not been run on db622dea, which lets a read of a spilled log finish before another begins. Without that change, the test of full disks with logs
+Afterwards db622dea let a read of a spilled log finish before another begins. Without that change, the test of full disks with logs
 over budget hung in 2 of 3 runs. With it, 7 of 7 passed.
+
+## 899256c1
+
+These are all the runs, each made once with a fresh seed, on four cores of a host whose load was over 100. **One bug broke promises. One run failed by the check's fault.**
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole, in three shares: 108611 (137 faults, 336 restores) | **Broken: P7 and P68,** in one job of `asides`. All else held, and 58 of 58 forgeries were noticed. |
+| Random 445944, aimed 925834, zones 246537, halts 553683, disks 718066 | Held |
+| Archives 222031 | The check crashed. With the check mended, the same records hold. |
+
+**108611: an alarm came twice.** A handler's `write` failed just after a restore, and its program exited with 5. A snapshot read the timers first and the pending signals later,
+so an alarm that fell due between the two was in the image as both. The second handler's `open` would then get the logged answer to another call. That course is inferred from the records.
+`alarm-comes-twice.py` shows the cause itself, as a wrong count with code 0, at f0bf633c too. It has `strace` hold the snapshot up: 120 plain kills, and 30 of ranks with 300 threads, had not met the moment.
+
+**222031.** The restart disowned a line of round 215, and the check ended the slow new job at round 200. It then looked for that line's second printing.
+Now nothing need follow if the rank's record ends before that round.
+
+### Tests that had been changed since f0bf633c
+
+Somebody who had not changed them compared each with its old form.
+
+| Test | Finding |
+| --- | --- |
+| `amid_child.py` and its scripts | **Weaker:** the child ended at once, so a set had only a moment to be taken amid it. The child now stays for 2 s, and such a set fails the test, as at f0bf633c. No case was lost. |
+| The nine programs that use `unrecorded.h` | The same call with a mark. No assertion changed. |
+| `library-first-loaded-elsewhere.py` | It also demands a pause that names the file, unless the result is right without one. It fails at f0bf633c. |
+| `three-images-with-own-copies.sh` | Its bound is now that of `three-images.py`. Its larger logs no longer decide which copies a disk has; one run with them held. The bound of four images went with P53. |
+| `planted.rs` | The dropped run needs a job that runs without room for its own copies, which now pauses. The same planted bug is still caught. |
+| `home-job-reaches-later-file.py` | It was expected to fail. What it asked for is still not kept under `--allow-write ~`, as [security.md](../docs/security.md) says. |
+| `stopwatches.c` (3ddbac50) | The faults and assertions are the same. The old program differed in every replay, which P27 says must stop the job. |
+
+db622dea is sound, and has a unit test that fails without it. It is not fair: a reader that always has a read under way keeps another waiting, until it stalls or has left the disk.
 
 ## Not covered
 
@@ -394,7 +427,7 @@ recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
 | Promises | Are put to the test by |
 | --- | --- |
 | P17, P18, P20, P44, P47, P55 | `make independent-check`, and tests |
-| P19, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64, P70 to P81 | Tests in `make test` alone, with fixed faults |
+| P19, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64, P70 to P87 | Tests in `make test` alone, with fixed faults |
 | P54 | A test of a pool that starts with two machines. None shrinks to two and compares the output. |
 | P58 under `attach` | The script of [L41](bugs/l41-attach-and-stdin.md) |
 | P65 | `make portability-check`, which was not run. A test checks the versions of glibc that are asked for. |
