@@ -28,3 +28,8 @@ and the job ended: once in five runs of `shutdown-is-caught.py`, by our reading 
 
 **Attacked** by somebody else, with ten programs in C and one in Fortran, against MPICH and through a replay and a restore: chained handlers, `sysv_signal`, `sigset`, an alarm on `flock`, `siglongjmp` out of polls, `MPI_Finalize` in a handler.
 None gave a wrong answer. A loop that an alarm ends stops a replay as not deterministic, without naming the signal. One with a timer of 300 µs ran out of time on a loaded host, as it did before this rule.
+
+## An alarm amid a snapshot
+
+The promise check (seed 108611) ended a job whose handler of `SIGALRM` ran once too often after a restore. A snapshot read the timers and then the pending signals, so an alarm between the two was in the image twice. That was so at f0bf633c too.
+The other order would lose it. The timers are now read between two equal readings of the signals (`tests/bugs/process/alarm-comes-twice.py`).

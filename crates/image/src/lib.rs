@@ -106,8 +106,14 @@ pub fn detach_from_files(staged: &std::path::Path) -> Result<(), Error> {
 }
 
 fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Failure> {
-    let attributes = Attributes::save()?;
-    let pending = standstill.note_pending_signals()?;
+    // A timer that falls due between the two would be in the image both as a timer and as a signal.
+    let mut pending = standstill.note_pending_signals()?;
+    let attributes = loop {
+        let attributes = Attributes::save()?;
+        if std::mem::replace(&mut pending, standstill.note_pending_signals()?) == pending {
+            break attributes;
+        }
+    };
     let woke = standstill.while_marked(|resume| {
         let scratch = Scratch::new();
         let mut draft = Draft::new(buffer, &scratch)?;
