@@ -89,6 +89,9 @@ impl ReplicaStore {
     pub fn take_inventory(&mut self, context: &mut Context, mut account: Account) {
         let (job, members, witness) = (context.job, context.members, context.me);
         let Some((global_rollback, heard)) = job.inventory_of(witness) else { return };
+        if let Some(stamp) = members.seats.contains(&witness).then(|| job.reliance_to_enter()).flatten() {
+            context.propose(JobLogEntry::Relied(stamp));
+        }
         let rescued = job.in_disk_recovery(members);
         let is_summoned =
             rescued.as_ref().is_some_and(|ranks| job.disk_recovery_witnesses(ranks, members).contains(&witness));

@@ -69,3 +69,14 @@ fn seats_that_are_not_taken_yet_let_no_more_old_disks_vote() {
 fn a_receiver_moves_while_it_is_segments_behind_its_senders_checkpoint() {
     holds(2, |at| Scenario::random([970_144_633, 970_356_936][at as usize]));
 }
+
+#[test]
+fn the_only_current_disk_stalls_after_it_has_reported_to_a_global_rollback() {
+    let outcome = run(&Scenario::random(970_368_246), false);
+    assert_eq!((outcome.violation, outcome.endings.first().map(|ending| ending.code)), (None, Some(0)));
+}
+
+#[test]
+fn a_disk_fills_just_after_it_has_lent_a_synced_log() {
+    holds(1, |_| Scenario::blackout(970_361_038));
+}

@@ -101,7 +101,8 @@ impl Job {
     /// return has, or when it is `overdue`; or when it is `stuck` for even longer.
     pub(crate) fn remedy(&self, members: &Members, overdue: bool, stuck: bool) -> Option<JobLogEntry> {
         let layout = self.layout;
-        let all_are_back = self.absent(members).is_empty();
+        // Journals that have been lent may yet be enough, although their lender's disk has filled since.
+        let has_heard_all = self.absent(members).is_empty() && self.borrowing().is_empty();
         let last_resort = match self.may_go_back() {
             true => Some(JobLogEntry::Revive { layout }),
             false => self.halt.is_none().then_some(JobLogEntry::Halt { layout }),
@@ -114,7 +115,7 @@ impl Job {
                 last_resort
             }
             None => Some(JobLogEntry::DiskRecovery { layout }),
-            Some(disk_recovery) => last_resort.filter(|_| disk_recovery.falls_short && (all_are_back || overdue)),
+            Some(disk_recovery) => last_resort.filter(|_| disk_recovery.falls_short && (has_heard_all || overdue)),
         }
     }
 
@@ -151,7 +152,7 @@ impl Job {
         is_open && matches!(self.stall, Some((_, crate::cluster::Stall::Disk)))
     }
 
-    pub(in crate::cluster) fn disk_recovery_falls_short(&self) -> bool {
+    pub(crate) fn disk_recovery_falls_short(&self) -> bool {
         self.disk_recovery.as_ref().is_some_and(|disk_recovery| disk_recovery.falls_short)
     }
 

@@ -175,20 +175,22 @@ impl Job {
 
     /// The global rollback or rescue that is under way, if any, and what it has heard from this machine.
     pub fn inventory_of(&self, witness: MachineId) -> Option<(View, Option<&[Claim]>)> {
-        let global_rollback = self
-            .global_rollback
-            .as_ref()
-            .or(self.disk_recovery.as_ref().map(|disk_recovery| &disk_recovery.inventories))?;
-        Some((global_rollback.began, global_rollback.heard.get(&witness).map(Vec::as_slice)))
+        self.inventories().map(|it| (it.began, it.heard.get(&witness).map(Vec::as_slice)))
+    }
+
+    fn inventories(&self) -> Option<&GlobalRollback> {
+        self.global_rollback.as_ref().or(self.disk_recovery.as_ref().map(|disk_recovery| &disk_recovery.inventories))
+    }
+
+    /// What a witness has reported to have been relied on, if the job would forget that with the witness's departure.
+    pub(crate) fn reliance_to_enter(&self) -> Option<Stamp> {
+        let reported = self.inventories()?.claims().map(|(_, claim)| claim.relied_on);
+        reported.filter(|stamp| *stamp > self.relied_on && !self.has_voided(*stamp)).max()
     }
 
     /// The ranks whose journals are to be lent to their holders.
     pub(crate) fn borrowing(&self) -> &[Rank] {
-        let global_rollback = self
-            .global_rollback
-            .as_ref()
-            .or(self.disk_recovery.as_ref().map(|disk_recovery| &disk_recovery.inventories));
-        global_rollback.map_or(&[], |global_rollback| &global_rollback.borrowing)
+        self.inventories().map_or(&[], |inventories| &inventories.borrowing)
     }
 
     /// A journal that was whole when its rank last ran lacks nothing, however many roll calls its disk has missed since.
