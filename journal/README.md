@@ -20,6 +20,9 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Sender logs on disk, and senders that wait](log-on-disk.md)
 - [Coordinators](coordinators.md)
 - [Every coordinator answers, or is declared destroyed](no-old-disk-votes.md)
+- [A checkpoint is of the history whose roll calls let it be sealed](copies-across-a-fork.md)
+- [A rank that arrives keeps three copies](own-copy-on-arrival.md)
+- [What a witness has reported outlasts it](reported-reliance.md)
 - [Which etcd is shipped, and how entries are numbered](etcd-version.md)
 - [A replay's checksums go wherever the receiver's state goes](replay-checksums.md)
 - [The archive](archive.md)

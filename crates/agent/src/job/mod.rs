@@ -47,6 +47,8 @@ pub(crate) struct Job {
     /// Under `--protect global`, survivors go back to the images that their last processes have left here.
     rolls_back: bool,
     left_images: HashMap<Parcel, OwnedFd>,
+    /// Of the parcels that are published as a restore has fetched them.
+    fetched_checksums: HashMap<Parcel, u64>,
     runnable: Option<Arc<Runnable>>,
     services: Rc<Services>,
     /// Made when the first rank comes: most machines of a pool have none of a given job.
@@ -83,6 +85,7 @@ impl Job {
             protected: spec.protect != Protect::None,
             rolls_back: spec.protect == Protect::Global,
             left_images: HashMap::new(),
+            fetched_checksums: HashMap::new(),
             runnable: decode(&spec.program).map(|program| services.spawner.runnable(spec.submitter, program)),
             services,
             arena: None,

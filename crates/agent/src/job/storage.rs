@@ -40,6 +40,8 @@ pub(super) struct Fetch {
     /// An older image, while it is on its way and once it is here, for the next fetch.
     awaited_base: Option<Parcel>,
     base: Option<Base>,
+    /// The parcels as they came, with their checksums, for the machine's own copy.
+    delivered: HashMap<Parcel, (Source, u64)>,
 }
 
 impl Fetch {
@@ -142,7 +144,8 @@ impl Job {
         result.iter().for_each(|it| tracing::debug!("parcel {name}: received {} bytes for {}", it.received, it.length));
         if into == Place::Disk {
             if self.storing.remove(&parcel) {
-                self.reports.push_back(Report::Stored(parcel, result.map(drop)));
+                let result = result.and_then(|delivery| self.check_stored(parcel, delivery.checksum));
+                self.reports.push_back(Report::Stored(parcel, result));
             }
             return;
         }
@@ -158,6 +161,12 @@ impl Job {
         else {
             return;
         };
+        if let Ok(delivery) = &result
+            && let Some(Ok(file)) = delivery.file.as_ref().map(OwnedFd::try_clone)
+        {
+            let source = Source::File { file: Arc::new(file.into()), length: delivery.length };
+            fetch.delivered.insert(parcel, (source, delivery.checksum));
+        }
         match result {
             Ok(delivery) if fetch.manifest.owed == Some(parcel) => {
                 let check = (into == Place::Scratch).then(|| (Checksum::new(&name), delivery.checksum));
@@ -170,6 +179,15 @@ impl Job {
             Ok(_) => {}
             Err(error) => self.fail_fetch(rank, error),
         }
+    }
+
+    /// A restored rank has its image as its buffer, and may have scribbled on it before it was written.
+    fn check_stored(&mut self, parcel: Parcel, checksum: u64) -> Result<(), TransferError> {
+        if self.fetched_checksums.get(&parcel).is_none_or(|fetched| *fetched == checksum) {
+            return Ok(());
+        }
+        self.remove(parcel);
+        Err(transfer_error(&name(self.id, parcel), PullError::Corrupt))
     }
 
     pub(super) fn handle_unarchived(&mut self, serial: u64, result: io::Result<Unpacked>) {
@@ -298,7 +316,16 @@ impl Storage for Job {
         self.publish(parcel, Source::CheckedRanges(pieces, Box::new(is_sound)));
     }
 
+    fn publish_fetched(&mut self, parcel: Parcel) -> bool {
+        let delivered = self.fetches.get_mut(&parcel.rank).and_then(|fetch| fetch.delivered.remove(&parcel));
+        let Some((source, checksum)) = delivered else { return false };
+        self.fetched_checksums.insert(parcel, checksum);
+        self.publish(parcel, source);
+        true
+    }
+
     fn withdraw(&mut self, parcel: Parcel) {
+        self.fetched_checksums.remove(&parcel);
         self.published.remove(&parcel);
         self.spilling.lent.remove(&parcel);
         self.services.blob_store.withdraw(&name(self.id, parcel));

@@ -258,6 +258,9 @@ pub trait Storage {
     fn publish_image(&mut self, parcel: Parcel);
     /// Likewise these stretches of logs, which are not trimmed until the parcel is withdrawn.
     fn publish_owed(&mut self, parcel: Parcel, ranges: &[(Stream, Range<Offset>)]);
+    /// Likewise a parcel that `fetch` has got, just before `start`. The rank takes no snapshot until it is withdrawn.
+    /// False if it is not to be had.
+    fn publish_fetched(&mut self, parcel: Parcel) -> bool;
     /// Stops serving a published parcel.
     fn withdraw(&mut self, parcel: Parcel);
     /// Copies a parcel to disk, durably, and from then on serves it. Answered by [`Report::Stored`].

@@ -298,7 +298,8 @@ impl LocalRank {
     }
 
     fn request_snapshot(&mut self, context: &Context, around: &mut ShardContext) {
-        let can_stop = matches!(self.life, Life::Running | Life::Exited { aborted: false });
+        let can_stop = matches!(self.life, Life::Running | Life::Exited { aborted: false })
+            && !around.keep.is_storing_fetched(self.rank);
         if self.snapshot_after.take_if(|after| can_stop && *after <= context.now).is_some() {
             around.host.snapshot(self.rank);
         }

@@ -46,9 +46,11 @@ impl Machine {
             self.overlay = overlay(me, &self.node.pool.members);
             self.broadcast_tree.follow_members(&self.node);
         }
-        let mut needed = BTreeSet::new();
+        let (mut needed, mut may_leave) = (BTreeSet::new(), member.draining && !self.voting);
         for (id, share) in &self.shares {
-            Context::new(&mut self.node, *id, now).into_iter().for_each(|context| share.needs(&context, &mut needed));
+            let Some(context) = Context::new(&mut self.node, *id, now) else { continue };
+            share.needs(&context, &mut needed);
+            may_leave = may_leave && !share.keep.has_unreplaced_copy(&context);
         }
         needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
         self.detector.watch(&self.node, &self.overlay, &needed);
@@ -73,7 +75,7 @@ impl Machine {
         let wishes = [
             (*serving && has_seat && !member.seated, LogEntry::Seated(me)),
             (self.draining && !member.draining, LogEntry::Drain(me)),
-            (member.draining && !self.voting && pool.is_idle(me), LogEntry::Left(me)),
+            (may_leave && pool.is_idle(me), LogEntry::Left(me)),
             (has_room, LogEntry::DiskFull(me, false)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, log_entry)| log_entry));

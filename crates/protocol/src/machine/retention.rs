@@ -46,7 +46,7 @@ impl Machine {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use crate::cluster::{Ending, JobLogEntry, JobSpec, LogEntry, MachineSpec, Pool};
     use crate::io::frame::Packet;
     use crate::io::host::{Host, JobHost, Network, Record};
@@ -92,7 +92,7 @@ mod tests {
     }
 
     /// Three machines, a job of this submitter, and the loss of the first machine and of `also_lost`.
-    fn history(submitter: u64, also_lost: u64) -> Vec<LogEntry> {
+    pub fn history(submitter: u64, also_lost: u64) -> Vec<LogEntry> {
         let job = JobSpec { submitter: MachineId(submitter), size: 3, min_machines: 1, ..JobSpec::default() };
         let joins = (1..=3).map(|id| LogEntry::Join(spec(id, id).into()));
         joins

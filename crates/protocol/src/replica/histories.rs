@@ -32,7 +32,20 @@ impl Source {
 }
 
 impl StoredReplica {
-    pub(super) fn note_source(&mut self, present: Option<Provenance>) -> Option<Provenance> {
+    /// A history in which no roll call has been completed can only finish saving the snapshots of the last one that has had
+    /// one, `called_in`. Those fit whatever follows from there, and the checkpoints before them are deleted.
+    pub(super) fn note_source(
+        &mut self,
+        present: Option<Provenance>,
+        called_in: Option<Provenance>,
+    ) -> Option<Provenance> {
+        let made_it = |it: &Provenance| {
+            let is_latest = self.source.provenance.is_some_and(|last| last.view() <= it.view());
+            is_latest
+                && self.source.extent.0 == self.settled
+                && self.manifests().all(|manifest| manifest.generation < first_stamp(it.view() + 1))
+        };
+        let present = called_in.filter(made_it).or(present);
         let provisional = self.checkpoints.provisional.as_ref().map_or(0, |(generation, _)| *generation);
         let generations = [self.checkpoints.usable.generation, provisional];
         // Outcomes that are not settled yet can be taken off again, so they do not make it another history's.
@@ -41,6 +54,13 @@ impl StoredReplica {
 }
 
 impl ReplicaStore {
+    /// The roll call of this `number` has come, so those before it in its tree version are complete.
+    pub fn note_roll_call(&mut self, job: &Job, number: Stamp) {
+        if number > first_stamp(job.tree_version) + 1 {
+            self.called_in = Provenance::of(job);
+        }
+    }
+
     fn provenances(&self) -> impl Iterator<Item = Provenance> + '_ {
         let stored_replicas =
             self.stored_replicas.values().chain(self.own_copies.values().map(|copy| &copy.stored_replica));
@@ -89,5 +109,34 @@ impl ReplicaStore {
         }
         self.reshaped = true;
         has_any
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::Pool;
+    use crate::machine::retention::tests::history;
+
+    #[test]
+    fn a_checkpoint_is_of_the_history_whose_roll_calls_let_it_be_sealed() {
+        let mut pool = Pool::default();
+        let mut provenances = history(7, 2).into_iter().filter_map(|log_entry| {
+            pool.apply(&log_entry);
+            Provenance::of(pool.jobs.values().next()?)
+        });
+        let (common, forked) = (provenances.next(), provenances.last());
+        let [before, after] = [common, forked].map(|it| first_stamp(it.unwrap().view()) + 5);
+        assert!(before < after);
+        let provenance = |generation, settled, called_in| {
+            let mut copy = StoredReplica::default();
+            copy.note_source(common, common);
+            (copy.checkpoints.usable.generation, copy.settled) = (generation, settled);
+            copy.note_source(forked, called_in)
+        };
+        assert_eq!(provenance(before, 0, common), common);
+        assert_eq!(provenance(before, 0, forked), forked);
+        assert_eq!(provenance(after, 0, common), forked, "a later snapshot");
+        assert_eq!(provenance(before, before, common), forked, "a log that is settled further");
     }
 }

@@ -1,5 +1,6 @@
 //! A holder's side: other machines' checkpoints and journals, for one job.
 
+pub(crate) mod arrivals;
 pub(crate) mod fetching;
 pub(crate) mod hints;
 pub(crate) mod histories;
@@ -102,6 +103,8 @@ pub(crate) struct ReplicaStore {
     stored_replicas: BTreeMap<Rank, StoredReplica>,
     /// The job's, when this machine last followed it as a member.
     provenance: Option<Provenance>,
+    /// Likewise, when it last saw a roll call completed.
+    called_in: Option<Provenance>,
     /// The last batch from each machine, and where the journals stood before it.
     last_batches: BTreeMap<MachineId, (ReplicaReport, Tips)>,
     /// The write that the replica report about each lost machine waits for.
@@ -114,6 +117,11 @@ pub(crate) struct ReplicaStore {
     /// Of ranks that run or ran here, and that it does not hold; and when the disk may have room for those again.
     own_copies: BTreeMap<Rank, OwnCopy>,
     own_room_at: Millis,
+    /// The parcels that are being written from a restore's memory; and when to ask again whether own copies are replaced.
+    fetched: BTreeSet<Parcel>,
+    ask_hosts_at: Millis,
+    /// The most that a roll call has settled here.
+    settled: Stamp,
     handoff: Handoff,
     /// The writes that those depend on.
     own_writes: Writes,
@@ -374,6 +382,7 @@ impl ReplicaStore {
     /// Writes what has changed, noting that every outcome stamped below `settled` is here. Returns a ticket for
     /// [`Keep::is_durable`].
     pub fn settle(&mut self, storage: &mut dyn Storage, settled: Stamp, relied_on: Stamp) -> u64 {
+        self.settled = self.settled.max(settled);
         for stored_replica in self.all_stored_replicas().filter(|stored_replica| stored_replica.following) {
             (stored_replica.settled, stored_replica.relied_on) =
                 (stored_replica.settled.max(settled), stored_replica.relied_on.max(relied_on));
@@ -413,6 +422,7 @@ impl ReplicaStore {
         self.write_changes(context.now, storage);
         self.answer_seals(context);
         self.tidy_parcels(context, storage);
+        self.advance_arrivals(context, storage);
     }
 
     fn write_changes(&mut self, now: Millis, storage: &mut dyn Storage) {

@@ -49,15 +49,23 @@ pub(super) struct OwnCopy {
     /// Set while it waits to fetch again.
     retry_at: Option<Millis>,
     /// The disk has had no room for a parcel that is still missing.
-    is_refused: bool,
+    pub is_refused: bool,
     /// Its rank is leaving for want of room, and may need a checkpoint to get away. So the copy takes no new one.
-    is_excused: bool,
+    pub is_excused: bool,
+    /// Its rank runs on another machine, which has its own copy by now (`arrivals.rs`).
+    pub is_replaced: bool,
     /// The rank did not run here: its copy was handed off (`hints.rs`), by this machine unless that was before a restart.
     pub is_hint: bool,
     pub handed_by: Option<MachineId>,
 }
 
 impl OwnCopy {
+    pub fn new(epoch: Epoch, base: &Manifest, journal: &Journal, settled: Stamp) -> OwnCopy {
+        let mut stored_replica = StoredReplica { journal: journal.clone(), settled, ..StoredReplica::default() };
+        stored_replica.adopt(base.clone());
+        OwnCopy { stored_replica, epoch: Some(epoch), ..OwnCopy::default() }
+    }
+
     pub fn hint(stored_replica: StoredReplica, from: MachineId) -> OwnCopy {
         OwnCopy { stored_replica, is_hint: true, handed_by: Some(from), ..OwnCopy::default() }
     }
@@ -85,6 +93,8 @@ impl ReplicaStore {
             }
         }
         let before = self.own_copies.len();
+        let can_spare =
+            has_room && !self.has_refused_own_copy(context.now) && !context.members.has_full_disk(context.me);
         self.own_copies.retain(|rank, copy| {
             let post = context.post(*rank);
             if !copy.stored_replica.following {
@@ -93,7 +103,10 @@ impl ReplicaStore {
             if copy.is_hint {
                 return copy.stored_replica.checkpoints.usable.generation >= context.job.saved_generation(*rank);
             }
-            post.host().is_none_or(|host| host == context.me) || post.is_idle() || !post.is_secure()
+            post.host().is_none_or(|host| host == context.me)
+                || post.is_idle()
+                || !post.is_secure()
+                || can_spare && copy.awaits_replacement(context, *rank)
         });
         self.reshaped |= self.own_copies.len() != before;
     }
@@ -102,8 +115,7 @@ impl ReplicaStore {
         let Original { rank, epoch, journal, base, source, is_overdue, image, sealing } = original;
         let copy = self.own_copies.entry(rank).or_default();
         if copy.epoch != Some(epoch) {
-            let stored_replica = StoredReplica { journal: journal.clone(), ..StoredReplica::default() };
-            (*copy, self.reshaped) = (OwnCopy { stored_replica, epoch: Some(epoch), ..OwnCopy::default() }, true);
+            (*copy, self.reshaped) = (OwnCopy::new(epoch, base, journal, self.settled), true);
         }
         copy.is_excused = context.job.is_leaving_for_room(rank, context.me);
         let (image, sealing, source) = if copy.is_excused { (None, None, None) } else { (image, sealing, source) };
@@ -199,6 +211,10 @@ impl ReplicaStore {
         self.own_checkpoint(context, rank).is_some()
     }
 
+    fn has_own_log(&self, rank: Rank) -> bool {
+        self.own_copies.get(&rank).is_some_and(|copy| !copy.is_hint && copy.stored_replica.settled > 0)
+    }
+
     /// So is a copy offered that a new holder has, as from a hint, and that the pool has not heard of.
     pub(super) fn offer_own_copies(&mut self, context: &mut Context) {
         let wait = if context.job.spec.wait_for_copies.is_some() { 0 } else { OFFER_AFTER };
@@ -212,7 +228,9 @@ impl ReplicaStore {
         }
         ranks.retain(|(rank, _)| {
             let claim = self.claim(*rank);
-            self.has_own_copy(context, *rank) || claim.settled > 0 && job.has_saved_checkpoint(&claim)
+            // A log without its checkpoint is of use only to another disk, which has been found to be behind.
+            let is_lender = self.has_own_log(*rank) && (job.is_reviving() || job.disk_recovery_falls_short());
+            self.has_own_copy(context, *rank) || is_lender || claim.settled > 0 && job.has_saved_checkpoint(&claim)
         });
         if !ranks.is_empty() {
             context.propose(JobLogEntry::OwnCopies { holder: context.me, ranks });
@@ -223,14 +241,18 @@ impl ReplicaStore {
     pub fn adopt_own_copies(&mut self, context: &Context) {
         let is_counted = |rank: &Rank| context.post(*rank).is_on_disk_of(context.me, context.members);
         for rank in Vec::from_iter(self.own_copies.keys().copied().filter(is_counted)) {
-            let manifest = self.own_checkpoint(context, rank).filter(|_| !self.holds(rank)).cloned();
+            let manifest = self.own_checkpoint(context, rank).cloned();
+            let is_of_use = !self.holds(rank)
+                && (manifest.is_some() || self.has_own_log(rank) && context.post(rank).host().is_none());
             let mut stored_replica = self.own_copies.remove(&rank).expect("listed above").stored_replica;
             self.reshaped = true;
-            let Some(manifest) = manifest else { continue };
+            if !is_of_use {
+                continue;
+            }
             mark("a machine's copy of its own rank comes to count");
             // What comes later may never have reached a holder, and a determinant recovery may have gone on without it.
             stored_replica.journal.cut_below(stored_replica.settled);
-            stored_replica.adopt(manifest);
+            manifest.into_iter().for_each(|manifest| stored_replica.adopt(manifest));
             (stored_replica.checkpoints.provisional, stored_replica.following) = (None, false);
             self.stored_replicas.insert(rank, stored_replica);
         }

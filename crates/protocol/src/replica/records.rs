@@ -35,7 +35,7 @@ impl ReplicaStore {
             record.checkpoints.into_iter().for_each(|checkpoints| stored_replica.checkpoints = *checkpoints);
             (stored_replica.settled, stored_replica.durable, stored_replica.relied_on) =
                 (record.settled, record.settled, record.relied_on);
-            stored_replica.note_source(record.provenance);
+            stored_replica.note_source(record.provenance, None);
         }
         keep
     }
@@ -65,7 +65,7 @@ impl ReplicaStore {
                     checkpoints,
                     settled: stored_replica.settled,
                     relied_on: stored_replica.relied_on,
-                    provenance: stored_replica.note_source(self.provenance),
+                    provenance: stored_replica.note_source(self.provenance, self.called_in),
                     written_in: self.provenance,
                 });
             }

@@ -280,7 +280,8 @@ impl RollCall {
         let least = job.spec.min_machines as usize;
         reply.unreplicated |= job.posts.unplaced().any(|(_, post)| post.awaits_second_replica(context.members, least));
         let was_replicated = std::mem::replace(&mut root.none_unreplicated, !reply.unreplicated);
-        let is_stable = was_replicated && !reply.unreplicated && !job.is_unverified();
+        // Nor on a call that may have settled the own copy of a moving rank on neither of its machines.
+        let is_stable = was_replicated && !reply.unreplicated && !job.is_unverified() && !root.may_have_missed;
         let pause = match () {
             _ if reply.urgency > Urgency::Nobody
                 || job.has_unstable() && root.stable.is_none()

@@ -1,10 +1,11 @@
 //! Starting the ranks that are placed on this machine: new, restored, moved here, or from an archive.
 
 use super::JobShard;
-use crate::cluster::{Job, Origin};
+use crate::cluster::{Job, Origin, Protect};
 use crate::io::frame::Handover;
 use crate::io::host::{JobHost, Start, TransferError};
 use crate::local_rank::{LocalRank, Restore};
+use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::types::determinant_log::Journal;
 use crate::types::ids::*;
@@ -52,6 +53,12 @@ impl JobShard {
         self.keep.forget(rank);
         self.sync_arrival(context, host, rank, post.epoch, &journal);
         self.streams.inherit(tip.depends.max(manifest.relied_on));
+        if context.job.spec.protect != Protect::None && !self.room.goes_without {
+            self.keep.begin_own_copy(rank, post.epoch, &base, &journal, self.streams.stamp);
+            if post.origin != Origin::Move {
+                self.keep.store_fetched(context, host, &base);
+            }
+        }
         let start = Start {
             rank,
             epoch: post.epoch,
@@ -109,6 +116,7 @@ impl JobShard {
         let fetched: Vec<_> = fetched.filter_map(|(rank, restore)| Some((*rank, restore.take_fetched()?))).collect();
         for (rank, (manifest, journal)) in fetched {
             self.restores.remove(&rank);
+            mark("a restored rank starts");
             if context.is_seed(&manifest) {
                 self.sow(context, host, rank, manifest, journal);
             } else {

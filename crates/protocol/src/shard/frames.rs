@@ -31,18 +31,10 @@ impl JobShard {
                 self.handle_host_frame(context, host, (rank, epoch, from), frame);
             }
             JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
-                match (self.restores.get_mut(&rank), frame) {
-                    (Some(restore), Reply::StoredReplica(stored_replica)) => {
-                        restore.handle_stored_replica(context, host, from, stored_replica);
-                        if let Some(journal) = restore.journal().cloned() {
-                            self.sync_arrival(context, host, rank, epoch, &journal);
-                        }
-                    }
-                    (Some(_), Reply::Cached(cached)) => self.streams.prefetch(context, rank, cached),
-                    (_, reply) => self.with_local_rank(context, host, rank, |local_rank, context, around| {
-                        local_rank.handle_reply(around, from, reply, context.now);
-                    }),
-                }
+                self.handle_reply(context, host, (rank, epoch, from), frame);
+            }
+            JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { .. } } if context.is_current(rank, epoch, from) => {
+                self.keep.handle_release(rank)
             }
             JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {
                 let replica_report = ReplicaReport { batch, recipients, warning, received_as: context.me };
@@ -57,6 +49,11 @@ impl JobShard {
             }
             JobFrame::Lend { global_rollback, rank, settled, journal } => {
                 self.keep.handle_loan(context, global_rollback, rank, settled, journal)
+            }
+            JobFrame::QueryReplica { rank, epoch }
+                if self.local_ranks.contains_key(&rank) && !context.post(rank).names(from) =>
+            {
+                self.keep.release_earlier_copy(context, from, rank, epoch)
             }
             JobFrame::QueryReplica { rank, epoch } => self.keep.answer_replica_query(context, from, rank, epoch),
             JobFrame::Replica { rank, epoch, replica } => {
@@ -89,6 +86,27 @@ impl JobShard {
         let now = [self.layout, depends, causal_log.untold, causal_log.news, self.write_numbers.news];
         if std::mem::replace(&mut self.dependencies, now) != now {
             host.count_dependency();
+        }
+    }
+
+    fn handle_reply(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        (rank, epoch, from): (Rank, Epoch, MachineId),
+        frame: Reply,
+    ) {
+        match (self.restores.get_mut(&rank), frame) {
+            (Some(restore), Reply::StoredReplica(stored_replica)) => {
+                restore.handle_stored_replica(context, host, from, stored_replica);
+                if let Some(journal) = restore.journal().cloned() {
+                    self.sync_arrival(context, host, rank, epoch, &journal);
+                }
+            }
+            (Some(_), Reply::Cached(cached)) => self.streams.prefetch(context, rank, cached),
+            (_, reply) => self.with_local_rank(context, host, rank, |local_rank, context, around| {
+                local_rank.handle_reply(around, from, reply, context.now);
+            }),
         }
     }
 

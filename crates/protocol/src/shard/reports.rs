@@ -102,6 +102,7 @@ impl JobShard {
         let Some(awaits) = self.roll_call.open.as_ref().map(|open| open.awaits) else { return };
         let (barrier, ticket) = awaits.unwrap_or_else(|| {
             self.collect_outcomes(host);
+            self.keep.note_roll_call(context.job, self.roll_call.call.number);
             (self.gate.barrier(), self.keep.settle(host, self.roll_call.call.settled, self.roll_call.call.relied_on))
         });
         self.roll_call.open.as_mut().expect("seen above").awaits = Some((barrier, ticket));

@@ -27,7 +27,7 @@ pub(super) struct Room {
     raises: u32,
     spare_since: Option<Millis>,
     /// The whole pool is on one file system, which is short of room. A third copy there would outlast nothing.
-    goes_without: bool,
+    pub goes_without: bool,
 }
 
 /// The disk's room for checkpoints, against what they need.

@@ -360,6 +360,11 @@ impl Storage for Wing {
         self.pinned.insert(parcel, owed);
     }
 
+    fn publish_fetched(&mut self, parcel: Parcel) -> bool {
+        self.published.insert(parcel, self.fetched[&parcel.rank][&parcel].clone());
+        true
+    }
+
     fn withdraw(&mut self, parcel: Parcel) {
         assert!(self.published.remove(&parcel).is_some(), "{parcel:?} is not published");
         self.pinned.remove(&parcel);

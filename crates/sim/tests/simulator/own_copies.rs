@@ -140,3 +140,58 @@ fn the_machine_is_cut_off_while_a_rank_that_was_restored_there_still_replays() {
         scenario.with(after("decree Lost", 1, 800), without_holders(RANK, cut))
     });
 }
+
+fn cut_off() -> Fault {
+    without_holders(RANK, Isolate { targets: vec![HostOf(RANK)], outwards: true, inwards: true, lasting: 6_000 })
+}
+
+/// The rank has to go to a spare, long before its next checkpoint.
+fn displaced_by(fault: Fault, timing: u64) -> Scenario {
+    let mut scenario =
+        Scenario { store: Some(Store::Site), calm_at: 40_000, ..Scenario::plain(15 * timing + 3, 13, 12) };
+    (scenario.jobs[0].checkpoint_every, scenario.jobs[0].program.rounds) = (Some(8_000), 150);
+    scenario.with(after("decree Commit", 1, 1_000), fault)
+}
+
+/// The first machine returns in the end, with a log that is too old, since it may be all that is left of the holders' own ranks.
+fn as_soon_as_a_rank_is_restored(fault: fn() -> Fault) {
+    completes(|timing| {
+        let mut scenario = displaced_by(Restart(HostOf(RANK), DiskFate::Same, 20_000), timing);
+        scenario.delays.transfer = 1_500;
+        scenario.with(after("a restored rank starts", 1, timing * timing / 2), fault())
+    });
+}
+
+#[test]
+fn the_machine_is_cut_off_as_soon_as_a_rank_is_restored_there() {
+    as_soon_as_a_rank_is_restored(cut_off);
+}
+
+#[test]
+fn the_machine_restarts_as_soon_as_a_rank_is_restored_there() {
+    as_soon_as_a_rank_is_restored(reboot);
+}
+
+#[test]
+fn the_machine_is_cut_off_as_soon_as_a_rank_has_moved_there() {
+    completes(|timing| {
+        displaced_by(Drain(HostOf(RANK)), timing).with(after("decree Moved", 1, timing * timing / 4), cut_off())
+    });
+}
+
+#[test]
+fn the_machine_restarts_as_soon_as_a_rank_has_moved_there() {
+    completes(|timing| {
+        displaced_by(Drain(HostOf(RANK)), timing).with(after("decree Moved", 1, timing * timing / 4), reboot())
+    });
+}
+
+#[test]
+fn the_machine_restarts_when_a_rank_that_has_moved_there_has_run_on_without_its_checkpoint() {
+    let campaign = completes(|timing| {
+        let mut scenario = displaced_by(Drain(HostOf(RANK)), timing);
+        (scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (1_500, 100);
+        scenario.with(after("decree Moved", 1, 600 + 10 * timing), reboot())
+    });
+    assert!(campaign.marks.contains_key("a holder borrows a journal"));
+}
