@@ -5,7 +5,7 @@
 //! meanwhile, that machine has the checkpoint, and the new one lends it the determinant log.
 
 use super::{OwnCopy, ReplicaStore};
-use crate::cluster::Post;
+use crate::cluster::{Origin, Post};
 use crate::io::frame::{JobFrame, Reply};
 use crate::io::host::Storage;
 use crate::marks::mark;
@@ -28,17 +28,28 @@ impl OwnCopy {
 
 impl ReplicaStore {
     /// A rank is about to start here, and will stamp no outcome below `stamp`. So its `journal` counts without a roll call.
-    pub fn begin_own_copy(&mut self, rank: Rank, epoch: Epoch, base: &Manifest, journal: &Journal, stamp: Stamp) {
-        if !self.holds(rank) {
-            self.own_copies.insert(rank, OwnCopy::new(epoch, base, journal, stamp));
-            self.reshaped = true;
+    pub fn begin_own_copy(&mut self, context: &Context, rank: Rank, base: &Manifest, journal: &Journal, stamp: Stamp) {
+        let lacks_checkpoint = self.holds_without_checkpoint(context, rank);
+        match self.stored_replicas.get_mut(&rank) {
+            None => _ = self.own_copies.insert(rank, OwnCopy::new(context.post(rank).epoch, base, journal, stamp)),
+            Some(held) if lacks_checkpoint && context.post(rank).origin != Origin::Move => {
+                mark("a rank is restored on a holder that lacks its checkpoint");
+                held.adopt(base.clone());
+            }
+            Some(_) => return,
         }
+        self.reshaped = true;
+    }
+
+    /// What a machine holds serves as its own copy, but it may have become a holder only just now.
+    fn holds_without_checkpoint(&self, context: &Context, rank: Rank) -> bool {
+        self.holds(rank) && !context.job.has_saved_checkpoint(&self.claim(rank))
     }
 
     /// Has the own copy written from what a restore has fetched.
     pub fn store_fetched(&mut self, context: &Context, storage: &mut dyn Storage, base: &Manifest) {
         for parcel in base.parcels() {
-            let is_lacking = !self.holds(parcel.rank) && !self.stored.contains(&parcel) && !self.is_coming(parcel);
+            let is_lacking = self.wants(parcel) && !self.stored.contains(&parcel) && !self.is_coming(parcel);
             if is_lacking && storage.publish_fetched(parcel) {
                 mark("an own copy is written from what a restore has fetched");
                 self.fetched.insert(parcel);
@@ -75,7 +86,8 @@ impl ReplicaStore {
         let is_done = |copy: &OwnCopy| {
             copy.is_refused || copy.is_excused || self.has_own_copy(context, rank) && self.answered >= self.replacing
         };
-        if !self.reshaped && self.own_copies.get(&rank).is_none_or(is_done) || !self.can_write() {
+        let is_written = !self.reshaped && !self.holds_without_checkpoint(context, rank);
+        if is_written && self.own_copies.get(&rank).is_none_or(is_done) || !self.can_write() {
             context.send(asker, JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number: 0, done: true } });
         }
     }

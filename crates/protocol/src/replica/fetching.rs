@@ -89,7 +89,7 @@ impl ReplicaStore {
         parcels.into_iter().flatten().any(|parcel| !self.wants(*parcel))
     }
 
-    fn wants(&self, parcel: Parcel) -> bool {
+    pub(super) fn wants(&self, parcel: Parcel) -> bool {
         let own = self.own_copies.get(&parcel.rank).into_iter().flat_map(OwnCopy::parcels);
         let held = self.stored_replicas.get(&parcel.rank).into_iter().flat_map(StoredReplica::parcels);
         held.chain(own).any(|wanted| wanted == parcel)

@@ -54,7 +54,7 @@ impl JobShard {
         self.sync_arrival(context, host, rank, post.epoch, &journal);
         self.streams.inherit(tip.depends.max(manifest.relied_on));
         if context.job.spec.protect != Protect::None && !self.room.goes_without {
-            self.keep.begin_own_copy(rank, post.epoch, &base, &journal, self.streams.stamp);
+            self.keep.begin_own_copy(context, rank, &base, &journal, self.streams.stamp);
             if post.origin != Origin::Move {
                 self.keep.store_fetched(context, host, &base);
             }
