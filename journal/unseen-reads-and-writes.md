@@ -39,3 +39,5 @@ By `MPI_Init` it must have emptied each again, or the job stops, as for a name f
 
 Temporary folders had been passed over more widely than the manual said: a counter there that was read and written anew counted twice, and an election by `mkdir` had no winner.
 They now follow the job's directory, but for names that have gone again, and exclusive ones that the second run never meets. Those stay behind, as after a killed program.
+
+*Attacked:* a counter that was read by a child or through a link, and then written anew, passed for a file that nobody had looked at. Looks are now noted by inode too, and a child counts as having looked at everything.

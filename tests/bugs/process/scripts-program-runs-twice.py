@@ -31,6 +31,8 @@ main(lambda folder: run_all(folder, {
     "own": (script(APPEND), REFUSED, None),
     "counter": (script("was = open('count').read(); open('count', 'w').write(was + 'p')"), REFUSED, None),
     "child": (script("os.system('printf p >> count')"), REFUSED, None),
+    "child-looks": (script("was = os.popen('cat count').read(); open('count', 'w').write(was + 'p')"), REFUSED, None),
+    "link": (script("was = open('link').read(); open('count', 'w').write(was + 'p')", "ln -s count link;"), REFUSED, None),
     "declared": (script(APPEND, "HOLDFAST_ATTACH=load"), {"stdout": "", "count": "sp"}, None),
     "imported": (importing("main.py", "from mpi4py import MPI"), {"stdout": "", "count": "p"}, None),
     "module": (importing("-u -m main", "import os, mpi4py.MPI as MPI"), {"stdout": "", "count": "p"}, None),

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::ffi::OsStr;
 use std::os::fd::IntoRawFd;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed};
 
 use super::second_run::{self, Leftover};
@@ -24,8 +24,10 @@ use crate::kernel::{self, Arguments};
 
 /// No process at the launcher has an exec state.
 const NOTE: i32 = holdfast_rank::EXEC_STATE;
+const LINKS_MAX: usize = 41;
 
 static IS_ON: AtomicBool = AtomicBool::new(false);
+static FIRST_FAULTS: std::sync::OnceLock<i64> = std::sync::OnceLock::new();
 static IS_SPOILT: AtomicBool = AtomicBool::new(false);
 /// The process that has made the note. Its forked children have that too.
 static OWNER: AtomicI32 = AtomicI32::new(0);
@@ -39,6 +41,9 @@ pub(crate) fn watch() {
     let note = rustix::fs::memfd_create(c"holdfast-change", MemfdFlags::CLOEXEC);
     note.and_then(|it| rustix::io::fcntl_dupfd_cloexec(it, NOTE)).map(IntoRawFd::into_raw_fd).ok();
     std::sync::LazyLock::force(&PLACES);
+    FIRST_FAULTS.get_or_init(childrens_page_faults);
+    let inherited = (0..10).filter_map(|it| crate::files::borrowed(it).and_then(rustix::fs::fstat).ok());
+    inherited.for_each(|it| _ = note_key((it.st_dev, it.st_ino)));
     OWNER.store(own_id(), Relaxed);
     IS_ON.store(true, Relaxed);
     crate::redirect::install_for_names();
@@ -102,18 +107,37 @@ fn changes_jobs(path: &[u8], operation: &NameOperation) -> bool {
         && !is_shared_memory(path)
 }
 
+/// Every child that has been collected adds to these, and they outlast an `exec`.
+fn childrens_page_faults() -> i64 {
+    let mut usage = <libc::rusage as kernel::Plain>::zeroed();
+    // SAFETY: the kernel writes one structure.
+    unsafe { kernel::call(libc::SYS_getrusage, [libc::RUSAGE_CHILDREN as usize, &raw mut usage as usize, 0, 0, 0, 0]) }
+        .ok();
+    usage.ru_minflt
+}
+
+fn has_had_child() -> bool {
+    holdfast_rank::has_children() || FIRST_FAULTS.get() != Some(&childrens_page_faults())
+}
+
 /// What the call will have done if it succeeds.
 fn effect_of(path: &[u8], operation: &NameOperation, is_first_use: bool) -> Effect {
     let is_new = holdfast_rank::marked::lstat(path).is_err();
     let is_new_temporary = is_new && PLACES.is_temporary(path);
     match operation {
+        // Nothing tells what a child has looked at.
+        _ if !is_first_use || has_had_child() => {
+            if is_new_temporary {
+                Effect::Made
+            } else {
+                Effect::Changed
+            }
+        }
         NameOperation::MakeFolder(_) if is_new_temporary => Effect::Left(Leftover::Private),
         NameOperation::Open { flags, .. } if is_new_temporary && flags & libc::O_EXCL != 0 => {
             Effect::Left(Leftover::Private)
         }
-        _ if is_first_use && second_run::empties(operation) => {
-            Effect::Left(if is_new { Leftover::New } else { Leftover::Emptied })
-        }
+        _ if second_run::empties(operation) => Effect::Left(if is_new { Leftover::New } else { Leftover::Emptied }),
         _ if is_new_temporary => Effect::Made,
         _ => Effect::Changed,
     }
@@ -152,10 +176,20 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     })
 }
 
-/// Whether this process has certainly not used the path before. A Bloom filter needs no lock, which a handler or a fork could meet.
+/// Whether this process has certainly not used the file before, under any name, nor found it missing.
 fn note_use(path: &[u8]) -> bool {
-    static USED: [AtomicU64; 1 << 14] = [const { AtomicU64::new(0) }; 1 << 14];
-    let hash = crate::random::mix(path);
+    let follow =
+        |it: &PathBuf| Some(it.with_file_name(OsStr::from_bytes(holdfast_rank::marked::readlink(it).ok()?.as_bytes())));
+    let chain = std::iter::successors(Some(PathBuf::from(OsStr::from_bytes(path))), follow);
+    let last = chain.take(LINKS_MAX).last().unwrap_or_default();
+    let id = |path: &Path| holdfast_rank::marked::stat(path).ok().map(|it| (it.st_dev, it.st_ino));
+    note_key(path) & note_key((last.parent().and_then(id), last.file_name())) & id(&last).is_none_or(note_key)
+}
+
+/// Whether it is certainly new. A Bloom filter needs no lock, which a handler or a fork could meet.
+fn note_key(key: impl std::hash::Hash) -> bool {
+    static USED: [AtomicU64; 1 << 15] = [const { AtomicU64::new(0) }; 1 << 15];
+    let hash = crate::random::mix(key);
     let was_clear =
         |bits: u64| USED[(bits / 64) as usize % USED.len()].fetch_or(1 << (bits % 64), Relaxed) >> (bits % 64) & 1 == 0;
     was_clear(hash) | was_clear(hash >> 20) | was_clear(hash >> 40)
