@@ -44,3 +44,4 @@ That is no limit. To always ask would close it. So might a supervisor that opens
 ## Tests
 
 `restart-notices-other-writers.py` and `restart-refuses-unwatched-appends.py`. No NFS was at hand.
+Three ranks' commands appended to one log, read it, and renamed other files that they had appended to. Their launcher was killed at a random moment. All of 21 restarts went on without `--force`, and had each line once.

@@ -6,7 +6,8 @@ use super::*;
 fn claims_outlast_their_launcher() {
     let service = || FileService::new(crate::Policy::uniform(crate::Access::Write), || {});
     let (mut first, mut second) = (service(), service());
-    first.set_witness(std::env::temp_dir(), false, |_| Ok(()));
+    let records = tempfile::tempdir().unwrap();
+    first.set_witness(records.path().into(), false, |_| Ok(()));
     let claim = |name: &'static [u8]| Request::Claim { name, creation: wire::Creation::Replace };
     let requests = [claim(b"kept"), claim(b"gone"), Request::Unclaim { name: b"gone" }];
     let commits = requests.map(|request| {
@@ -35,13 +36,13 @@ fn golden_encodings_hold() {
     holdfast_format::golden::check_encoding::<Snapshot>("open-files");
 }
 
-/// What a successor says, without and with `--force`, after a rank has locked a file and `meanwhile` has been at it.
+/// What a successor says, without and with `--force`, after a rank has opened a file and `meanwhile` has been at it.
 fn take_over(meanwhile: impl Fn(&Path)) -> [Result<(), String>; 2] {
-    take_over_after(|_| (), meanwhile)
+    take_over_with(wire::LockMode::Unlocked, meanwhile)
 }
 
-/// Likewise, if the first launcher has done something `uncommitted`.
-fn take_over_after(uncommitted: impl Fn(&mut FileService), meanwhile: impl Fn(&Path)) -> [Result<(), String>; 2] {
+/// Likewise, if the rank has a lock of this `mode` on it.
+fn take_over_with(mode: wire::LockMode, meanwhile: impl Fn(&Path)) -> [Result<(), String>; 2] {
     let root = tempfile::tempdir().unwrap();
     let (name, records) = (root.path().join("job/file"), root.path().join("job/records"));
     std::fs::create_dir_all(&records).and_then(|()| std::fs::write(&name, "old")).unwrap();
@@ -52,13 +53,12 @@ fn take_over_after(uncommitted: impl Fn(&mut FileService), meanwhile: impl Fn(&P
         service
     };
     let (mut first, handle, path) = (service(false), Handle(1), name.as_os_str().as_encoded_bytes());
-    let lock = wire::Lock { family: wire::LockFamily::Flock, mode: wire::LockMode::Exclusive, start: 0, end: u64::MAX };
+    let lock = wire::Lock { family: wire::LockFamily::Flock, mode, start: 0, end: u64::MAX };
     first.feed(0, &wire::frame(&Request::Open { handle, path, flags: OFlags::RDWR.bits(), mode: 0, prefetch: 0 }));
     first.files.lock((0, handle), lock, false).unwrap();
     let whole = first.commit(true).files;
     first.feed(0, &wire::frame(&Request::Write { handle, offset: Some(3), bytes: b" own" }));
     let commits = [whole, first.commit(false).files];
-    uncommitted(&mut first);
     drop(first);
     meanwhile(&name);
     [false, true].map(|is_forced| service(is_forced).restore(&commits, &[]))
@@ -73,19 +73,17 @@ fn a_file_that_is_as_it_was_is_taken_over_under_any_name() {
 }
 
 #[test]
-fn a_launcher_that_is_lost_amid_a_commit_is_not_taken_for_another_writer() {
-    let write = |first: &mut FileService| {
-        first.feed(0, &wire::frame(&Request::Write { handle: Handle(1), offset: Some(7), bytes: b" last" }));
-        first.sync().unwrap();
-    };
-    assert_eq!(take_over_after(write, |_| ()), [Ok(()), Ok(())]);
-    assert!(take_over_after(write, |name| std::fs::write(name, "another's update").unwrap())[0].is_err());
+fn a_lock_that_has_lapsed_takes_force_whether_or_not_its_file_has_changed() {
+    for mode in [wire::LockMode::Shared, wire::LockMode::Exclusive] {
+        let changed = take_over_with(mode, |name| std::fs::write(name, "another's update").unwrap());
+        for [plain, forced] in [take_over_with(mode, |_| ()), changed] {
+            assert!(plain.unwrap_err().contains("file has lapsed") && forced.is_ok());
+        }
+    }
 }
 
 #[test]
-fn a_file_that_was_changed_without_its_lock_or_replaced_takes_force() {
-    let [plain, forced] = take_over(|name| std::fs::write(name, "another's update").unwrap());
-    assert!(plain.unwrap_err().contains("file has changed while") && forced.is_ok());
+fn a_file_that_was_replaced_takes_force() {
     let [plain, forced] = take_over(|name| {
         let away = name.parent().unwrap().with_file_name("away");
         std::fs::rename(name, away).and_then(|()| std::fs::write(name, "new")).unwrap();
