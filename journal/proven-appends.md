@@ -41,6 +41,9 @@ as for lack of descriptors; or if it coincides with another open so closely that
 
 That is no limit. To always ask would close it. So might a supervisor that opens the file itself, takes a lease for writing on that description, and hands it to the command. Children would need the same from their agent.
 
+A file that a rank has changed since the set gets its old size back without any proof, and without a copy if the job wrote last. The launcher could compare the size at each append with that after its last.
+Commands' appends to such a file, which have no record now, would need one, and a proof although the launcher has it open.
+
 ## Tests
 
 `restart-notices-other-writers.py` and `restart-refuses-unwatched-appends.py`. No NFS was at hand.

@@ -16,3 +16,5 @@
 Now every thread asks, once the rank has had any process of its own, and those extra requests are gone (`threads-getcwd-follows-own-processes.py`). In such a rank, if it has entered another folder,
 `getcwd` is a file call like any other, so a varying number of them [stops a replay](m9-threads-and-files.md).
 Not taken: to ask only if the kernel's path has changed, since a replay finds it changed too early; or to record each call's answer, since a thread that makes fewer calls in a replay would be given an old one.
+
+**Open.** The job's own directory is never asked for, since no rank may rename it. A child may, where its parent is writable. The supervisors should refuse that.
