@@ -117,13 +117,21 @@ A rank with threads or children looks those records up at each message while it 
 That work showed another way: a write for one child withdrew all offers for its file, and so did a close. They are now made again, or accepted.
 The tests are `rank-misses-threads-childs-write.py` and `other-name-misses-childs-write.py`.
 
-**Open.** A child may tell a reader by a file of its own, of which its rank knows nothing (`rank-misses-unoffered-writes.py`, expected to fail). None of these was built:
+Bytes that came just before the rank's own write were offered at the position of that write, which garbled the log. A call on a descriptor now first writes all that is on offer (`rank-overwrites-offered-bytes.py`).
+
+**A child that tells a reader itself** does so by a file or a signal, of which its rank knows nothing. That is now loud (`withheld-writes-go-unnoticed.py`), and not right (`rank-misses-unoffered-writes.py`, expected to fail).
+Before each such call the supervisor looks whether the rank still holds bytes for a file, and tells the launcher if that has changed (`service/loans.rs`). The job stops if another rank then reads the file or asks for its status,
+if a child of the same rank opens it, or if inotify shows a read while a command runs (`service/withheld.rs`). Offers are accepted at once while a command runs.
+So a job that only follows such a log stops too, and so does one whose user reads it on the launcher's computer during a command. Each start makes one more call to the supervisor for each file that is open for writing.
+
+Asking the launcher at each child's read would cover other ranks' children. It was built and removed: `cat` of 2,000 empty files took 13.6 s on a busy machine, and no child could read without a launcher.
+
+**Open.** Nothing holds a write to a file that is open already (`child-tells-by-open-file.py`, expected to fail), or a read from one, and a new launcher does not know what the last was told. To be right takes one of these, of which none was built:
 
 | Option | What it lacks |
 | --- | --- |
 | The launcher recalls the bytes before it serves another rank | A way to the monitor outside the replayed stream, and a stored record of what it has so written. And a running command or child reads without asking the launcher. |
 | Offer them before each of the child's calls that the supervisor holds | A thread to do so, which waits for good while the rank is in `system()`. It misses sockets and files that are open already. |
-| Stop the job when such a file is read | It stops each job that follows a log, and sees no child's reads on other computers. |
 | Give the child its machine's file, as for [updates](bugs/m340-child-cannot-write-update-file.md) | The only one that serves every reader. But the rank and its children must then share a position, and a second run must take back the first one's bytes or stop the job. |
 
 It is no limit: NFS too holds a running writer's bytes back, but only until any process closes the file, as `solve` does in `solve; touch done`.

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import Job, fresh, main
 
-PROGRAM = """import concurrent.futures, ctypes, os, subprocess, sys, time
+PROGRAM = """import concurrent.futures, ctypes, fcntl, os, subprocess, sys, time
 mpi, world = ctypes.CDLL("libmpich.so.12", ctypes.RTLD_GLOBAL), 0x44000000  # import mpi4py
 mpi.MPI_Init(None, None)
 way = sys.argv[1]
@@ -22,6 +22,8 @@ def until(name):
         time.sleep(0.02)
 if os.environ["PMI_RANK"] == "0":
     log = open("log", "a" if way == "closed" else "w")
+    if way == "unlocks":
+        fcntl.flock(lock := open("lock", "w"), fcntl.LOCK_EX), mpi.MPI_Barrier(world)
     child = start() if way in ("thread-tells", "displaced") else aside(start)
     other = way == "displaced" and start()
     say(child, b"a\\n")
@@ -29,6 +31,8 @@ if os.environ["PMI_RANK"] == "0":
         say(other, b"a\\n")
     if way == "thread-tells":
         aside(lambda: open("told", "w").close())
+    elif way == "unlocks":
+        lock.close()
     elif way == "command":
         os.system("touch told")
     else:
@@ -56,7 +60,7 @@ def run(folder, way):
 
 def test(folder):
     with ThreadPoolExecutor(3) as threads:
-        found = threads.map(lambda way: run(folder, way), ("message", "thread-tells", "command", "closed", "displaced"))
+        found = threads.map(lambda way: run(folder, way), ("message", "thread-tells", "command", "closed", "displaced", "unlocks"))
     problems = [it for it in found if it]
     return not problems, "; ".join(problems)
 

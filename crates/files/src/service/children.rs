@@ -22,8 +22,12 @@ pub(super) enum ChildNews {
     Unseen,
     /// The rank has none left.
     Ended,
-    /// Only this is told without an archive too.
+    /// This and the rest are told without an archive too.
     Temporary(Vec<ChildEffect>),
+    /// The files that they have written through the rank's descriptors, each with whether the rank holds bytes back that are due.
+    Withholds(std::collections::BTreeMap<crate::wire::FileId, bool>),
+    /// One opens this path, which has this inode on its machine.
+    Reads(Vec<u8>, u64),
 }
 
 /// Those of the file and of its folder.
@@ -46,6 +50,14 @@ impl FileService {
             }
             Ok(ChildNews::Temporary(effects)) => {
                 effects.into_iter().for_each(|it| self.judge_child(rank, it));
+                return false;
+            }
+            Ok(ChildNews::Withholds(files)) => {
+                self.note_withheld(rank, files);
+                return false;
+            }
+            Ok(ChildNews::Reads(path, inode)) => {
+                self.before_childs_read(rank, &path, inode);
                 return false;
             }
             Ok(ChildNews::Ended) => Event::Ended,

@@ -19,6 +19,7 @@ mod handover;
 mod input;
 mod keeper;
 mod kernel_locks;
+mod loans;
 mod locking;
 mod locks;
 mod logging;
@@ -46,6 +47,7 @@ mod unfollowed;
 mod unsynced;
 mod used_mounts;
 mod waiter;
+mod withheld;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -118,6 +120,7 @@ pub struct FileService {
     progressed: BTreeSet<u32>,
     has_run_commands: bool,
     second_writers: second_writers::SecondWriters,
+    withheld: withheld::Withheld,
     is_stopped: bool,
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
@@ -173,6 +176,7 @@ impl FileService {
             progressed: BTreeSet::new(),
             has_run_commands: false,
             second_writers: Default::default(),
+            withheld: Default::default(),
             is_stopped: false,
             blocked: Vec::new(),
             no_room: String::new(),
@@ -223,12 +227,13 @@ impl FileService {
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
+        self.admits_commands_reads();
         self.judge_commands();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
                 let (rank, reply) = self.errands.poll_finished()?;
-                self.admits_result(rank).then(|| self.finish_errand(rank, &reply));
+                (self.admits_commands_reads() && self.admits_result(rank)).then(|| self.finish_errand(rank, &reply));
                 continue;
             }
             if self.is_committed {
@@ -330,7 +335,8 @@ impl FileService {
                 self.awaiting_turn.push_back(rank);
                 break;
             }
-            if self.blocked.is_empty() && !self.admits(rank, &request) {
+            if self.blocked.is_empty() && !(self.admits(rank, &request) && self.admits_read(rank, &request, &concerned))
+            {
                 self.stream(rank).held = true;
                 break;
             }
@@ -339,6 +345,11 @@ impl FileService {
                 self.stream(rank).held = true;
                 self.blocked.push(rank);
                 break;
+            }
+            // The launcher's own reads do not count.
+            self.withheld.take_read();
+            if matches!(request, Request::Offer { .. }) && self.has_running_command() {
+                self.accept_offers(&Request::Settle, &concerned);
             }
             done = end;
         }
@@ -354,7 +365,7 @@ impl FileService {
     /// Whether a request about these files must wait for writes that other ranks made before it and that may not be here yet.
     fn hold_for_owners(&mut self, rank: u32, concerned: &[FileId], arrived_at: u64) -> bool {
         let mut awaited = None;
-        for owner in self.files.other_owners(rank, concerned) {
+        for owner in &self.files.other_owners(rank, concerned) | &self.withheld.other_lenders(rank, concerned) {
             let stream = self.streams.entry(owner).or_default();
             if stream.held || stream.flushed_at >= arrived_at {
                 continue;

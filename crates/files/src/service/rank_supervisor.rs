@@ -26,6 +26,7 @@ use super::child_reads::ChildReads;
 use super::child_writers::ChildWriters;
 use super::episode::Episode;
 use super::guards::{Guards, LOOK};
+use super::loans::Loans;
 use super::making::Maker;
 use super::raw_calls::{self, RawCalls};
 use super::repeated_writes::RepeatedWrites;
@@ -73,6 +74,7 @@ impl RankSupervisor {
                     writers: ChildWriters::default(),
                     reads: ChildReads::default(),
                     repeated: RepeatedWrites::default(),
+                    loans: Loans::new(raw_calls.is_none()),
                     raw_calls,
                     rank,
                 }
@@ -140,6 +142,7 @@ struct Server<Rank> {
     writers: ChildWriters,
     reads: ChildReads,
     repeated: RepeatedWrites,
+    loans: Loans,
     /// None in the rank's first process.
     raw_calls: Option<RawCalls>,
     rank: Rank,
@@ -188,6 +191,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
             Some((number, [target, ..])) if SIGNALS.iter().any(|it| it.0 == number) => {
                 let rank = self.rank.process().map(|it| it.0).filter(|rank| !is_thread_of(*rank, call.pid));
+                rank.inspect(|_| self.loans.before_notice(&self.rank));
                 if rank.is_some_and(|rank| reaches(rank, call.pid, number, target as i32)) {
                     self.rank.demand_checkpoint();
                 }
@@ -213,6 +217,8 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
         match request {
             BEGIN => self.repeated.begin(),
+            LEND => self.loans.add(self.rank.process().map_or(call.pid, |it| it.0), value),
+            SHOWN => self.loans.report(&self.rank),
             EXPECT => self.repeated.expect(value),
             CHECKSUMS => {
                 return self.maker.hand_over(call, &self.repeated.checksums(self.rank.directory())?, OFlags::CLOEXEC);
@@ -229,6 +235,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             VERIFY => self.verify_inputs(),
             START => self.episode.before_start(&self.rank)?,
             END => {
+                self.loans.report(&self.rank);
                 self.rank.outlives_power_cuts().then(|| self.sync());
                 self.episode.end(&self.rank, |process| is_thread_of(process, call.pid))?;
             }
@@ -350,6 +357,12 @@ impl<Rank: SupervisedRank> Server<Rank> {
             let path = self.inputs_path(&self.agents_name(&name)).filter(|path| opens || !path.is_dir())?;
             Some((path, opens, is_replaying))
         };
+        if !self.loans.is_empty() && self.as_raw(call).is_none() {
+            if let Some((path, true, _)) = find(false) {
+                self.loans.before_read(&self.rank, &path);
+            }
+            return Ok(());
+        }
         let found = self.as_raw(call).and_then(find);
         let Some(((path, opens, is_replaying), raw_calls)) = found.zip(self.raw_calls.as_mut()) else { return Ok(()) };
         if !raw_calls.may_read(&path, is_replaying) {
@@ -374,6 +387,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             self.refuse_raw(call, "changes", path)?;
         }
         if !paths.is_empty() && self.as_raw(call).is_none() {
+            self.loans.before_notice(&self.rank);
             self.writers.before_change(&self.rank, &change);
         }
         if paths.is_empty() { Ok(()) } else { self.episode.before_change(&self.rank, change, &paths) }

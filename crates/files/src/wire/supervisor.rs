@@ -39,6 +39,31 @@ pub const OPENED: u8 = b'o';
 pub const SOUGHT: u8 = b's';
 /// It was read as a link.
 pub const READ_LINK: u8 = b'l';
+/// From a rank whose next child gets a pipe in place of a file, with the address of that pipe's [`LoanWord`]s.
+pub const LEND: u32 = BEGIN + 3;
+/// From one that has raised a [`LoanWord::Shown`].
+pub const SHOWN: u32 = BEGIN + 4;
+
+/// What a rank keeps of such a pipe for its supervisor to read, in this order.
+#[derive(Clone, Copy)]
+pub enum LoanWord {
+    /// The process that empties it.
+    Monitor,
+    /// Its descriptor there.
+    Pipe,
+    /// Of the file's id.
+    Device,
+    /// Likewise.
+    Inode,
+    /// How many bytes have been read from it.
+    Gathered,
+    /// With those that are being read.
+    Announced,
+    /// How many the rank has written or offered.
+    Shown,
+}
+/// How many there are.
+pub const LOAN_WORDS: usize = LoanWord::Shown as usize + 1;
 
 /// A limit that the kernel ignores, and that all of a child's descendants inherit. Its hard value names their guard.
 pub const GUARD_MARK: libc::__rlimit_resource_t = libc::RLIMIT_LOCKS;

@@ -194,7 +194,12 @@ impl Inventory {
             rustix::io::ioctl_fionbio(&reader, true)?;
             destination.file().inspect(|_| refusals::watch(&writer));
             replacements.push((set_aside(writer)?, destination.numbers.clone()));
-            outputs.push(Output::new(reader.as_raw_fd(), destination.stream().is_some(), destination.is_stderr()));
+            outputs.push(Output::new(
+                reader.as_raw_fd(),
+                destination.file().map(|it| it.1),
+                destination.stream().is_some(),
+                destination.is_stderr(),
+            ));
             monitors_ends.push(reader);
         }
         let sockets = guard.as_ref().map(|_| guard::socket_pair()).transpose()?;

@@ -13,6 +13,7 @@ mod exit;
 mod guard;
 pub(super) mod handover;
 mod inheritance;
+mod loans;
 mod monitor;
 mod offers;
 mod others_writes;
