@@ -32,7 +32,8 @@ int main(int argc, char **argv) {
     if (input < 0) input = raw(SYS_open, (long)"input", O_RDONLY, 0);
     while (exists("stall")) raw(SYS_prctl, 15, (long)"stalled", 0), raw(SYS_poll, 0, 0, 2);
     raw(SYS_lseek, input, -3, SEEK_END), raw(SYS_read, input, (long)text, 3);
-    raw(SYS_write, input = raw(SYS_open, (long)argv[1], O_WRONLY | O_CREAT | O_APPEND, 0644), (long)"x", 1), raw(SYS_close, input, 0, 0);
+    raw(SYS_write, input = raw(SYS_open, (long)argv[1], O_WRONLY | O_APPEND | (strstr(argv[2], "tracer") ? 0 : O_CREAT), 0644),
+        (long)"x", 1), raw(SYS_close, input, 0, 0);
     close(creat("holding", 0644)), await("end");
     puts(text);
     return MPI_Finalize();
@@ -40,7 +41,8 @@ int main(int argc, char **argv) {
 """
 # The code, stdout, the log, and the file that is named.
 CASES = {"unchanged": (0, "old\n", "", None), "before": (1, "", "", "input"), "amid": (1, "", "", "input"),
-         "late-amid": (1, "", "", "input"), "appends": (1, "", "x", "log"), "appends-declared": (0, "old\n", "xx", None)}
+         "late-amid": (1, "", "", "input"), "appends": (1, "", "x", "log"), "appends-declared": (0, "old\n", "xx", None),
+         "appends-for-tracer": (0, "old\n", "xx", None)}
 if sys.argv[1:] == ["goes-on"]:
     CASES = {"before": (0, "old\n", "", None), "appends": (0, "old\n", "x", None)}
 # The restorer compares only a file's size and its start.

@@ -276,11 +276,14 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
     }
 
-    /// Tracers keep such a log on their machine. Only the user can say that its lines may be repeated.
+    /// Tracers keep such a log on their machine. It is the job's output if the job has made it or would, unless the user says otherwise.
     fn is_machines_log(&self, path: &Path, flags: OFlags) -> bool {
+        let is_anothers = |launched| !flags.contains(OFlags::CREATE) && raw_calls::was_made_before(path, launched);
         flags.contains(OFlags::WRONLY | OFlags::APPEND)
             && raw_calls::is_temporary(path, self.rank.directory())
-            && (self.raw_calls.as_ref().is_none_or(|it| it.is_moved) || self.rank.is_declared_local(path))
+            && (self.raw_calls.as_ref().is_none_or(|it| it.is_moved)
+                || self.rank.is_declared_local(path)
+                || self.rank.repeats_since().is_some_and(is_anothers))
     }
 
     /// Where it leads and its flags, if it opens a file of the job.

@@ -61,6 +61,11 @@ impl RawCalls {
     }
 }
 
+/// False where the file system does not say.
+pub(super) fn was_made_before(path: &Path, moment: Duration) -> bool {
+    path.metadata().and_then(|it| it.created()).is_ok_and(|made| made < UNIX_EPOCH + moment)
+}
+
 /// The named files that `thread` has open for writing, with their flags.
 pub(super) fn outputs_of(thread: u32) -> impl Iterator<Item = (PathBuf, OFlags)> {
     std::fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten().filter_map(move |link| {
