@@ -40,6 +40,37 @@ though there only by timing, with the audit behind it. A unit test tries every c
 
 Keeping the shorter logs from standing for election, by a long timeout, was dropped: etcd reads that only at its start, so seats that never stopped would have to be restarted.
 
+## Whose logs count, and of how many voters
+
+Three of 597,000 fresh seeds elected a short log, and so did 983032698 with `--stores`.
+
+**970324743, 970588745.** The seats were emptied and then restored, so their logs came back under new disk ids. An answer ended the wait for a seat by its disk *or* by its name and address,
+but its log was compared only if the disk matched. So each old seat overlooked the others, and took the first turn. Now one test of identity serves both, and the longest log is sought among all answers.
+
+Reading on showed two ways in which only the 2 s between turns kept a short log from being elected. The simulator has one set of voters for all disks, so it can show neither fully.
+
+- *An old log has the voters of its own time.* Two disks from a pool of three are its majority, though a minority of today's five. So the agent reads the voters from the write-ahead log too,
+  taking the fewest where a change is not known to be committed. A shorter log starts only if all the shorter ones that may run are fewer than its own quorum.
+- *A seat that the roster has dropped* is still a voter to an old log, and nobody waits for it. With a shorter log it now never starts. It may never have stopped, so
+  it counts as running until it answers otherwise. An agent knows such seats from the copy of the cluster log that its disk had.
+
+The delay stays, so that old disks mostly join as learners, but the rule holds without it.
+
+**970472514** has a site's etcd that went back. A machine that had heard of the founding, and never joined, stood in first. Witnesses seek out members, so none told it of more.
+Now a machine that is no member in its own copy stands in only once every member has answered. To ask that of members too would end standing in, which is for lost seats:
+so there a witness still has 3 s to be heard, as `docs/coordinators.md` says.
+
+| Considered | Why not |
+| --- | --- |
+| Each answer carries its quorum | Some shorter seats could then start where now none does. It changes what agents send, and so the format. |
+| The longest log founds a cluster of one, and all others join as learners | Seats that never stopped would first have to give up their votes, or the log forks. That is `rebuild`. |
+
+**Cost,** in the same 40,000 seeds of `--stores`: one failure before and none after. Cold starts that resume with the whole log fell from 10,371 to 10,178, and rebuildings of lost coordinators rose from 3,208 to 3,545.
+Rebuildings that lack the last second's entries rose from 1,340 to 1,394. That was measured before a seat asked the dropped ones directly.
+
+**Left to the audit,** by reading: a seat that never stopped does not check its quorum, which matters only if that is smaller than the quorum of each shorter log that starts beside it.
+And the disk's copy of the cluster log may be a second older than its Raft log, and so lack a seat that was dropped later.
+
 ## `rebuild`
 
 To ask that most seats be declared is too little and too much: an undeclared silent one may have the last entries, and a blackout that destroys one seat needs a way on too.

@@ -487,6 +487,7 @@ The other three are open. What follows was read from their traces, and not confi
 
 From 970,000,000, just after the renaming: 85% of the usual mix, and the rest `--blackout`, `--stores`, `--chatty`, `--direct` and `--uneven`. Seven failed, and none gave a wrong byte. Five are above, of which two are mended.
 The other two have not been traced, and both break "Returned": 970472514 (the coordinators go on from 1 entry, although a machine has more) and 970588745 (as 970324743).
+Those two and 970324743 have since been [traced and fixed](no-old-disk-votes.md#whose-logs-count-and-of-how-many-voters).
 
 ## A job that ran twice, and printed once
 

@@ -26,6 +26,9 @@ const STRANGER: &str = "some agents that this machine knows of are in another po
 const RIVAL: &str = "this machine keeps to its own; start the other coordinators, or stop the agents that have old disks \
                      and run `holdfast rebuild`";
 
+const SHORTER_LOG: &str = "this seat has a shorter log than another, and may not vote; if the others stay without a majority, \
+                           run `holdfast rebuild`";
+
 /// What it takes to open the cluster log of any era.
 struct Opener {
     store: Store,
@@ -220,27 +223,30 @@ impl Coordination {
 
     /// What this agent tells one that has `known` log entries.
     pub fn survey(&mut self, machine: &Machine, known: View, now: Millis) -> Survey {
-        self.read_log_end(machine, now);
+        self.read_seat_log(machine, now);
         let complaints = [&self.complaint, &self.awaiting].into_iter().filter(|it| !it.is_empty());
         let complaint = complaints.cloned().reduce(|one, other| format!("{one}; {other}"));
         Survey { complaint, ..self.coordinator_lifecycle.survey(machine, known, now) }
     }
 
-    fn read_log_end(&mut self, machine: &Machine, now: Millis) {
+    fn read_seat_log(&mut self, machine: &Machine, now: Millis) {
         if machine.is_adrift(now) && !migration::is_pending(machine) {
-            self.coordinator_lifecycle.handle_log_end(self.wal.end(&self.opener.dir(self.coordinator_lifecycle.era())));
+            self.coordinator_lifecycle
+                .handle_seat_log(self.wal.read(&self.opener.dir(self.coordinator_lifecycle.era())));
         }
     }
 
     fn say_who_is_awaited(&mut self, machine: &Machine, now: Millis) {
         let (members, awaited) = (&machine.pool().members, self.coordinator_lifecycle.awaited(machine, now));
-        if awaited.is_empty() {
+        let awaiting = if !awaited.is_empty() {
+            let names = Vec::from_iter(awaited.iter().map(|id| members.name(*id))).join(", ");
+            let command = declaration(members, &awaited);
+            format!("{AWAITING} {names}; start or reconnect those, or if they are gone for good, run `{command}`")
+        } else if self.coordinator_lifecycle.is_kept_from_voting() {
+            SHORTER_LOG.into()
+        } else {
             return self.awaiting.clear();
-        }
-        let names = Vec::from_iter(awaited.iter().map(|id| members.name(*id))).join(", ");
-        let command = declaration(members, &awaited);
-        let awaiting =
-            format!("{AWAITING} {names}; start or reconnect those, or if they are gone for good, run `{command}`");
+        };
         if awaiting != self.awaiting {
             tracing::warn!("{awaiting}");
             self.awaiting = awaiting;
@@ -311,7 +317,7 @@ impl Coordination {
             return self.await_upgrade(machine, now);
         }
         self.follow_era(machine, now);
-        self.read_log_end(machine, now);
+        self.read_seat_log(machine, now);
         let duties = self.coordinator_lifecycle.tend(machine, now, random_id);
         self.say_who_is_awaited(machine, now);
         self.cluster_log.follow_from(duties.known);

@@ -227,6 +227,26 @@ fn seats_return_with_an_old_and_an_empty_disk_and_then_carry_the_majority() {
     trial.finish();
 }
 
+#[test]
+fn an_old_seat_that_could_elect_itself_stands_still_and_says_so() {
+    let lane = Lane::take();
+    let mut pool = small_pool(&lane, 1);
+    until_stored(&pool, "m1", &pool.machines());
+    pool.freeze("m1");
+    let backup = pool.site.path("tmp/m1");
+    assert!(Command::new("cp").arg("-a").arg(pool.disk("m1")).arg(&backup).status().unwrap().success());
+    pool.thaw("m1");
+    pool.add(&trial::hardware(&lane, SLOTS));
+    let seats = until_whole(&pool);
+    until_stored(&pool, "m2", &seats);
+    pool.destroy(&["m1"]);
+    wait::until("m2 to miss it", || log_of(&pool, "m2").contains("await m1"));
+    fs::rename(backup, pool.disk("m1")).unwrap();
+    pool.power_on("m1");
+    wait::until("m1 to decide", || ["shorter log", "resuming"].iter().any(|it| log_of(&pool, "m1").contains(it)));
+    assert!(!log_of(&pool, "m1").contains("resuming") && !runs_etcd(&pool, "m1"));
+}
+
 /// Five seats that are off and have been rolled back, and a sixth machine that knows of a job which they do not.
 fn rolled_back_seats(lane: &Lane) -> (Pool, Vec<String>, String) {
     let mut pool = small_pool(lane, 5);

@@ -1,18 +1,24 @@
-//! Where a seat's Raft log ends, read from etcd's write-ahead log. To ask etcd, it would have to run, and so to vote.
+//! Where a seat's Raft log ends and how many could elect it, read from etcd's write-ahead log. To ask etcd, it would have to run, and so to vote.
 //!
 //! A file is a series of frames: 64 bits that give a length and a padding, and then a protobuf record.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use holdfast_protocol::membership::resumption::LogEnd;
+use holdfast_protocol::membership::resumption::{LogEnd, SeatLog};
 use prost::Message;
 
 pub(super) const FOLDER: &str = "data/member/wal";
 const ENTRY: i64 = 2;
+const HARD_STATE: i64 = 3;
 const SNAPSHOT: i64 = 5;
+/// The kind of an [`Entry`] that has a [`ConfChange`].
+const CONF_CHANGE: i64 = 1;
+const ADD_VOTER: i64 = 0;
+const REMOVE_MEMBER: i64 = 1;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Message)]
@@ -25,10 +31,34 @@ struct Record {
 
 #[derive(Message)]
 struct Entry {
+    #[prost(int64, tag = "1")]
+    kind: i64,
     #[prost(uint64, tag = "2")]
     term: u64,
     #[prost(uint64, tag = "3")]
     index: u64,
+    #[prost(bytes = "vec", tag = "4")]
+    data: Vec<u8>,
+}
+
+#[derive(Message)]
+struct ConfChange {
+    #[prost(int64, tag = "2")]
+    kind: i64,
+    #[prost(uint64, tag = "3")]
+    member: u64,
+}
+
+#[derive(Message)]
+struct HardState {
+    #[prost(uint64, tag = "3")]
+    commit: u64,
+}
+
+#[derive(Message)]
+struct ConfState {
+    #[prost(uint64, repeated, tag = "1")]
+    voters: Vec<u64>,
 }
 
 #[derive(Message)]
@@ -37,6 +67,8 @@ struct Snapshot {
     index: u64,
     #[prost(uint64, tag = "2")]
     term: u64,
+    #[prost(message, required, tag = "3")]
+    conf_state: ConfState,
 }
 
 /// Reads a seat's write-ahead log, and again only when that has changed.
@@ -44,14 +76,14 @@ struct Snapshot {
 pub struct Wal {
     looked_at: Option<Instant>,
     files: Vec<(PathBuf, SystemTime)>,
-    end: Option<LogEnd>,
+    log: Option<SeatLog>,
 }
 
 impl Wal {
     /// None if `dir`, as given to [`crate::Backend::Seats`], has no log.
-    pub fn end(&mut self, dir: &Path) -> Option<LogEnd> {
+    pub fn read(&mut self, dir: &Path) -> Option<SeatLog> {
         if self.looked_at.is_some_and(|then| then.elapsed() < LOOK_EVERY) {
-            return self.end;
+            return self.log;
         }
         let entries = fs::read_dir(dir.join(FOLDER)).into_iter().flatten().flatten();
         let mut files: Vec<_> =
@@ -63,10 +95,12 @@ impl Wal {
             let last = files[files.len().saturating_sub(2)..].iter().filter_map(|(path, _)| File::open(path).ok());
             let records =
                 last.map(BufReader::new).flat_map(|mut file| std::iter::from_fn(move || read_record(&mut file)));
-            (self.end, self.files) = (records.fold(None, end_after), files);
+            let mut replay = Replay::default();
+            records.for_each(|record| _ = replay.apply(&record));
+            (self.log, self.files) = (replay.end.map(|end| SeatLog { end, quorum: replay.quorum() }), files);
         }
         self.looked_at = Some(Instant::now());
-        self.end
+        self.log
     }
 }
 
@@ -81,13 +115,50 @@ fn read_record(file: &mut BufReader<File>) -> Option<Record> {
     Record::decode(&*bytes).ok()
 }
 
-/// An entry replaces all from its index on. A snapshot is of the past, unless the leader has sent it.
-fn end_after(end: Option<LogEnd>, record: Record) -> Option<LogEnd> {
-    match record.kind {
-        ENTRY => Entry::decode(&*record.data).ok().map(|Entry { term, index }| LogEnd { term, index }).or(end),
-        SNAPSHOT => {
-            Snapshot::decode(&*record.data).ok().map(|Snapshot { term, index }| LogEnd { term, index }).max(end)
+/// What the records so far say.
+#[derive(Default)]
+struct Replay {
+    end: Option<LogEnd>,
+    commit: u64,
+    snapshot: Option<Snapshot>,
+    changes: BTreeMap<u64, ConfChange>,
+}
+
+impl Replay {
+    /// An entry replaces all from its index on. A snapshot is of the past, unless the leader has sent it.
+    fn apply(&mut self, record: &Record) -> Result<(), prost::DecodeError> {
+        match record.kind {
+            ENTRY => {
+                let Entry { kind, term, index, data } = Entry::decode(&*record.data)?;
+                self.end = Some(LogEnd { term, index });
+                self.changes.split_off(&index);
+                if kind == CONF_CHANGE {
+                    self.changes.insert(index, ConfChange::decode(&*data)?);
+                }
+            }
+            HARD_STATE => self.commit = HardState::decode(&*record.data)?.commit,
+            SNAPSHOT => {
+                let snapshot = self.snapshot.insert(Snapshot::decode(&*record.data)?);
+                self.end = self.end.max(Some(LogEnd { term: snapshot.term, index: snapshot.index }));
+            }
+            _ => {}
         }
-        _ => end,
+        Ok(())
+    }
+
+    /// A change that is not known to be committed may or may not take effect. Without a snapshot the voters are unknown.
+    fn quorum(&self) -> usize {
+        let Some(snapshot) = &self.snapshot else { return 1 };
+        let mut voters = BTreeSet::from_iter(&snapshot.conf_state.voters);
+        let mut fewest = voters.len();
+        for (index, change) in self.changes.iter().filter(|(index, _)| **index > snapshot.index) {
+            match change.kind {
+                ADD_VOTER => _ = voters.insert(&change.member),
+                REMOVE_MEMBER => _ = voters.remove(&change.member),
+                _ => {}
+            }
+            fewest = if *index <= self.commit { voters.len() } else { fewest.min(voters.len()) };
+        }
+        fewest / 2 + 1
     }
 }

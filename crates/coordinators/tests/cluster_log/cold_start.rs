@@ -57,10 +57,31 @@ fn the_end_of_the_log_is_read_from_the_disk_as_etcd_itself_gives_it() {
     let (mut wal, dir) = (Wal::default(), machine.host.seat_dir());
     for length in 1..=8 {
         machine.commit(&"x".repeat(length));
-        wait_until("both agree", || wal.end(&dir).map(|end| (end.term, end.index)) == Some(machine.term_and_index()));
+        wait_until("both agree", || {
+            wal.read(&dir).map(|log| (log.end.term, log.end.index)) == Some(machine.term_and_index())
+        });
     }
     machine.power_off().erase();
-    wait_until("there is no log", || wal.end(&dir).is_none());
+    wait_until("there is no log", || wal.read(&dir).is_none());
+}
+
+#[test]
+fn the_quorum_on_each_disk_follows_the_voters_and_goes_back_with_the_disk() {
+    let quorum = |host: &Host| Wal::default().read(&host.seat_dir()).map(|log| log.quorum);
+    let mut machines = pool(5);
+    for size in [5, 4, 3, 2, 1] {
+        announce(&machines[..size], &machines);
+        wait_until("the others have left", || machines[0].member_ids().len() == size);
+        wait_until("all agree", || machines[..size].iter().all(|it| quorum(&it.host) == Some(size / 2 + 1)));
+        if size == 3 {
+            machines[0].signal_etcd(libc::SIGSTOP);
+            machines[0].host.back_up();
+            machines[0].signal_etcd(libc::SIGCONT);
+        }
+    }
+    let host = machines.remove(0).power_off();
+    host.roll_back();
+    assert_eq!(quorum(&host), Some(2));
 }
 
 #[test]

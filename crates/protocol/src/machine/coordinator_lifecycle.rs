@@ -6,12 +6,12 @@
 
 use std::sync::Arc;
 
-use crate::cluster::LogEntry;
 use crate::cluster::history::HistoryRelation;
 use crate::cluster::log_snapshot::LogSnapshot;
+use crate::cluster::{LogEntry, MachineSpec};
 use crate::machine::{Machine, Standing};
 use crate::marks::mark;
-use crate::membership::resumption::{LogEnd, Respondent, Resumption, SeatState};
+use crate::membership::resumption::{Respondent, Resumption, SeatLog, SeatState};
 use crate::membership::survey::Survey;
 use crate::types::ids::{DiskId, Era, MachineId, Millis, View};
 
@@ -100,7 +100,9 @@ pub struct CoordinatorLifecycle {
     was_in_roster: bool,
     resumption: Resumption,
     next_asking: Millis,
-    log_end: Option<LogEnd>,
+    log: Option<SeatLog>,
+    /// The seats that this machine knew of when it started, which are as old as its disk.
+    former_seats: Vec<MachineSpec>,
     is_behind: bool,
     is_retired: bool,
     trusts_disks: bool,
@@ -110,6 +112,7 @@ impl CoordinatorLifecycle {
     /// For a `machine` that has been given what its disk has of the cluster log.
     pub fn new(store: Store, machine: &Machine, has_old_seat: bool, now: Millis) -> CoordinatorLifecycle {
         let (era, floor) = (machine.cluster_history().era(), Era::default());
+        let members = &machine.pool().members;
         CoordinatorLifecycle {
             store,
             era,
@@ -123,7 +126,8 @@ impl CoordinatorLifecycle {
             was_in_roster: false,
             resumption: Resumption::default(),
             next_asking: now,
-            log_end: None,
+            log: None,
+            former_seats: members.judges().map(|id| MachineSpec::clone(&members.live[&id].spec)).collect(),
             is_behind: false,
             is_retired: false,
             trusts_disks: false,
@@ -135,9 +139,9 @@ impl CoordinatorLifecycle {
         self.trusts_disks = true;
     }
 
-    /// Where the seat's log on this disk ends, if there is one. Call it before a survey and before tending, while adrift.
-    pub fn handle_log_end(&mut self, end: Option<LogEnd>) {
-        self.log_end = end;
+    /// The seat's log on this disk, if there is one. Call it before a survey and before tending, while adrift.
+    pub fn handle_seat_log(&mut self, log: Option<SeatLog>) {
+        self.log = log;
     }
 
     /// The store has failed an [`audit`].
@@ -176,21 +180,34 @@ impl CoordinatorLifecycle {
     }
 
     fn respondent(&self, machine: &Machine) -> Respondent {
-        let seat = match self.log_end {
+        let seat = match self.log {
             _ if self.is_retired => SeatState::Empty,
             _ if self.is_behind => SeatState::Behind,
             _ if self.store == Store::Site => SeatState::Site,
-            Some(end) => SeatState::Log { end, runs: !self.has_old_seat || self.resumed.is_some() },
+            Some(SeatLog { end, .. }) => SeatState::Log { end, runs: !self.has_old_seat || self.resumed.is_some() },
             None => SeatState::Empty,
         };
         let spec = machine.spec();
         Respondent { disk: spec.disk, name: spec.name.clone(), address: spec.address.clone(), seat }
     }
 
-    /// The seats that this one has not heard since the majority was lost.
+    /// Whether this machine may stand in at a site's store without everybody's answer. The witnesses of a store that has gone
+    /// back seek out only members.
+    pub fn may_stand_in(&self, machine: &Machine) -> bool {
+        let me = self.respondent(machine);
+        self.store == Store::Site && machine.pool().members.live.values().any(|it| me.answers_for(&it.spec))
+    }
+
+    /// The machines that this one needs to hear, and has not heard since the majority was lost.
     pub fn awaited(&self, machine: &Machine, now: Millis) -> Vec<MachineId> {
-        let has_asked = self.log_end.is_some() && !self.sees_pool(now);
+        let is_outsider = || self.store == Store::Site && self.resumed.is_none() && !self.may_stand_in(machine);
+        let has_asked = !self.sees_pool(now) && (self.log.is_some() || is_outsider());
         if has_asked { self.resumption.awaited(&machine.pool().members) } else { Vec::new() }
+    }
+
+    /// Whether all have answered, and this seat must stand still until a majority brings it up to date.
+    pub fn is_kept_from_voting(&self) -> bool {
+        self.resumption.is_kept_from_voting && !self.is_retired
     }
 
     /// The era whose cluster log is to be open.
@@ -400,19 +417,31 @@ impl CoordinatorLifecycle {
             let ring = pool.members.live.range(me..).chain(pool.members.live.range(..me));
             duties.visit.extend(ring.map(|(id, _)| *id).filter(|id| *id != me).take(SWEEP_MAX));
         }
-        if self.log_end.is_some() && now >= self.next_asking {
+        if self.log.is_some() && now >= self.next_asking {
             self.next_asking = now + ASK_SEATS_EVERY;
             let is_other = |id: &MachineId| pool.members.live[id].spec.address != machine.spec().address;
             duties.visit.extend(pool.members.judges().filter(is_other));
+            if self.is_kept_from_voting() {
+                let is_dropped = |id: &MachineId| pool.members.judges().all(|seat| seat != *id);
+                duties.visit.extend(self.former_seats.iter().map(|spec| spec.id).filter(is_dropped));
+            }
         }
         self.resumption.hear(self.respondent(machine), now);
-        let needs_nobody = self.trusts_disks || self.store == Store::Site;
-        if may_resume
-            && !self.sees_pool(now)
-            && (needs_nobody || self.resumption.is_turn_of(machine.spec().disk, &pool.members, now))
-        {
+        if may_resume && !self.sees_pool(now) && (self.trusts_disks || self.has_turn(machine, now)) {
             mark("the ledger is resumed");
             (self.resumed, duties.resume) = (Some(pool.view), true);
+        }
+    }
+
+    fn has_turn(&mut self, machine: &Machine, now: Millis) -> bool {
+        let (members, quorum) = (&machine.pool().members, self.log.map_or(0, |log| log.quorum));
+        match self.store {
+            Store::Site if self.may_stand_in(machine) || self.resumption.awaited(members).is_empty() => true,
+            Store::Site => {
+                mark("a machine that is no member waits to stand in");
+                false
+            }
+            _ => self.resumption.is_turn_of(machine.spec().disk, quorum, &self.former_seats, members, now),
         }
     }
 }

@@ -13,7 +13,8 @@ use crate::cluster::{MachineSpec, Members};
 use crate::marks::mark;
 use crate::types::ids::{DiskId, MachineId, Millis};
 
-/// Seats with shorter logs start this far apart, and not at all once a majority serves. So the oldest are never needed.
+/// Seats with shorter logs start this far apart, and not at all once a majority serves. So the oldest mostly join as
+/// learners. Who may be elected does not depend on it.
 const TURN: Millis = 2_000;
 /// A seat that has not answered again for this long may have gone on, or gone.
 const ANSWER_LASTS: Millis = 10_000;
@@ -26,6 +27,14 @@ pub const AWAITING: &str = "the coordinators await";
 pub struct LogEnd {
     pub term: u64,
     pub index: u64,
+}
+
+/// What a seat's disk says of its Raft log.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SeatLog {
+    pub end: LogEnd,
+    /// The fewest votes that could elect it. An old log has the voters of its own time, whatever the roster says now.
+    pub quorum: usize,
 }
 
 /// What a machine has of the coordinators' store.
@@ -51,8 +60,8 @@ pub struct Respondent {
 }
 
 impl Respondent {
-    /// Whether it has that machine's disk, or is that machine with an emptied one.
-    fn answers_for(&self, machine: &MachineSpec) -> bool {
+    /// Whether it has that machine's disk, or is that machine with another.
+    pub(crate) fn answers_for(&self, machine: &MachineSpec) -> bool {
         self.disk == machine.disk || self.name == machine.name && self.address == machine.address
     }
 }
@@ -105,6 +114,8 @@ pub(crate) struct Resumption {
     /// On the user's word.
     pub destroyed: Vec<MachineId>,
     all_heard_at: Option<Millis>,
+    /// The last time that all had answered, this agent's seat had no turn.
+    pub is_kept_from_voting: bool,
 }
 
 impl Resumption {
@@ -121,31 +132,56 @@ impl Resumption {
         silent(members, self.respondents()).into_iter().filter(|id| !self.destroyed.contains(id)).collect()
     }
 
-    /// Whether the seat on that disk, which has been heard like the others, may start.
-    pub fn is_turn_of(&mut self, disk: DiskId, members: &Members, now: Millis) -> bool {
+    /// Whether the seat on that disk, which has been heard like the others, may start. Its log has that `quorum`, and the
+    /// disk's own copy of the cluster log had the `former` seats.
+    pub fn is_turn_of(
+        &mut self,
+        disk: DiskId,
+        quorum: usize,
+        former: &[MachineSpec],
+        members: &Members,
+        now: Millis,
+    ) -> bool {
         if !self.awaited(members).is_empty() {
             mark("a restarted seat awaits another");
             self.all_heard_at = None;
             return false;
         }
-        let seats: Vec<_> = members.judges().map(|id| members.live[&id].spec.disk).collect();
+        let turn = self.turn(disk, quorum, former, members);
+        self.is_kept_from_voting = turn.is_none();
+        let Some(turn) = turn else {
+            mark("a seat with a shorter log is kept from voting");
+            return false;
+        };
+        now >= *self.all_heard_at.get_or_insert(now) + turn as Millis * TURN
+    }
+
+    /// A longest log has turn 0. A shorter one has a turn only if all the shorter ones that may ever run could not elect it.
+    fn turn(&self, disk: DiskId, quorum: usize, former: &[MachineSpec], members: &Members) -> Option<usize> {
+        let seats: Vec<_> = members.judges().map(|id| &members.live[&id]).collect();
         let log_of = |it: &Respondent| match it.seat {
-            SeatState::Log { end, runs } if it.disk == disk || seats.contains(&it.disk) => Some((runs, end, it.disk)),
+            SeatState::Log { end, runs } => Some((runs, end, it.disk)),
             _ => None,
         };
-        let mut shorter: Vec<_> = self.respondents().filter_map(log_of).collect();
-        let longest = shorter.iter().map(|(_, end, _)| *end).max();
-        shorter.retain(|(_, end, _)| Some(*end) < longest);
-        shorter.sort_by_key(|log| Reverse(*log));
-        let turn = shorter.iter().position(|(.., it)| *it == disk).map_or(0, |place| place + 1);
-        // A machine that has been given a seat and has yet to take it does not raise the majority.
-        let has_log = |of: DiskId| self.heard.get(&of).and_then(|(it, _)| log_of(it)).is_some();
-        let voters = members.judges().map(|id| &members.live[&id]).filter(|it| it.seated || has_log(it.spec.disk));
-        let minority = (voters.count() + usize::from(!seats.contains(&disk))) / 2;
-        if turn > minority {
-            mark("a seat with a shorter log is kept from voting");
+        let longest = self.respondents().filter_map(log_of).map(|(_, end, _)| end).max();
+        let is_shorter = |it: &&Respondent| log_of(it).is_some_and(|(_, end, _)| Some(end) < longest);
+        if !self.respondents().filter(is_shorter).any(|it| it.disk == disk) {
+            return Some(0);
         }
-        turn <= minority && now >= *self.all_heard_at.get_or_insert(now) + turn as Millis * TURN
+        // Only the roster's seats are heard by all, so only they can agree on turns.
+        let is_seat = |it: &&Respondent| seats.iter().any(|seat| it.answers_for(&seat.spec));
+        let (mut chosen, unseated): (Vec<_>, Vec<_>) = self.respondents().filter(is_shorter).partition(is_seat);
+        // A machine that has been given a seat and has yet to take it does not raise the majority.
+        let has_log = |of: &MachineSpec| self.respondents().any(|it| it.answers_for(of) && log_of(it).is_some());
+        chosen.sort_by_key(|it| Reverse(log_of(it)));
+        chosen.truncate(seats.iter().filter(|it| it.seated || has_log(&it.spec)).count() / 2);
+        // A seat that was dropped behind a cut may still run, and an old log still counts its vote.
+        let running = unseated.iter().filter(|it| matches!(it.seat, SeatState::Log { runs: true, .. }));
+        let is_dropped = |spec: &&MachineSpec| seats.iter().all(|seat| seat.spec.disk != spec.disk);
+        let unheard =
+            former.iter().filter(is_dropped).filter(|spec| !self.respondents().any(|it| it.answers_for(spec)));
+        let place = chosen.iter().position(|it| it.disk == disk)?;
+        (chosen.len() + running.count() + unheard.count() < quorum).then_some(place + 1)
     }
 }
 
@@ -154,25 +190,41 @@ mod tests {
     use super::*;
     use crate::cluster::{LogEntry, Pool};
 
+    fn spec(seat: usize) -> MachineSpec {
+        let (id, disk) = (MachineId(seat as u64), DiskId(seat as u64));
+        MachineSpec { id, disk, address: seat.to_string(), ..Default::default() }
+    }
+
+    /// How the disks differ from the roster.
+    #[derive(Default)]
+    struct Past {
+        /// Added to each disk's id.
+        renumbered: u64,
+        /// Of every log, if it is not that of the roster.
+        quorum: Option<usize>,
+        /// So many of the last seats are no longer in the roster.
+        dropped: usize,
+        /// So many of those do not answer.
+        unheard: usize,
+    }
+
     /// Which seats run in the end, given the length of each one's log and whether it has run all along.
-    fn running(seats: &[(u64, bool)]) -> Vec<usize> {
+    fn running(seats: &[(u64, bool)], past: &Past) -> Vec<usize> {
         let (mut pool, mut resumption) = (Pool::default(), Resumption::default());
         let respondent = |seat: usize, runs| Respondent {
-            disk: DiskId(seat as u64),
+            disk: DiskId(seat as u64 + past.renumbered),
+            address: spec(seat).address,
             seat: SeatState::Log { end: LogEnd { term: 1, index: seats[seat].0 }, runs },
             ..Default::default()
         };
-        for (seat, (_, runs)) in seats.iter().enumerate() {
-            let (id, disk) = (MachineId(seat as u64), DiskId(seat as u64));
-            pool.apply(&LogEntry::Join(
-                MachineSpec { id, disk, address: seat.to_string(), ..Default::default() }.into(),
-            ));
-            resumption.hear(respondent(seat, *runs), 0);
-        }
+        let (former, quorum) = (Vec::from_iter((0..seats.len()).map(spec)), past.quorum.unwrap_or(seats.len() / 2 + 1));
+        (0..seats.len() - past.dropped).for_each(|seat| _ = pool.apply(&LogEntry::Join(spec(seat).into())));
+        (0..seats.len() - past.unheard).for_each(|seat| resumption.hear(respondent(seat, seats[seat].1), 0));
         let mut running: Vec<_> = (0..seats.len()).filter(|seat| seats[*seat].1).collect();
         for (now, seat) in (0..10).flat_map(|turn| (0..seats.len()).map(move |seat| (turn * TURN, seat))) {
-            if !running.contains(&seat) && resumption.is_turn_of(DiskId(seat as u64), &pool.members, now) {
-                resumption.hear(respondent(seat, true), 0);
+            let started = respondent(seat, true);
+            if !running.contains(&seat) && resumption.is_turn_of(started.disk, quorum, &former, &pool.members, now) {
+                resumption.hear(started, 0);
                 running.push(seat);
             }
         }
@@ -181,17 +233,34 @@ mod tests {
 
     #[test]
     fn whatever_the_logs_a_majority_runs_and_every_majority_has_the_longest() {
-        for size in 1..=5 {
+        for (size, renumbered) in (1..=5).flat_map(|size| [(size, 0), (size, 10)]) {
             for case in 0..6u64.pow(size) {
                 let digits = (0..size).map(|seat| case / 6u64.pow(seat) % 6);
                 let seats: Vec<_> = digits.map(|digit| (digit / 2, digit % 2 == 1)).collect();
                 if 2 * seats.iter().filter(|(_, runs)| *runs).count() > seats.len() {
                     continue;
                 }
-                let (running, longest) = (running(&seats), seats.iter().max().unwrap().0);
+                let (running, longest) =
+                    (running(&seats, &Past { renumbered, ..Past::default() }), seats.iter().max().unwrap().0);
                 let shorter = running.iter().filter(|seat| seats[**seat].0 < longest).count();
                 assert!(2 * running.len() > seats.len() && 2 * shorter <= seats.len(), "{seats:?}: {running:?}");
             }
+        }
+    }
+
+    #[test]
+    fn old_logs_of_a_smaller_cluster_do_not_run_if_they_would_be_its_majority() {
+        let seats = [9, 2, 2, 1, 1].map(|length| (length, false));
+        assert_eq!(running(&seats, &Past { quorum: Some(2), ..Past::default() }), [0]);
+        assert_eq!(running(&seats[..3], &Past { quorum: Some(1), ..Past::default() }), [0]);
+    }
+
+    #[test]
+    fn a_dropped_seat_with_a_shorter_log_never_starts_and_counts_unless_it_is_known_to_stand_still() {
+        let seats = |runs| [(9, false), (3, false), (2, false), (1, false), (4, runs)];
+        assert_eq!(running(&seats(false), &Past { dropped: 1, ..Past::default() }), [0, 1, 2]);
+        for unheard in [0, 1] {
+            assert_eq!(running(&seats(true), &Past { dropped: 1, unheard, ..Past::default() }), [4, 0]);
         }
     }
 }

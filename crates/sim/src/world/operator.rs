@@ -63,9 +63,9 @@ impl World<'_> {
             return;
         }
         self.init();
-        // At a site's store anybody who knows the era can stand in, and no operator is needed.
+        // At a site's store any member who knows the era can stand in, and no operator is needed.
         let is_sound = self.scenario.store == Some(Store::Site) && self.cluster_log.doubt != Doubt::Behind;
-        if is_sound && self.running_machines().into_iter().any(|site| self.knows_era(site)) {
+        if is_sound && self.running_machines().into_iter().any(|site| self.knows_era(site) && self.may_stand_in(site)) {
             return;
         }
         let (answers, random) = (self.survey_all(), self.rng.u64(..));
@@ -94,6 +94,11 @@ impl World<'_> {
         };
         self.mark(site, name);
         self.begin_era(site, founding);
+    }
+
+    fn may_stand_in(&mut self, site: SiteId) -> bool {
+        let (office, machine, _) = self.office(site);
+        office.coordinator_lifecycle.may_stand_in(machine)
     }
 
     /// Names the seats that `site` knows of and that do not answer. True while the others may yet resume.

@@ -1,7 +1,7 @@
 //! Drives each agent's [`CoordinatorLifecycle`] as a real agent does, in scenarios that have a store.
 
 use holdfast_protocol::machine::coordinator_lifecycle::{CoordinatorLifecycle, Finding, Store};
-use holdfast_protocol::membership::resumption::LogEnd;
+use holdfast_protocol::membership::resumption::{LogEnd, SeatLog};
 use holdfast_protocol::membership::survey::Survey;
 use holdfast_protocol::{Machine, Millis, View};
 
@@ -33,10 +33,13 @@ impl World<'_> {
     }
 
     pub(super) fn office(&mut self, site: SiteId) -> (&mut Office, &mut Machine, Millis) {
+        let quorum = self.cluster_log.voters.len() / 2 + 1;
         let (now, log, place) = (self.clock(site), self.log_of(site), &mut self.sites[site]);
         match (&mut place.office, &mut place.node) {
             (Some(office), Some(Node { role: Role::Agent(machine), .. })) => {
-                office.coordinator_lifecycle.handle_log_end(log.map(|index| LogEnd { term: 1, index }));
+                office
+                    .coordinator_lifecycle
+                    .handle_seat_log(log.map(|index| SeatLog { end: LogEnd { term: 1, index }, quorum }));
                 (office, machine, now)
             }
             _ => unreachable!("only running agents have one"),

@@ -65,6 +65,23 @@ fn seats_that_are_not_taken_yet_let_no_more_old_disks_vote() {
     }
 }
 
+/// The seats are emptied, which gives their disks new ids, and then restored from backups.
+#[test]
+fn old_logs_under_new_disk_ids_do_not_outvote_a_longer_one() {
+    for found in [Scenario::random(970_324_743), Scenario::random(970_588_745), Scenario::stores(983_032_698)] {
+        let campaign = holds(100, |timing| Scenario { seed: found.seed + 15 * timing, ..found.clone() });
+        assert!(campaign.marks.contains_key("a seat with a shorter log is kept from voting"));
+    }
+}
+
+/// The power fails while machines join, and the site's store goes back.
+#[test]
+fn a_machine_that_has_never_joined_does_not_stand_in_before_the_members_answer() {
+    let found = Scenario::random(970_472_514);
+    let campaign = holds(100, |timing| Scenario { seed: found.seed + 15 * timing, ..found.clone() });
+    assert!(campaign.marks.contains_key("a machine that is no member waits to stand in"));
+}
+
 #[test]
 fn a_receiver_moves_while_it_is_segments_behind_its_senders_checkpoint() {
     holds(2, |at| Scenario::random([970_144_633, 970_356_936][at as usize]));
