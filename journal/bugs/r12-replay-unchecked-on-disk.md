@@ -80,14 +80,21 @@ A name that only one of two machines has does so when it is used, since Python l
 **Cost.** Each of the loader's opens, and each look of a child's, waits for the supervisor. A signal could interrupt that, so the handlers' trampoline winds the loader's `openat` back.
 The first snapshot after a long file is opened stands still until its machine has read that. A `restart` now also needs the tools that the ranks' children have run.
 
+**Wrong at first.** A snapshot took the new machine's listing for an upgrade. The rank then needed one name both present and absent, and paused for good.
+
 **Rejected.** Reading a child's mappings at its `exit_group`, to spare the loader: glibc crashes if a signal interrupts that call.
 Serving remembered listings: a program that polls a folder would never see a new file.
 
 ## Limits
 
 A file that a rank had not used before it moved is its new machine's. The run is then one that stock MPI gives with the rank placed there.
-Times, owners, modes and inode numbers are not compared, since they differ in any pool that is not cloned from one image.
 Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.
+
+## Still open
+
+Times, owners, inode numbers and the rest of a mode are not compared, since they differ in any pool that is not cloned from one image. Nor are unused names in a second listing of a folder on Python's module path.
+The library could answer with what the rank first saw. For children the supervisor would have to.
+A machine that lacks a file which the rank has read, and never uses again, is not passed over, since such an input may be on one machine only.
 
 **Tried** for `cpuid`: having the kernel trap it (`ARCH_SET_CPUID`), and answering in a handler of `SIGSEGV`. A Python that blocks its signals and then loads OpenSSL died of that, with no fault, and many processors cannot trap it.
 **Measured** for files: only listing what is installed took 4.5 s on one host (134,000 files, 6.8 GB), and machines that differ in any file that the job never reads would all be passed over.

@@ -8,7 +8,7 @@ sys.dont_write_bytecode = True
 from harness import Job, Pool, build, fresh, main
 
 INSTALLED = "/usr/local/share"
-WAYS = ["thread", "size", "absent", "missing", "listing", "link", "child", "long", "harmless"]
+WAYS = ["thread", "size", "rights", "absent", "missing", "listing", "link", "child", "long", "harmless"]
 
 
 def install(path, version):
@@ -18,6 +18,8 @@ def install(path, version):
     path.unlink(missing_ok=True)
     if path.name == "link":
         path.symlink_to(str(version))
+    elif path.name == "rights":
+        path.touch(0o755 if version == 1 else 0o644)
     elif path.name == "long":
         with open(path, "wb") as file:
             file.write(bytes(65536) + bytes([version]))
@@ -55,6 +57,11 @@ def test(folder):
         job.until("later checkpoints", lambda job=job, saved=saved: len(job.events("saved", rank=0)) >= saved + 2)
     pool.crash("m3")
     pool.add()
+    # A checkpoint there must not take the new listing for an upgrade.
+    listing = jobs["listing"]
+    listing.until_event("restored")
+    saved = len(listing.events("saved"))
+    listing.until("checkpoints on m4", lambda: len(listing.events("saved")) >= saved + 2)
     for job in jobs.values():
         (job.cwd / "hold").unlink()
     for way, job in jobs.items():

@@ -36,6 +36,7 @@ static long look(int is_first) {
     int code;
     if (!strcmp(way, "size")) return stat(path, &status) ? -1 : status.st_size;
     if (!strcmp(way, "absent") || !strcmp(way, "missing")) return access(path, F_OK);
+    if (!strcmp(way, "rights")) return access(path, X_OK);
     if (!strcmp(way, "listing")) return scandir(path, &names, NULL, NULL);
     if (!strcmp(way, "harmless")) return !is_first || scandir(path, &names, NULL, NULL) > 0;
     if (!strcmp(way, "link")) return readlink(path, text, 1) == 1 ? text[0] : -1;

@@ -99,14 +99,16 @@ impl Seen {
         let long = self.looks.iter().filter(|((_, look), versions)| *look == Look::Contents && is_long(versions.stamp));
         let long = long.map(|((path, _), _)| (path.clone(), Look::Whole));
         for key in Vec::from_iter(self.looks.keys().filter(|key| key.1 != Look::Code).cloned().chain(long)) {
-            if self.contradicted(&key.0, false).is_none() {
-                self.refresh(&key, || version_here(link, &key));
-            }
+            self.refresh(&key, || version_here(link, &key));
         }
     }
 
     /// Looks again, unless nothing can have changed. True if this shows anything new.
     fn refresh(&mut self, key: &Key, identify: impl FnOnce() -> Version) -> bool {
+        // That is another machine's doing, and no upgrade.
+        if self.looks.contains_key(key) && self.contradicted(&key.0, key.1 == Look::Listing).is_some() {
+            return false;
+        }
         let stamp = stamp(key.1, &key.0);
         self.looks.get(key).is_none_or(|it| it.stamp != stamp) && self.remember(key.clone(), identify(), stamp)
     }

@@ -1,7 +1,7 @@
 //! What a look at an installed name shows on this machine.
 
 use holdfast_shm::{SAMPLED_BYTES, file_version};
-use rustix::fs::{Dir, FileType, Mode, OFlags};
+use rustix::fs::{Access, Dir, FileType, Mode, OFlags};
 
 use crate::marked;
 
@@ -10,7 +10,7 @@ use crate::marked;
 pub enum Look {
     /// Only whether it exists.
     Presence,
-    /// Its kind, and a file's size.
+    /// Its kind, and a file's size and whether it may be read and executed.
     Status,
     /// Where a link leads.
     Link,
@@ -50,7 +50,10 @@ fn details(look: Look, path: &[u8]) -> Option<Vec<u8>> {
     let status = marked::stat(path).ok()?;
     let open = || crate::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok();
     match (look, FileType::from_raw_mode(status.st_mode)) {
-        (Look::Status, FileType::RegularFile) => Some(status.st_size.to_le_bytes().into()),
+        (Look::Status, FileType::RegularFile) => {
+            let rights = [Access::READ_OK, Access::EXEC_OK].map(|it| u8::from(marked::access(path, it).is_ok()));
+            Some([&status.st_size.to_le_bytes()[..], &rights].concat())
+        }
         (Look::Contents | Look::Code, FileType::RegularFile) => {
             let file = open()?;
             let read = |piece: &mut [u8], at| marked::pread(&file, piece, at).ok();
