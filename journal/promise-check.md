@@ -393,7 +393,7 @@ These are all the runs, each made once with a fresh seed, on four cores of a hos
 | Run | Verdict |
 | --- | --- |
 | `make promise-check`, whole, in three shares: 108611 (137 faults, 336 restores) | **Broken: P7 and P68,** in one job of `asides`. All else held, and 58 of 58 forgeries were noticed. |
-| Random 445944, aimed 925834, zones 246537, halts 553683, disks 718066 | Held |
+| Random 445944, aimed 925834, zones 246537, without outcomes 300073, halts 553683, consented 449755, disks 718066, ledgers 779080 | Held |
 | Archives 222031 | The check crashed. With the check mended, the same records hold. |
 
 **108611: an alarm came twice.** A handler's `write` failed just after a restore, and its program exited with 5. A snapshot read the timers first and the pending signals later,
@@ -418,6 +418,26 @@ Somebody who had not changed them compared each with its old form.
 | `stopwatches.c` (3ddbac50) | The faults and assertions are the same. The old program differed in every replay, which P27 says must stop the job. |
 
 db622dea is sound, and has a unit test that fails without it. It is not fair: a reader that always has a read under way keeps another waiting, until it stalls or has left the disk.
+
+## 6aa4f348
+
+`make promise-check` ran whole, in five shares, under seed 143014. **Every checked promise held,** through 104 faults and 261 restores, and 58 of 58 forgeries were noticed.
+That build lacks the fix of the alarm, and the later changes to own copies and to the seats' turns.
+
+Each new rule, but that of the seats' turns, was also tried with variations that its author had not. These failed:
+
+| Rule | Variation | Outcome |
+| --- | --- | --- |
+| R41 | A script's program looks at its first run's file through a child or a link. A replay opens an input without libc, which then changes. | Both now stop before anything is printed. |
+| M53 | The rank tells by closing a lock, or a second child reads the file. The child tells, or the second reads, by a file that is open already. | The first is now right, and the second stops. The others were left open. |
+| L40 | Another program appends to a file to which the rank itself has. | Was left open |
+| M473 | A child renames the job's directory. | Was left open |
+| R12 | An installed file has the same bytes, but another time or mode. | Was left open in part |
+| W2 | `replay-exits-unchecked.py` ends with 1, but has printed both runs' values. | Was left open |
+| S11 | As `as_soon_as_a_rank_is_restored(reboot)` in the simulator, but the old machine is only paused for 20 s, and `clock_rate` is 100. | Was left open |
+
+The last failed at one of 40 timings, number 3, where the new machine restarts 4 ms after the rank starts. The old machine returned and its copy was counted, yet the job waited for copies until its user gave up.
+Probably that copy's log is settled less far than the job has relied on. Two variations with drains held at all 40.
 
 ## Not covered
 

@@ -57,7 +57,7 @@ With that check, the archive of a program which prints something unrepeatable at
 A running checksum needs the one before, so those streams stay unchecked until their next segment begins.
 
 **An old test relied on the bug.** `a_replay_that_differs_after_a_rescue_…` exchanged cycle counters, and expected a global rollback to finish the job. Saved checkpoints held other counters than the replay sent, which is now noticed.
-Its program now differs only in the first replay. Its faults and assertions are the same. Nobody else has checked that change.
+Its program now differs only in the first replay. Its faults and assertions are the same. Somebody else [has checked](promise-check.md#tests-that-had-been-changed-since-f0bf633c) that change.
 
 ## The last two gaps
 
