@@ -17,4 +17,7 @@ Now every thread asks, once the rank has had any process of its own, and those e
 `getcwd` is a file call like any other, so a varying number of them [stops a replay](m9-threads-and-files.md).
 Not taken: to ask only if the kernel's path has changed, since a replay finds it changed too early; or to record each call's answer, since a thread that makes fewer calls in a replay would be given an old one.
 
-**Open.** The job's own directory is never asked for, since no rank may rename it. A child may, where its parent is writable. The supervisors should refuse that.
+**The job's own directory** is never asked for, since no rank may rename it. But a child, command or script could, where its parent is writable, and every thread then got the old path.
+Both supervisors now hold such a call against the ranks' rule, fail it and stop the job (`Maker::check_move`, `child-renames-jobs-directory.py`). To follow the folder instead would mean to rewrite the job's policy, which goes by names.
+A rename's target counts only in an exchange, since `mv file .` first tries the folder itself as that.
+Not covered: a command that outlives its launcher, or one that needs no supervisor, as with both `--tmp` and `--allow-ipc` it may.

@@ -6,6 +6,7 @@
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
 
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
 
 use holdfast_sandbox::{Policy, Ruling};
 use libc::seccomp_notif;
@@ -13,7 +14,7 @@ use rustix::fs::{self, AtFlags, FileType, Mode, OFlags, RenameFlags};
 use rustix::io::{Errno, Result};
 
 use super::paths::{Paths, Use, errno};
-use super::system_calls::Entry;
+use super::system_calls::{Change, Entry};
 
 const RESPOND: u32 = 0xc018_2101;
 const IS_WAITING: u32 = 0x4008_2102;
@@ -41,6 +42,22 @@ impl Maker {
         };
         self.respond(call, result);
         true
+    }
+
+    /// Fails, after giving `stop` the reason, if `change` moves a folder that no rank may move, such as the job's directory.
+    pub fn check_move(&self, change: &Change, stop: impl FnOnce(String)) -> Result<()> {
+        let Change::Rename(from, to, flags) = change else { return Ok(()) };
+        // Only an exchange moves the target. `mv` tries any folder as that before it moves something into it.
+        let moved = [from].into_iter().chain((flags & libc::RENAME_EXCHANGE != 0).then_some(to));
+        let is_fixed = |path: &Path| self.paths.policy.leads_to_rule(path) && path.is_dir();
+        let found = moved.filter_map(|name| self.paths.writable(name, false)).find(|path| is_fixed(path));
+        let Some(path) = found else { return Ok(()) };
+        stop(format!(
+            "may not move {}, since the job's directory, or what else the job may use, is defined by that name; rename it \
+             after the job has ended",
+            path.display()
+        ));
+        Err(Errno::ACCESS)
     }
 
     /// Answers the `call` if it is one to carry out. The thread is left with the caller's umask.

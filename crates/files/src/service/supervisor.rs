@@ -139,7 +139,12 @@ pub(super) fn relay(socket: &OwnedFd, report: &dyn Fn(Event), mut maker: Option<
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
         let mut is_logged = true;
         maker.iter().for_each(|maker| _ = maker.answer_system_v(&call, |reason| report(Event::Refused(reason))));
+        let refuses = |maker: &Maker, change: &Change| {
+            let checked = maker.check_move(change, |reason| report(Event::Refused(reason)));
+            checked.inspect_err(|error| maker.respond(&call, Some(Err(*error)))).is_err()
+        };
         match Change::of(&call) {
+            Ok(Some(change)) if maker.as_ref().is_some_and(|maker| refuses(maker, &change)) => {}
             Ok(Some(change)) => {
                 let (logged, wait) = channel();
                 report(Event::Changes(change, logged));
