@@ -5,7 +5,8 @@
 #include <sys/shm.h>
 #include <time.h>
 #include <unistd.h>
-#include <x86intrin.h>
+
+#include "unrecorded.h"
 
 /* The process's real id, behind libc's back. */
 static long kernel_pid(void) {
@@ -20,7 +21,7 @@ int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     long first_pid = kernel_pid();
-    if (!strcmp(argv[1], "seed")) mine = __rdtsc();
+    if (!strcmp(argv[1], "seed")) mine = unrecorded_time();
     if (!strcmp(argv[1], "segment")) {
         int segment = shmget(IPC_PRIVATE, 4096, 0600);
         *(int *)shmat(segment, NULL, 0) = 1;
@@ -29,7 +30,7 @@ int main(int argc, char **argv) {
     for (int step = 0; step < 600; step++) {
         usleep(5000);
         /* No runtime can record the processor's own counter. */
-        if (!strcmp(argv[1], "counter")) mine = __rdtsc();
+        if (!strcmp(argv[1], "counter")) mine = unrecorded_time();
         MPI_Allreduce(&mine, &sum, 1, MPI_UNSIGNED_LONG_LONG, MPI_MAX, MPI_COMM_WORLD);
     }
     /* Which of two messages comes first depends on something that changes from run to run. */
@@ -40,7 +41,7 @@ int main(int argc, char **argv) {
             MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, round, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
             printf("round %d was won by %d\n", round, first.MPI_SOURCE);
         } else {
-            usleep(__rdtsc() / 64 % 4000);
+            usleep(unrecorded_time() / 64 % 4000);
             MPI_Send(NULL, 0, MPI_INT, 0, round, MPI_COMM_WORLD);
         }
         MPI_Barrier(MPI_COMM_WORLD);
@@ -52,7 +53,7 @@ int main(int argc, char **argv) {
             MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, round, MPI_COMM_WORLD, &first);
             MPI_Recv(NULL, 0, MPI_INT, MPI_ANY_SOURCE, round, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
         } else {
-            usleep(__rdtsc() / 64 % 4000);
+            usleep(unrecorded_time() / 64 % 4000);
             MPI_Send(NULL, 0, MPI_INT, 0, round, MPI_COMM_WORLD);
         }
         MPI_Bcast(&first.MPI_SOURCE, 1, MPI_INT, 0, MPI_COMM_WORLD);
@@ -62,7 +63,7 @@ int main(int argc, char **argv) {
         fprintf(result, "done\n");
         if (!strcmp(argv[1], "timer")) fprintf(result, "finished at %.9f\n", MPI_Wtime());
         if (!strcmp(argv[1], "timer")) fprintf(result, "%ld, %ld, %d\n", time(NULL), clock(), getpid());
-        if (!strcmp(argv[1], "noise")) fprintf(result, "the answer is %llu\n", __rdtsc());
+        if (!strcmp(argv[1], "noise")) fprintf(result, "the answer is %llu\n", unrecorded_time());
         if (!strcmp(argv[1], "pid")) fprintf(result, "one process: %d\n", first_pid == kernel_pid());
         fclose(result);
     }

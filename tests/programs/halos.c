@@ -8,7 +8,8 @@
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
-#include <x86intrin.h>
+
+#include "unrecorded.h"
 
 enum { MOST_WORDS = 1 << 20, ROUNDS_A_LINE = 500 };
 
@@ -36,7 +37,7 @@ int main(int argc, char **argv) {
     if ((round + 31 * me) % 101 == 0) state = mix(state, MPI_Wtime() * 1e9);
     outgoing[0] = sent, outgoing[1] = state;
     for (int word = 2; word < words; word++) outgoing[word] = state + word;
-    if (fickle && me == 1 && round % ROUNDS_A_LINE == 250 && round > 8 * ROUNDS_A_LINE) outgoing[2] = __rdtsc();
+    if (fickle && me == 1 && round % ROUNDS_A_LINE == 250 && round > 8 * ROUNDS_A_LINE) outgoing[2] = unrecorded_time();
     sent = mix(sent, state);
     for (int side = 0; side < 2; side++) MPI_Send(outgoing, words, MPI_UINT64_T, neighbour[side], round % 1000, MPI_COMM_WORLD);
     if (round % 211 == 0) {

@@ -7,3 +7,10 @@ static inline int exists(const char *path) {
     __asm__ volatile("mov %4, %%r9; syscall" : "=a"(result) : "0"((long)SYS_access), "D"(path), "S"(0L), "r"(mark) : "rcx", "r9", "r11", "memory");
     return result == 0;
 }
+
+/* The machine's nanoseconds, which no replay repeats. */
+static inline unsigned long long unrecorded_time(void) {
+    long result, time[2];
+    __asm__ volatile("syscall" : "=a"(result) : "0"((long)SYS_clock_gettime), "D"(1L), "S"(time) : "rcx", "r11", "memory");
+    return time[0] * 1000000000ULL + time[1];
+}

@@ -16,6 +16,8 @@ use crate::{Kind, from_program, loaded, openmp, python, redirect};
 pub(crate) const SECOND: i64 = 1_000_000_000;
 /// The unit of `times`, which is the same on every Linux.
 const TICK: i64 = SECOND / 100;
+/// Our number for the processor's cycle counter, which counts no nanoseconds. No clock of Linux's ends in the same four bits.
+const CYCLES: clockid_t = 0x100a;
 
 /// Odd from just before a snapshot until just after. Other threads run then, perhaps on another machine already.
 static SNAPSHOT_PHASE: AtomicU64 = AtomicU64::new(0);
@@ -83,7 +85,8 @@ enum Source {
     SystemTime,
 }
 
-const SOURCES: [Source; 8] = [
+const SOURCES: [Source; 9] = [
+    Source::Clock(CYCLES),
     Source::Clock(libc::CLOCK_MONOTONIC),
     Source::Clock(libc::CLOCK_MONOTONIC_RAW),
     Source::Clock(libc::CLOCK_MONOTONIC_COARSE),
@@ -107,7 +110,7 @@ impl Source {
     }
 
     fn with_steady<T>(self, act: impl FnOnce(&Steady) -> T) -> Option<T> {
-        static SHARED: [Steady; 10] = [const { Steady::new() }; 10];
+        static SHARED: [Steady; 11] = [const { Steady::new() }; _];
         thread_local!(static THREAD: Steady = const { Steady::new() });
         match self {
             Source::Clock(libc::CLOCK_THREAD_CPUTIME_ID) => Some(THREAD.with(act)),
@@ -118,6 +121,7 @@ impl Source {
                 | libc::CLOCK_BOOTTIME
                 | libc::CLOCK_PROCESS_CPUTIME_ID),
             ) => Some(act(&SHARED[clock as usize])),
+            Source::Clock(CYCLES) => Some(act(&SHARED[10])),
             Source::Clock(_) => None,
             Source::UserTime => Some(act(&SHARED[8])),
             Source::SystemTime => Some(act(&SHARED[9])),
@@ -131,7 +135,7 @@ impl Source {
 
 /// Gives a replay from the start the first machine's monotonic clocks. Its first reading may be an unrecorded one, and they never go back.
 pub(crate) fn after_attach() {
-    for source in &SOURCES[..4] {
+    for source in &SOURCES[..5] {
         let (now, mut is_replayed) = (source.real(), true);
         let first = outcome(Kind::FirstReading as u8, || {
             is_replayed = false;
@@ -157,7 +161,22 @@ pub(crate) fn after_snapshot(restored: bool) {
     SNAPSHOT_PHASE.fetch_add(1, SeqCst);
 }
 
+pub(crate) fn real_cycles() -> i64 {
+    // SAFETY: every x86-64 has the instruction.
+    unsafe { std::arch::x86_64::_rdtsc() as i64 & i64::MAX }
+}
+
+/// The program's cycle counter. It never reads the same twice, since programs divide by differences.
+pub(crate) fn cycles() -> i64 {
+    thread_local!(static GIVEN: Cell<i64> = const { Cell::new(0) });
+    GIVEN.set(read(CYCLES).expect("it cannot fail").max(GIVEN.get() + 1));
+    GIVEN.get()
+}
+
 fn real_time(clock: clockid_t) -> Result<i64> {
+    if clock == CYCLES {
+        return Ok(real_cycles());
+    }
     let mut time = to_timespec(0);
     // SAFETY: that is the function's type, and `time` is valid.
     match unsafe { hidden!("clock_gettime", unsafe extern "C" fn(clockid_t, *mut timespec) -> c_int)(clock, &mut time) }

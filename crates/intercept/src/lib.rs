@@ -8,6 +8,7 @@
 
 mod children;
 mod clocks;
+mod cycle_counter;
 mod files;
 mod handlers;
 mod hardware;

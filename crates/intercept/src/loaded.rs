@@ -26,15 +26,77 @@ fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) ->
     unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut test).cast()) != 0 }
 }
 
+/// Where the parts of an object lie. It must not be used once that is unloaded.
+pub(crate) struct Object {
+    base: usize,
+    /// Those that can be read, with their flags.
+    segments: Vec<(Range<usize>, u32)>,
+    relocations: Range<usize>,
+    /// `.eh_frame_hdr`.
+    pub unwind_index: Option<Range<usize>>,
+}
+
+impl Object {
+    pub fn span(&self) -> Range<usize> {
+        self.segments.first().zip(self.segments.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end)
+    }
+
+    /// The segments of code that does not change itself.
+    pub fn code(&self) -> impl Iterator<Item = &Range<usize>> {
+        self.segments.iter().filter(|(_, flags)| *flags == libc::PF_R | libc::PF_X).map(|(segment, _)| segment)
+    }
+
+    /// The rest of the segment, if there is one at `address`.
+    pub fn bytes_from(&self, address: usize) -> &[u8] {
+        let around = self.segments.iter().find(|(segment, _)| segment.contains(&address));
+        // SAFETY: the segment is mapped and readable.
+        around.map_or(&[], |(segment, _)| unsafe { std::slice::from_raw_parts(address as _, segment.end - address) })
+    }
+
+    pub fn bytes(&self, addresses: Range<usize>) -> Option<&[u8]> {
+        self.bytes_from(addresses.start).get(..addresses.len())
+    }
+
+    /// The object's own addresses that the loader writes into its data.
+    pub fn relocated_addresses(&self) -> impl Iterator<Item = usize> {
+        const R_X86_64_RELATIVE: usize = 8;
+        let (words, _) = self.bytes(self.relocations.clone()).unwrap_or_default().as_chunks();
+        let relocations = words.as_chunks().0.iter().map(|relocation| relocation.map(usize::from_le_bytes));
+        relocations.filter(|[_, kind, _]| *kind == R_X86_64_RELATIVE).map(|[.., addend]| self.base.wrapping_add(addend))
+    }
+}
+
+/// All but those whose code the loader itself changes.
+pub(crate) fn objects() -> Vec<Object> {
+    const DT_RELA: u64 = 7;
+    const DT_RELASZ: u64 = 8;
+    const DT_TEXTREL: u64 = 22;
+    let mut all = Vec::new();
+    any_object(&mut |object, headers| {
+        let (base, entries) = (object.dlpi_addr, dynamic_entries(object, headers));
+        let of_kind = |kind| headers.iter().filter(move |it| it.p_type == kind && it.p_flags & libc::PF_R != 0);
+        let relocations = address_of(object, entries, DT_RELA).zip(value_of(entries, DT_RELASZ));
+        all.extend(value_of(entries, DT_TEXTREL).is_none().then(|| Object {
+            base: base as usize,
+            segments: of_kind(libc::PT_LOAD).map(|header| (addresses(base, header), header.p_flags)).collect(),
+            relocations: relocations.map_or(0..0, |(start, size)| start as usize..(start + size) as usize),
+            unwind_index: of_kind(libc::PT_GNU_EH_FRAME).next().map(|header| addresses(base, header)),
+        }));
+        false
+    });
+    all
+}
+
+fn addresses(base: u64, header: &Elf64_Phdr) -> Range<usize> {
+    (base + header.p_vaddr) as usize..(base + header.p_vaddr + header.p_memsz) as usize
+}
+
 /// The mapped segment that holds `address`.
 pub(crate) fn segment_around(address: usize) -> Option<Range<usize>> {
     let mut found = None;
     any_object(&mut |object, headers| {
-        let base = object.dlpi_addr;
-        let range =
-            |header: &Elf64_Phdr| (base + header.p_vaddr) as usize..(base + header.p_vaddr + header.p_memsz) as usize;
         let segments = headers.iter().filter(|header| header.p_type == libc::PT_LOAD);
-        found = segments.map(range).find(|segment| segment.contains(&address));
+        found = segments.map(|header| addresses(object.dlpi_addr, header)).find(|segment| segment.contains(&address));
         found.is_some()
     });
     found

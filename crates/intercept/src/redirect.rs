@@ -278,21 +278,35 @@ fn is_redirected(entry: usize, replacement: usize) -> bool {
 /// The functions must be of one library and aligned to 16 bytes, and each replacement must do for its function.
 pub(crate) unsafe fn write_jumps(jumps: &[(usize, usize)]) -> Result<(), String> {
     let entries = || jumps.iter().map(|(entry, _)| *entry);
-    let start = entries().min().expect("there are some") / PAGE * PAGE;
-    let length = (entries().max().expect("there are some") + 16).next_multiple_of(PAGE) - start;
+    let all = entries().min().expect("there are some")..entries().max().expect("there are some") + 16;
+    // SAFETY: the range is the library's code, and each jump stays within its function's slot.
+    unsafe {
+        change_code(all, || {
+            for &(entry, replacement) in jumps {
+                let mut slot = (entry as *const [u8; 16]).read();
+                // mov rax, replacement; jmp rax
+                slot[..2].copy_from_slice(&[0x48, 0xb8]);
+                slot[2..10].copy_from_slice(&replacement.to_le_bytes());
+                slot[10..12].copy_from_slice(&[0xff, 0xe0]);
+                (entry as *mut __m128i).write_volatile(_mm_loadu_si128(slot.as_ptr().cast()));
+            }
+        })
+    }
+}
+
+/// Runs `change` while these addresses can be written. They stay executable.
+///
+/// # Safety
+/// They must be code of one object.
+pub(crate) unsafe fn change_code(addresses: std::ops::Range<usize>, change: impl FnOnce()) -> Result<(), String> {
+    let start = addresses.start / PAGE * PAGE;
+    let length = addresses.end.next_multiple_of(PAGE) - start;
     let code = MprotectFlags::READ | MprotectFlags::EXEC;
     let refused = |error| format!("a library's code cannot be made writable ({error})");
-    // SAFETY: the range is the library's code, which stays executable, and each jump stays within its function's slot.
+    // SAFETY: the caller says so.
     unsafe {
         mprotect(start as _, length, code | MprotectFlags::WRITE).map_err(refused)?;
-        for &(entry, replacement) in jumps {
-            let mut slot = (entry as *const [u8; 16]).read();
-            // mov rax, replacement; jmp rax
-            slot[..2].copy_from_slice(&[0x48, 0xb8]);
-            slot[2..10].copy_from_slice(&replacement.to_le_bytes());
-            slot[10..12].copy_from_slice(&[0xff, 0xe0]);
-            (entry as *mut __m128i).write_volatile(_mm_loadu_si128(slot.as_ptr().cast()));
-        }
+        change();
         holdfast_rank::valgrind::discard_translations(start, length);
         mprotect(start as _, length, code).map_err(refused)
     }

@@ -36,7 +36,10 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     }
     script_tools::leave_valgrind(command_line);
     preloading::put_wrappers_first(command_line);
-    (!valgrind::is_running()).then(stack::use_second_stacks);
+    if !valgrind::is_running() {
+        stack::use_second_stacks();
+        crate::cycle_counter::install();
+    }
     holdfast_rank::set_hooks(Hooks {
         before_attach,
         after_attach,

@@ -10,12 +10,14 @@
 #include <string>
 #include <thread>
 
+#include "../../programs/unrecorded.h"
+
 enum { THREADS = 3, ITEMS = 12 };
 static std::mutex for_mpi, for_sum;
 static std::atomic<bool> may_end;
 static int rank, wrong;
 
-static void work() { usleep(__builtin_ia32_rdtsc() / 64 % 500); }
+static void work() { usleep(unrecorded_time() / 64 % 500); }
 
 // As in unoptimised C++, all mutexes are taken at one place.
 __attribute__((noinline)) static void lock(std::mutex &mutex) { mutex.lock(); }
@@ -32,7 +34,7 @@ static void send_among_other_locks(std::mutex &for_mpi, std::mutex &for_sum) {
         threads[first] = std::thread([&, first] {
             for (int item = first; item < ITEMS; item += THREADS) {
                 work();
-                for (int left = __builtin_ia32_rdtsc() / 64 % 20; left > 0; left--) lock(for_sum), for_sum.unlock();
+                for (int left = unrecorded_time() / 64 % 20; left > 0; left--) lock(for_sum), for_sum.unlock();
                 lock(for_mpi), MPI_Send(&item, 1, MPI_INT, 1 - rank, item, MPI_COMM_WORLD), for_mpi.unlock();
             }
         });

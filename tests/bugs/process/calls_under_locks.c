@@ -7,12 +7,14 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "../../programs/unrecorded.h"
+
 enum { THREADS = 3, ITEMS = 12 };
 static pthread_mutex_t mutex = PTHREAD_MUTEX_INITIALIZER;
 static pthread_cond_t changed = PTHREAD_COND_INITIALIZER;
 static int rank, next, produced;
 
-static void work(void) { usleep(__builtin_ia32_rdtsc() / 64 % 500); }
+static void work(void) { usleep(unrecorded_time() / 64 % 500); }
 static void send(int item) { MPI_Send(&item, 1, MPI_INT, 1 - rank, item, MPI_COMM_WORLD); }
 
 /* All take the mutex at one place, as C++ does when it is not optimised. */

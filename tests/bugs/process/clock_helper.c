@@ -10,6 +10,8 @@
 #include <time.h>
 #include <unistd.h>
 
+#include "../../programs/unrecorded.h"
+
 #define SECOND 1000000000L
 #define IS(name) !strcmp(way, name)
 static const char *way;
@@ -29,10 +31,10 @@ static void *help(void *none) {
     for (long end = seen + SECOND / 5; IS("watches") && seen < end; usleep(10000)) seen = now();
     while ((IS("spins") && !is_done) || (IS("races") && is_replay && seen < start + SECOND)) seen = now();
     if (IS("waits")) {
-        unsigned long long before = __builtin_ia32_rdtsc();
+        unsigned long long before = unrecorded_time();
         long end = seen + SECOND / 5;
         clock_nanosleep(which, TIMER_ABSTIME, &(struct timespec){end / SECOND, end % SECOND}, NULL);
-        has_timed_out = __builtin_ia32_rdtsc() - before < SECOND / 10;
+        has_timed_out = unrecorded_time() - before < SECOND / 20;
     }
     return none;
 }

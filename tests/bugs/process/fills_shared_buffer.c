@@ -3,6 +3,8 @@
 #include <stdio.h>
 #include <unistd.h>
 
+#include "../../programs/unrecorded.h"
+
 enum { ITEMS = 24, ROOM = 8 };
 
 int main(int argc, char **argv) {
@@ -12,7 +14,7 @@ int main(int argc, char **argv) {
     for (int step = 0, go_on = 1; go_on; step++) {
 #pragma omp parallel for num_threads(3) schedule(static)
         for (int item = 0; item < ITEMS; item++) {
-            usleep(__builtin_ia32_rdtsc() / 64 % 500);
+            usleep(unrecorded_time() / 64 % 500);
 #pragma omp critical
             {
                 buffer[filled++] = item;

@@ -9,12 +9,14 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "../../programs/unrecorded.h"
+
 enum { EACH = 8 };
 static atomic_int done;
 static int other;
 
 /* A replay does not repeat that counter. */
-static void work(void) { usleep(__builtin_ia32_rdtsc() / 64 % 1000); }
+static void work(void) { usleep(unrecorded_time() / 64 % 1000); }
 static void *help(void *unused) { return work(), done = 1, unused; }
 
 static void *meet(void *unused) { return MPI_Barrier(MPI_COMM_WORLD), unused; }

@@ -8,7 +8,9 @@
 #include <string.h>
 #include <unistd.h>
 
-static void work(void) { usleep(__builtin_ia32_rdtsc() / 64 % 1500); }
+#include "../../programs/unrecorded.h"
+
+static void work(void) { usleep(unrecorded_time() / 64 % 1500); }
 
 int main(int argc, char **argv) {
     int rank, provided, wrong = 0;

@@ -1,8 +1,9 @@
-/* Rank 0 prints and sends the cycle counter at each step, so that no replay is like the original. Rank 1 counts the steps in a file. */
+/* Rank 0 prints and sends an unrecorded time at each step, so that no replay is like the original. Rank 1 counts the steps in a file. */
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
-#include <x86intrin.h>
+
+#include "../../programs/unrecorded.h"
 
 int main(int argc, char **argv) {
     int rank, found;
@@ -17,7 +18,7 @@ int main(int argc, char **argv) {
         if (rank == 0) {
             usleep(10000);
             unsigned long last = value;
-            value = access("stop", F_OK) ? __rdtsc() : 0;
+            value = access("stop", F_OK) ? unrecorded_time() : 0;
             printf("%d %020lu %020lu\n", step, last, value);
             MPI_Send(&value, 1, MPI_UNSIGNED_LONG, 1, 0, MPI_COMM_WORLD);
         } else {

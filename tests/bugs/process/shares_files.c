@@ -5,6 +5,8 @@
 #include <stdatomic.h>
 #include <stdio.h>
 #include <stdlib.h>
+
+#include "../../programs/unrecorded.h"
 #include "steps.h"
 
 enum { STEPS = 40, PIECES = 2 };
@@ -19,7 +21,7 @@ static void *work(void *unused) {
         int size;
         if (provided == MPI_THREAD_MULTIPLE) MPI_Comm_size(MPI_COMM_WORLD, &size);
         snprintf(name, sizeof name, "piece.%d.%ld", rank, piece % PIECES);
-        usleep(__builtin_ia32_rdtsc() % 1000);
+        usleep(unrecorded_time() % 1000);
         int file = open(name, O_RDWR | O_CREAT, 0644);
         if (write(file, &piece, sizeof piece) != sizeof piece || pread(file, &back, sizeof back, 0) != sizeof back) abort();
         close(file);

@@ -8,9 +8,11 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "../../programs/unrecorded.h"
+
 static atomic_int done;
 /* A replay does not repeat that counter. */
-static void *help(void *unused) { return usleep(__builtin_ia32_rdtsc() / 64 % 2 * 5000), done = 1, unused; }
+static void *help(void *unused) { return usleep(unrecorded_time() / 64 % 2 * 5000), done = 1, unused; }
 
 int main(int argc, char **argv) {
     int rank, provided, arrived, number;

@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <stdlib.h>
+
+#include "../../programs/unrecorded.h"
 #include "steps.h"
 
 enum { HALF = 200 };
@@ -9,7 +11,7 @@ static int file;
 
 static void *fill(void *half) {
     for (long at = 0; at < HALF; at++) {
-        usleep(__builtin_ia32_rdtsc() % 1000);
+        usleep(unrecorded_time() % 1000);
         if (pwrite(file, half ? "b" : "a", 1, (half ? HALF : 0) + at) != 1) abort();
     }
     return NULL;

@@ -3,7 +3,8 @@
 #include <stdio.h>
 #include <string.h>
 #include <unistd.h>
-#include <x86intrin.h>
+
+#include "../../programs/unrecorded.h"
 
 static int rank;
 
@@ -20,7 +21,7 @@ int main(int argc, char **argv) {
     setlinebuf(stdout);
     if (rank == 0) puts("begun");
     await("send");
-    unsigned long value = rank == 0 ? __rdtsc() : 0;
+    unsigned long value = rank == 0 ? unrecorded_time() : 0;
     if (!strcmp(argv[1], "send")) {
         MPI_Bcast(&value, 1, MPI_UNSIGNED_LONG, 0, MPI_COMM_WORLD);
     } else if (rank == 0) {

@@ -2,13 +2,12 @@
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
-#include <x86intrin.h>
 
 #include "../../programs/unrecorded.h"
 
 int main(int argc, char **argv) {
     int rank;
-    unsigned long value = __rdtsc();
+    unsigned long value = unrecorded_time();
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     if (rank == 1) MPI_Send(&value, 1, MPI_UNSIGNED_LONG, 2, 0, MPI_COMM_WORLD);

@@ -1,0 +1,90 @@
+//! `rdtsc` and `rdtscp` read a clock like any other.
+//!
+//! As each object is loaded, and before its constructors run, these instructions and their neighbours give way to a jump
+//! to a *trampoline*, which has the neighbours and a call of ours. `journal/cycle-counter.md` says why they are not trapped.
+
+mod functions;
+mod sites;
+mod trampolines;
+
+use holdfast_rank::{entry_point, stack};
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use crate::loaded::{self, Object};
+use crate::{clocks, from_program, redirect};
+use trampolines::Trampolines;
+
+/// The objects that have been searched, by their first address. Only the holder of the loader's lock comes here.
+static SEARCHED: Mutex<BTreeMap<usize, Option<Trampolines>>> = Mutex::new(BTreeMap::new());
+
+/// The loader's `struct r_debug`.
+#[repr(C)]
+struct Rendezvous {
+    _version_and_list: [usize; 2],
+    /// An empty function, which the loader calls before and after it changes its list.
+    breakpoint: *const u8,
+    is_changing: libc::c_int,
+}
+
+unsafe extern "C" {
+    static mut _r_debug: Rendezvous;
+}
+
+/// Patches what is loaded now, and whatever is loaded later.
+pub(crate) fn install() {
+    const INT3: u8 = 0xcc;
+    patch_new_objects();
+    // SAFETY: the loader has filled in the structure, and changes it only on the thread that calls its empty function.
+    unsafe {
+        // A debugger would put its byte back into the middle of our jump.
+        if _r_debug.breakpoint.read() != INT3 {
+            let on_change = entry_point!(|_none: usize| if is_list_whole() {
+                patch_new_objects();
+            });
+            redirect::try_jump(_r_debug.breakpoint as usize, on_change);
+        }
+    }
+}
+
+fn is_list_whole() -> bool {
+    // SAFETY: the caller has the loader's lock.
+    unsafe { _r_debug.is_changing == 0 }
+}
+
+fn patch_new_objects() {
+    // A child may have been forked while another thread was here.
+    let Ok(mut searched) = SEARCHED.try_lock() else { return };
+    let objects = loaded::objects();
+    searched.retain(|start, _| objects.iter().any(|object| object.span().start == *start));
+    for object in objects.iter().filter(|object| !is_beneath_us(object)) {
+        searched.entry(object.span().start).or_insert_with(|| Trampolines::install(object, &sites::find(object)));
+    }
+}
+
+/// This library, libc, the loader and the vDSO, on which the recording itself relies.
+fn is_beneath_us(object: &Object) -> bool {
+    // SAFETY: these calls have no preconditions.
+    let [loader, vdso, libc] = unsafe {
+        [libc::getauxval(libc::AT_BASE), libc::getauxval(libc::AT_SYSINFO_EHDR), libc::gnu_get_libc_version() as u64]
+    };
+    [loader, vdso, libc, install as *const () as u64].iter().any(|address| object.span().contains(&(*address as usize)))
+}
+
+/// What a trampoline calls. It changes only `rax` and `rdx`, as `rdtsc` does.
+#[unsafe(naked)]
+extern "C" fn in_place_of_rdtsc() {
+    std::arch::naked_asm!("lea rax, [rip + {}]", "jmp {}", sym read, sym stack::switch_unnoticed)
+}
+
+#[repr(C)]
+struct Halves(u64, u64);
+
+extern "C" fn read() -> Halves {
+    // SAFETY: every thread has an `errno`.
+    let (errno, before) = unsafe { (libc::__errno_location(), *libc::__errno_location()) };
+    let cycles = if from_program() { clocks::cycles() } else { clocks::real_cycles() } as u64;
+    // SAFETY: as above.
+    unsafe { errno.write(before) };
+    Halves(cycles & 0xffff_ffff, cycles >> 32)
+}
