@@ -51,6 +51,22 @@ impl Confinement {
         Ok(Grants(hidden.into_iter().map(|path| (path, Access::Hidden)).chain(all).chain(ipc).collect()))
     }
 
+    /// Libraries compile into the user's cache. That has tokens too, and code that other programs will run, so the job gets one
+    /// in its own directory, unless an option has opened some of the user's.
+    pub fn give_cache(&self, program: &mut Program, policy: &Policy) -> Result<()> {
+        const VARIABLE: &str = "XDG_CACHE_HOME";
+        let named = std::env::var_os(VARIABLE).filter(|it| !it.is_empty()).map(PathBuf::from);
+        let Some(users) = named.or_else(|| Some(std::env::home_dir()?.join(".cache"))).map(|it| resolved(&it)) else {
+            return Ok(());
+        };
+        let is_opened =
+            self.grants()?.0.iter().any(|(path, access)| *access > Access::Hidden && path.starts_with(&users));
+        if !is_opened && policy.access(&users) == Access::Hidden {
+            program.environment.insert(VARIABLE.into(), program.directory.join(".cache").into());
+        }
+        Ok(())
+    }
+
     /// Those of a new job. `$TMPDIR` is temporary although it is granted, unless the user has named it.
     pub fn temporary_folders(&self, program: &Program, declared: Option<Tmp>) -> Result<TemporaryFolders> {
         ensure!(

@@ -136,6 +136,7 @@ impl JobOptions {
     ) -> Result<JobSpec> {
         program.private_paths = confinement::search_homes(policy)?;
         program.temporary = self.confinement.temporary_folders(&program, self.tmp.map(Tmp::from))?;
+        self.confinement.give_cache(&mut program, policy)?;
         program::fix_needs(&mut program, policy, processors, self.cpu_features, self.any_processor)?;
         if self.protect == Protection::None && (self.checkpoint_every.is_some() || self.go_back) {
             say("under --protect none there are no checkpoints, so --checkpoint-every and --go-back have no effect");
