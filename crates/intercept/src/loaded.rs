@@ -226,6 +226,26 @@ impl<'a> Symbols<'a> {
     }
 }
 
+/// Makes the loader pass over this library's functions whose names begin so. What is bound to them stays bound.
+pub(crate) fn withdraw_functions(prefix: &[u8]) -> bool {
+    const STT_FUNC: u8 = 2;
+    any_object(&mut |object, headers| {
+        let own = Symbols::of(object, headers).filter(|_| object.dlpi_name.cast() == own_path().as_ptr());
+        let Some(symbols) = own else { return false };
+        let Range { start, end } = symbols.table.as_ptr_range();
+        let (first, end) = (start as usize / PAGE * PAGE, end as usize);
+        let chosen =
+            symbols.table.iter().filter(|it| it.st_info & 0xf == STT_FUNC && symbols.name(it).starts_with(prefix));
+        let values = Vec::from_iter(chosen.map(|it| &raw const it.st_value as usize));
+        // SAFETY: the table is in a segment without code or variables, and the loader ignores a symbol whose value is 0.
+        unsafe {
+            let is_writable = mprotect(first as _, end - first, MprotectFlags::READ | MprotectFlags::WRITE).is_ok();
+            values.into_iter().filter(|_| is_writable).for_each(|value| (value as *mut u64).write_volatile(0));
+            is_writable && mprotect(first as _, end - first, MprotectFlags::READ).is_ok()
+        }
+    })
+}
+
 /// The paths of the libraries that were loaded after this one, and pass the `test`.
 pub(crate) fn later_libraries(test: impl Fn(&[u8], &Symbols) -> bool) -> Vec<Vec<u8>> {
     let own = segment_around(own_folder as *const () as usize).expect("this library is loaded").start as u64;

@@ -9,7 +9,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use crate::library_file::LibraryFile;
-use crate::loaded;
+use crate::{loaded, other_interfaces};
 
 const FORTRAN: Option<&str> = Some("libgfortran.so.5");
 const CXX: Option<&str> = Some("libstdc++.so.6");
@@ -75,9 +75,10 @@ pub(crate) fn to_open_before(name: &[u8], caller: usize) -> Option<(PathBuf, lib
         let inherited = [&library.rpath[..], &inherited].concat();
         let folders = [&inherited[..], &callers, &library.runpath].concat();
         for needed in &library.needed {
+            let replaced = known(needed.as_os_str().as_bytes()).inspect(|it| other_interfaces::make_way_for(it.0));
             let found = seen.insert(needed.clone()).then(|| LibraryFile::find(needed, &folders)).flatten();
             let Some(found) = found.filter(|it| !is_ours(it.path.as_os_str().as_bytes())) else { continue };
-            let Some((soname, compilers)) = known(needed.as_os_str().as_bytes()) else {
+            let Some((soname, compilers)) = replaced else {
                 pending.push((found, inherited.clone()));
                 continue;
             };

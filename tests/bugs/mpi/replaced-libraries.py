@@ -10,7 +10,7 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from harness import HERE, HOLDFAST, bug, holds, main, run
+from harness import HERE, HOLDFAST, Job, bug, holds, main, run
 
 ENDS = "void _exit(int); __attribute__((constructor)) static void start(void) { _exit(66); }\n"
 
@@ -46,12 +46,18 @@ def test():
     commands = [
         [mpich], [open_mpi], ["sh", "-c", f"{open_mpi} && true"], [os.path.abspath("f08")],
         in_python(f"CDLL('{os.getcwd()}/libmpi.so.12'); CDLL('{mpich}.so').check_all()"),
-        ["--env", "LD_PRELOAD=libmpi.so.40", *in_python(f"CDLL('{open_mpi}.so').check_all()")],
     ]
     for command in commands:
         job, code = run("-n", 2, *command)
         if (code, job.read("stdout")) != (0, "all is right\n"):
             bug(f"{command} ends with {code}, and prints {job.read('stdout')!r}: {job.read('stderr')[-400:]!r}")
+    late = f"import os, time; plugin = CDLL('{open_mpi}.so'); print('loaded', flush=True)\nwhile not os.path.exists('go'): time.sleep(0.05)"
+    job = Job("-n", 1, *in_python(f"{late}\nplugin.check_all()"))
+    job.expect("loaded")
+    job.kill(0)
+    Path(job.path("go")).touch()
+    if (job.finish(60), job.last_line()) != (0, "all is right"):
+        bug(f"a plug-in for Open MPI prints {job.read('stdout')!r}: {job.last_error()}")
     holds("each program is served, and its own MPI never starts")
 
 
