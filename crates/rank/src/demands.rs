@@ -31,6 +31,8 @@ pub(crate) struct Waits {
     next_at: f64,
     /// That after a snapshot has failed. It doubles with each failure in a row.
     pause: f64,
+    /// This process has come by a move from one that did not replay. It counts as a replay until a roll call all the same.
+    pub has_only_moved: bool,
 }
 
 /// Makes the rank take a checkpoint before it next sends, prints or uses a file. Any thread or signal handler may call this.
@@ -79,15 +81,21 @@ fn wait_if_affordable() {
     if !runtime.may_be_repeating() {
         let (now, has_failed) = (CLOCK.now(), runtime.link.process_slot().demands.are_unmet());
         let pause = if has_failed { (2.0 * runtime.waits.pause).max(1.0) } else { 0.0 };
-        runtime.waits = Waits { total: runtime.waits.total + (now - began), next_at: now + pause, pause };
+        runtime.waits =
+            Waits { total: runtime.waits.total + (now - began), next_at: now + pause, pause, ..runtime.waits };
     }
 }
 
 impl Runtime {
+    /// Whether no earlier process of this rank has got further.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        self.waits.has_only_moved || !self.may_be_repeating()
+    }
+
     /// A replay is not saved before it has caught up, so it would wait in vain.
     fn may_wait(&self, now: f64) -> bool {
         let is_affordable = now >= self.waits.next_at && self.waits.total < SHARE_OF_RUN * now.max(SHORTEST_RUN);
-        is_affordable && self.link.ticket.journal.is_some() && !self.may_be_repeating() && self.can_snapshot()
+        is_affordable && self.link.ticket.journal.is_some() && self.has_caught_up() && self.can_snapshot()
     }
 }
 

@@ -118,6 +118,7 @@ impl Runtime {
         seen.before_snapshot(&mut self.link);
         let is_demanded = self.link.process_slot().demands.are_unmet();
         let is_awaited = self.link.process_slot().demands.are_awaited();
+        let had_caught_up = self.has_caught_up();
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
             // The other threads stand still too, until the agent has noted where the output ends.
@@ -131,6 +132,7 @@ impl Runtime {
             Ok(Capture::Taken { .. }) => {}
             Ok(Capture::Restored) => {
                 self.rejoin();
+                self.waits.has_only_moved = had_caught_up && self.link.ticket.is_moved;
                 // The image that a move takes along is saved nowhere.
                 if is_demanded && self.link.ticket.is_moved {
                     crate::demand_checkpoint();
