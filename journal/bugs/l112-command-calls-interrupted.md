@@ -17,3 +17,14 @@ It was not preloaded into commands, since it would replace any other MPI that th
 
 **Left.** Static programs; and in commands, opens within libc other than those of `fopen`, `freopen` and the makers of temporary files, such as `shm_open`'s. `semop`, `msgsnd` and `msgrcv` may rightly be interrupted, so nothing retries them.
 A 32-bit command, or one that takes its environment into a container, prints the loader's warning about the library.
+
+## Children without their environment
+
+**How it showed.** Once the filter [picked children's reads](r12-replay-unchecked-on-disk.md#every-look-counts), `env -i sh` took a file for missing in about 70 of 3,000 tests amid background jobs, with no fault (`child-without-environment.py`).
+
+**Rule.** An `execve` that would lose the MPI library gets one more `LD_PRELOAD` at the end of its environment, with the small library (`image-format/src/retrying.rs`).
+That removes the variable before the program starts, redirects libc's wrappers, and does the same at its own `execve`. Static and 32-bit programs get nothing.
+
+**Rejected.** Keeping the MPI library, which a user may have dropped to run another MPI. Leaving such children's reads unpicked, which would hide their installed files.
+
+**Left.** A static child, such as BusyBox's shell, can still take an interrupted `stat` for a missing file. `/proc/self/environ` shows the added variable.

@@ -85,16 +85,27 @@ The first snapshot after a long file is opened stands still until its machine ha
 **Rejected.** Reading a child's mappings at its `exit_group`, to spare the loader: glibc crashes if a signal interrupts that call.
 Serving remembered listings: a program that polls a folder would never see a new file.
 
+## Attributes stay as first seen
+
+**How it showed.** `stat` of a file with the same bytes gave other times and inode numbers after a restore (`installed-attributes-stay.py`). To compare those would refuse every pool that is not cloned from one image.
+
+**Rule.** The first look at a name records its attributes (`rank/src/installed/attributes.rs`). A new process looks each name up, and from then on the library corrects what the kernel says of that inode, by any name or descriptor.
+A file that has an inode number which the rank has brought along is shown another. A file that changes later shows its new attributes.
+Python thus finds its module path unchanged and does not list it again, so the exception for those folders is gone: a second listing with other names passes the machine over.
+
+Bytecode has the time of its source on its own machine, so a replay would have compiled every module anew. It gets a copy with the time that it is shown.
+
+**Cost.** Two more system calls at each look, and a determinant for each name. The inode numbers in a listing (`d_ino`), and `statx`'s time of birth and mount, are not remembered; a corrected `statx` says that it lacks the last two.
+
 ## Limits
 
 A file that a rank had not used before it moved is its new machine's. The run is then one that stock MPI gives with the rank placed there.
 Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.
 
-## Still open
+A new child is a new process on its rank's present machine. Its host name, `/proc`, `/etc` and inode numbers could be hidden only by virtualising that machine. The bytes that it reads are compared.
 
-Times, owners, inode numbers and the rest of a mode are not compared, since they differ in any pool that is not cloned from one image. Nor are unused names in a second listing of a folder on Python's module path.
-The library could answer with what the rank first saw. For children the supervisor would have to.
-A machine that lacks a file which the rank has read, and never uses again, is not passed over, since such an input may be on one machine only.
+A machine that lacks a file which the rank has read, and never uses again, is not passed over. That cannot change the output. The bytes are in the rank's image; a replay that must read them needs the file,
+as does an image that has it open or mapped; and any later use of the name, or listing of its folder, passes the machine over. So each call gives what it would if the file were there.
 
 **Tried** for `cpuid`: having the kernel trap it (`ARCH_SET_CPUID`), and answering in a handler of `SIGSEGV`. A Python that blocks its signals and then loads OpenSSL died of that, with no fault, and many processors cannot trap it.
 **Measured** for files: only listing what is installed took 4.5 s on one host (134,000 files, 6.8 GB), and machines that differ in any file that the job never reads would all be passed over.

@@ -12,6 +12,7 @@ mod elf;
 mod identity;
 pub mod kernel;
 mod records;
+pub mod retrying;
 pub mod supervision;
 
 pub use decode::{Image, Malformed};

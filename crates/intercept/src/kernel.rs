@@ -15,6 +15,14 @@ pub(crate) unsafe fn call(number: c_long, mut arguments: Arguments) -> Result<us
     if let mark @ 1.. = crate::supervisor::mark_for(number) {
         arguments[5] = arguments[5] as u32 as usize | mark;
     }
+    // SAFETY: the caller says so.
+    unsafe { if number == libc::SYS_execve { crate::preloading::exec(arguments) } else { retry(number, arguments) } }
+}
+
+/// # Safety
+/// As for [`call`].
+#[inline]
+pub(crate) unsafe fn retry(number: c_long, arguments: Arguments) -> Result<usize> {
     loop {
         // SAFETY: the caller says so.
         match unsafe { call_once(number, arguments) } {

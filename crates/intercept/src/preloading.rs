@@ -3,6 +3,7 @@
 //!
 //! Only the loader knows which a program has, so the process starts again with them preloaded first.
 
+use holdfast_rank::retrying;
 use std::ffi::{CString, OsStr, c_char, c_int};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 
@@ -125,4 +126,37 @@ fn is_part_of_an_mpi(path: &[u8]) -> bool {
     let stem = name.split(|byte| b".-_".contains(byte)).next().unwrap_or_default();
     let binding = stem.strip_prefix(b"libmpich").or(stem.strip_prefix(b"libmpi"));
     matches!(binding, Some(b"" | b"fort" | b"f90" | b"cxx"))
+}
+
+/// How this library's path begins, and the path of the one that only retries.
+static RETRYING: std::sync::OnceLock<(Vec<u8>, CString)> = std::sync::OnceLock::new();
+
+/// A child of `vfork` could not ask the loader.
+pub(crate) fn find_retrying_library() {
+    let folder = [&loaded::own_folder()[..], b"/"].concat();
+    let path = CString::new([&folder, retrying::LIBRARY].concat()).expect("made of C strings");
+    RETRYING.set(([&folder[..], b"libmpi"].concat(), path)).ok();
+}
+
+/// `execve`. A program that would lose this library gets the one that only retries, which hides no other MPI.
+///
+/// # Safety
+/// As for that call.
+#[cold]
+pub(crate) unsafe fn exec([program, words, environment, ..]: kernel::Arguments) -> rustix::io::Result<usize> {
+    // SAFETY: the caller says so.
+    unsafe {
+        let exec = |environment: retrying::Strings| {
+            kernel::retry(libc::SYS_execve, [program, words, environment as _, 0, 0, 0])
+        };
+        let variables = || retrying::strings(environment as _);
+        let keeps = |own: &[u8]| {
+            variables().any(|it| it.starts_with(b"HOLDFAST_RANK="))
+                && retrying::preloaded(variables()).windows(own.len()).any(|it| it == own)
+        };
+        match RETRYING.get().filter(|(own, _)| !keeps(own)) {
+            Some((_, library)) => retrying::with_library(program, environment as _, library, exec),
+            None => exec(environment as _),
+        }
+    }
 }

@@ -36,6 +36,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     }
     script_tools::leave_valgrind(command_line);
     preloading::put_wrappers_first(command_line);
+    preloading::find_retrying_library();
     if !valgrind::is_running() {
         stack::use_second_stacks();
         crate::cycle_counter::install();

@@ -45,6 +45,7 @@ pub use holdfast_image::{
     NAME_CLOCK, entry_point, has_children, has_started_threads, limits, marked, open, parent_name, refuse_outputs,
     replace_stream, request, revived_clock, scheduling, serve_requests, stack, supervision, thread_name,
 };
+pub use holdfast_image_format::retrying;
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::types::envelope::Envelope;
 pub use holdfast_shm::descriptors::{EXEC_STATE, STAGED_PATH, TICKET};
@@ -53,7 +54,7 @@ pub use hooks::{
     Hooks, OPENED_TOGETHER, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading,
     note_told_alone, set_hooks, told_alone, watch_replayed_sends, watch_sends,
 };
-pub use installed::{Look, Use, note_installed};
+pub use installed::{Attributes, Look, Use, as_first_seen, has_other_attributes, note_installed};
 pub use keyed::{earlier_record, keyed_outcome, leave_record};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};

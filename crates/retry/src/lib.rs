@@ -6,6 +6,8 @@
 #![cfg_attr(panic = "abort", no_std)]
 #![expect(unsafe_code, reason = "it stands in for libc's functions")]
 
+mod in_children;
+
 use core::ffi::{c_char, c_int, c_void};
 use core::mem::{MaybeUninit, transmute};
 use core::ptr::null_mut;
@@ -35,6 +37,7 @@ macro_rules! interpose {
 interpose!(retry => mkdir mkdirat mknod mknodat __xmknod __xmknodat mkfifo mkfifoat symlink symlinkat link linkat);
 interpose!(retry => unlink unlinkat rmdir remove rename renameat renameat2 chmod lchmod fchmodat);
 interpose!(retry => truncate truncate64 ftruncate ftruncate64);
+interpose!(retry => faccessat __xstat __xstat64 __lxstat __lxstat64 __fxstatat __fxstatat64);
 interpose!(retry => shmget shmat shmctl msgget msgctl semget semctl);
 interpose!(retry_open => open open64 __open_2 __open64_2 creat creat64);
 interpose!(retry_open_at => openat openat64 __openat_2 __openat64_2);

@@ -24,6 +24,10 @@ use super::supervisor::{NOTIFICATION, RECEIVE, check, close_range, receive, send
 /// This program is run with that argument, to call [`relay_calls`].
 pub const RELAY_ARGUMENT: &str = "relay-calls";
 
+const SET_FLAGS: u32 = 0x4008_2104;
+/// From Linux 6.6, a caller and its listener wake each other on the same core.
+const SYNC_WAKE_UP: usize = 1;
+
 /// Has this agent's relay expect a listener on `socket`. It is started if there is none.
 pub(super) fn add(socket: &OwnedFd) -> io::Result<()> {
     static RELAY: Mutex<Option<OwnedFd>> = Mutex::new(None);
@@ -65,6 +69,8 @@ pub fn relay_calls() -> io::Result<()> {
 fn relay_one_ranks(agent: &OwnedFd) -> io::Result<()> {
     let (mut taken, mut has_agent) = (Vec::new(), true);
     let maker = Maker::new(Policy::uniform(Access::Hidden), receive(agent.as_fd(), RecvFlags::empty())?);
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::ioctl(maker.listener.as_raw_fd(), SET_FLAGS as _, SYNC_WAKE_UP) };
     loop {
         let mut watched = [PollFd::new(&maker.listener, PollFlags::IN), PollFd::new(&agent, PollFlags::empty())];
         poll(&mut watched[..=usize::from(has_agent)], None).ok();

@@ -141,6 +141,12 @@ fn call_of(notification: &seccomp_notif) -> Option<Call> {
     found.filter(|_| notification.data.arch != I386).map(|(_, call)| *call)
 }
 
+/// Whether its registers show that, which spares a look at its memory.
+fn only_reads(notification: &seccomp_notif) -> bool {
+    call_of(notification)
+        .is_none_or(|it| matches!(it, Call::Open(_, at) if notification.data.args[at] as u32 & WRITING == 0))
+}
+
 /// False if it only opens something like `/dev/null`. Allocates nothing.
 #[expect(unsafe_code, reason = "no crate wraps this call")]
 pub(super) fn may_change(notification: &seccomp_notif) -> bool {
@@ -267,6 +273,9 @@ impl Change {
         if notification.data.arch == I386 {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
+        if only_reads(notification) {
+            return Ok(None);
+        }
         let (caller, arguments) = (Caller::of(notification)?, notification.data.args);
         let open = |name, flags: u32| {
             let change = |path| Change::Open(path, OFlags::from_bits_retain(flags));
@@ -297,6 +306,9 @@ impl Change {
 impl Entry {
     /// With its path. None if the call makes no name.
     pub fn of(notification: &seccomp_notif) -> Option<(Vec<u8>, Entry)> {
+        if only_reads(notification) {
+            return None;
+        }
         let (caller, word) = (Caller::of(notification).ok()?, |at: usize| notification.data.args[at] as u32);
         let path = |name| caller.path(name).ok();
         let file = |flags, mode| {

@@ -35,7 +35,7 @@ fn is_software(path: &[u8]) -> bool {
 }
 
 /// `pkg/name.py` for `pkg/__pycache__/name.cpython-311.pyc`. Bytecode has its machine's times in it, and may be missing.
-fn source_of(bytecode: &[u8]) -> Option<Vec<u8>> {
+pub(super) fn source_of(bytecode: &[u8]) -> Option<Vec<u8>> {
     let [name, b"__pycache__", folder] = Vec::from_iter(bytecode.rsplitn(3, |&byte| byte == b'/'))[..] else {
         return None;
     };
@@ -44,23 +44,13 @@ fn source_of(bytecode: &[u8]) -> Option<Vec<u8>> {
 }
 
 fn own(look: Look) -> Use {
-    Use { look, shows_entries: false, is_childs: false }
-}
-
-/// Python lists these again on each machine, only to find the modules that it imports.
-fn is_on_module_path(folder: &[u8]) -> bool {
-    let (folder, named) = (places::tidy(folder), std::env::var_os("PYTHONPATH").unwrap_or_default());
-    let name = folder.rsplit(|byte| *byte == b'/').next().unwrap_or_default();
-    matches!(name, b"site-packages" | b"dist-packages" | b"lib-dynload")
-        || name.starts_with(b"python3")
-        || named.as_bytes().split(|byte| *byte == b':').any(|it| places::tidy(it) == folder)
+    Use { look, is_childs: false }
 }
 
 fn note(path: &[u8], look: Look, is_childs: bool) {
     let path = if places::is_bytecode(path) { source_of(path) } else { Some(path.to_vec()) };
     if let Some(path) = path.filter(|path| is_software(path) && !(is_childs && is_agents(path))) {
-        let shows_entries = look == Look::Listing && !is_on_module_path(&path);
-        note_installed(&path, Use { look, shows_entries, is_childs });
+        note_installed(&path, Use { look, is_childs });
     }
 }
 

@@ -10,6 +10,7 @@ pub(crate) mod direct;
 mod environment;
 pub(crate) mod exec;
 pub(crate) mod filters;
+mod first_seen;
 pub(crate) mod installed;
 pub(crate) mod joining;
 pub(crate) mod libraries;
@@ -320,15 +321,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         return Ok(result);
     }
     // SAFETY: the caller says so.
-    let result = unsafe { carry_out(verdict, number, arguments) }?;
-    let status = match number {
-        libc::SYS_fstat => arguments[1],
-        libc::SYS_newfstatat => arguments[2],
-        _ => return Ok(result),
-    };
-    // SAFETY: the kernel has just filled that structure.
-    structures::make_repeatable(unsafe { &mut *(status as *mut libc::stat) }, arguments[0] as libc::c_int);
-    Ok(result)
+    unsafe { carry_out(verdict, number, arguments).inspect(|_| first_seen::after_call(number, arguments)) }
 }
 
 /// # Safety

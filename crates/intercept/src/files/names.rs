@@ -83,7 +83,12 @@ impl Files {
                 return Err(Errno::XDEV);
             }
             (Place::Installed | Place::Changing, operation) if changes => return Err(self.refuse(&path, &operation)),
-            (Place::Installed, NameOperation::Open { .. }) => note_look(&path, Look::Contents),
+            (Place::Installed, NameOperation::Open { .. }) => {
+                note_look(&path, Look::Contents);
+                if let Some(copy) = super::first_seen::open_bytecode(&path) {
+                    return Ok(Verdict::Done(copy));
+                }
+            }
             (Place::Installed, NameOperation::ReadLink(_)) => note_look(&path, Look::Link),
             (Place::Installed, NameOperation::Status { .. } | NameOperation::Access(_)) => {
                 note_look(&path, Look::Status)

@@ -11,6 +11,7 @@
 //! A file that a rank first opens away from its first machine is compared with other machines' by its agent. A rank that
 //! cannot go on where it is records why, and dies. It is then restored only where that reason does not hold.
 
+mod attributes;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,6 +27,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::link::Link;
 use crate::runtime::{Runtime, is_held_here, recording, under_agent, visit, visit_if_free};
+pub use attributes::Attributes;
+use attributes::{ANY_DIFFER, Name, Shown};
 pub use versions::Look;
 use versions::{Stamp, Version, identify, is_long, names, stamp};
 
@@ -44,6 +47,8 @@ enum Record {
     Seen(Key, Version),
     /// The job's other machines had another version of this file.
     Disputed(Vec<u8>),
+    /// A replay is shown these.
+    Shown(Name, Attributes),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -61,6 +66,7 @@ static SEEN: Mutex<Seen> = Mutex::new(Seen {
     looks: BTreeMap::new(),
     unlike: BTreeMap::new(),
     recorded: BTreeSet::new(),
+    shown: Shown::NONE,
     deferred: None,
 });
 
@@ -72,6 +78,7 @@ pub(crate) struct Seen {
     unlike: BTreeMap<PathBuf, bool>,
     /// The files that have a [`Record::Needed`] since the last snapshot.
     recorded: BTreeSet<Vec<u8>>,
+    shown: Shown,
     /// The uses amid a snapshot, after which the rank may be on another machine.
     deferred: Option<Vec<(Vec<u8>, Use)>>,
 }
@@ -88,19 +95,31 @@ impl Seen {
     /// Catches up with the uses that were deferred. The next ones are if the rank `is_amid_snapshot`.
     pub fn defer(&mut self, runtime: &mut Runtime, is_amid_snapshot: bool) {
         for (path, how) in std::mem::replace(&mut self.deferred, is_amid_snapshot.then(Vec::new)).unwrap_or_default() {
-            self.contradicted(&path, how.shows_entries).inspect(|needed| leave(runtime, needed));
+            self.contradicted(&path, how.look == Look::Listing).inspect(|needed| leave(runtime, needed));
             self.refresh(&(path.clone(), how.look), || identify(how.look, &path));
+            self.note_attributes(&path, how);
         }
     }
 
     /// Takes note of upgrades on this machine. From now on a long file's bytes may be in an image, so all of them count.
     pub fn before_snapshot(&mut self, link: &mut Link) {
         self.recorded.clear();
+        self.shown.before_snapshot();
         let long = self.looks.iter().filter(|((_, look), versions)| *look == Look::Contents && is_long(versions.stamp));
         let long = long.map(|((path, _), _)| (path.clone(), Look::Whole));
         for key in Vec::from_iter(self.looks.keys().filter(|key| key.1 != Look::Code).cloned().chain(long)) {
             self.refresh(&key, || version_here(link, &key));
         }
+    }
+
+    /// Returns the records for those that are new. A child is shown its machine's.
+    fn note_attributes(&mut self, path: &[u8], how: Use) -> Vec<Record> {
+        let is_link = || crate::marked::readlink(path).is_ok();
+        let ways = [false, true]
+            .into_iter()
+            .filter(|follow| !how.is_childs && how.look != Look::Code && (!follow || is_link()));
+        let names = ways.map(|follow| (path.to_vec(), follow));
+        names.filter_map(|name| self.shown.look(&name).map(|shown| Record::Shown(name, shown))).collect()
     }
 
     /// Looks again, unless nothing can have changed. True if this shows anything new.
@@ -154,8 +173,10 @@ impl Seen {
                 }
                 Record::Seen(key, version) => _ = self.remember(key, version, Some(Default::default())),
                 Record::Disputed(path) => disputed.push(path),
+                Record::Shown(name, shown) => _ = self.shown.remember(name, shown),
             }
         }
+        self.shown.arrive();
         self.find_other_file(link, &read_again).map(|path| reason(&path)).or_else(|| {
             let path = as_path(disputed.iter().find(|path| is_disputed(link, path))?).display();
             Some(format!("its {path}, which rank {rank} needs, differs from that of the job's other machines"))
@@ -187,11 +208,12 @@ impl Seen {
 
     /// For the next process that has the rank's place.
     pub fn bequeath(&self) -> Vec<u8> {
-        postcard::to_extend(&(self.is_kept, &self.looks), Vec::new()).expect("it is plain data")
+        postcard::to_extend(&(self.is_kept, &self.looks, &self.shown), Vec::new()).expect("it is plain data")
     }
 
     pub fn inherit(&mut self, bytes: &[u8]) {
-        (self.is_kept, self.looks) = postcard::from_bytes(bytes).expect("the last process has written it");
+        (self.is_kept, self.looks, self.shown) = postcard::from_bytes(bytes).expect("the last process has written it");
+        self.shown.announce();
     }
 }
 
@@ -239,19 +261,28 @@ fn leave(runtime: &mut Runtime, why: &Record) {
     rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL).expect("it is its own");
 }
 
+/// Whether the caller is the program, and may have to be shown a file [`as_first_seen`].
+#[inline]
+pub fn has_other_attributes() -> bool {
+    ANY_DIFFER.load(SeqCst) && under_agent() && !is_held_here()
+}
+
+/// What the rank is shown of the file that has these attributes `here`.
+pub fn as_first_seen(here: Attributes) -> Attributes {
+    seen().shown.of(here)
+}
+
 /// How an installed name is used.
 #[derive(Clone, Copy)]
 pub struct Use {
     /// What it shows.
     pub look: Look,
-    /// It is a listing whose names matter by themselves, and not just once they are used.
-    pub shows_entries: bool,
     /// A replay may not run the child again.
     pub is_childs: bool,
 }
 
 /// The program uses the installed name at this absolute path.
-pub fn note_installed(path: &[u8], how @ Use { look, shows_entries, is_childs }: Use) {
+pub fn note_installed(path: &[u8], how @ Use { look, is_childs }: Use) {
     if !under_agent() || is_held_here() && !is_childs {
         return;
     }
@@ -261,12 +292,13 @@ pub fn note_installed(path: &[u8], how @ Use { look, shows_entries, is_childs }:
         return;
     } else if let Some(deferred) = &mut seen.deferred {
         return deferred.push((key.0, how));
-    } else if let Some(needed) = seen.contradicted(path, shows_entries) {
+    } else if let Some(needed) = seen.contradicted(path, look == Look::Listing) {
         drop(seen);
         return leave(&mut runtime.unwrap_or_else(visit), &needed);
     }
     let is_first = !seen.looks.contains_key(&key);
     let is_new = seen.refresh(&key, || identify(look, path));
+    let shown = seen.note_attributes(path, how);
     let (Some(mut runtime), version) = (runtime, seen.looks[&key].latest.clone()) else { return };
     let is_read = matches!(look, Look::Contents | Look::Code) && !is_childs;
     if !is_childs && runtime.has_more_to_replay() {
@@ -274,6 +306,7 @@ pub fn note_installed(path: &[u8], how @ Use { look, shows_entries, is_childs }:
     } else if is_read && is_first && is_disputed(&mut runtime.link, path) {
         return leave(&mut runtime, &Record::Disputed(key.0));
     }
+    shown.iter().for_each(|record| append(&mut runtime, record));
     if is_read && version.is_some() && seen.recorded.insert(path.into()) {
         append(&mut runtime, &Record::Needed(key, version));
     } else if is_new && (is_childs || !is_first) {
