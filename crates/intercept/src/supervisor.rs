@@ -54,6 +54,8 @@ pub(crate) fn open_seen(path: &[u8], flags: OFlags) -> Result<OwnedFd> {
 }
 
 pub(crate) fn after_attach() {
+    // After any request, the supervisor no longer takes this process for a child.
+    request(VERIFY, 0).ok();
     RANK.store(this_process(), Relaxed);
     HAS_REPLAYED.store(holdfast_rank::may_be_repeating(), Relaxed);
     watch_inputs(HAS_REPLAYED.load(Relaxed));

@@ -9,24 +9,50 @@ use libc::seccomp_notif;
 use rustix::io::{Errno, Result};
 
 use super::making::Maker;
+use super::relay::leave_reads;
 use super::system_calls::name_read_by;
 use crate::wire::supervisor::{OPENED, READ_LINK, READS_BYTES, SOUGHT};
+
+fn entry(how: u8, path: &[u8]) -> Vec<u8> {
+    [&[how], path, &[0]].concat()
+}
+
+/// As the rank will get it.
+pub(super) fn read_by(call: &seccomp_notif) -> Option<Vec<u8>> {
+    let (path, opens) = name_read_by(call)?;
+    let is_link = matches!(call.data.nr.into(), libc::SYS_readlink | libc::SYS_readlinkat);
+    let look = if is_link { READ_LINK } else { SOUGHT };
+    Some(entry(if opens { OPENED } else { look }, &path))
+}
 
 #[derive(Default)]
 pub(super) struct ChildReads {
     /// As the rank will get them.
     untold: BTreeSet<Vec<u8>>,
+    /// The relay answers some thread's.
+    are_relays: bool,
 }
 
 impl ChildReads {
-    pub fn note(&mut self, call: &seccomp_notif) {
-        let Some((path, opens)) = name_read_by(call) else { return };
-        let is_link = matches!(call.data.nr.into(), libc::SYS_readlink | libc::SYS_readlinkat);
-        let mut add = |how, path: &[u8]| self.untold.insert([&[how], path, &[0]].concat());
-        let look = if is_link { READ_LINK } else { SOUGHT };
-        add(if opens { OPENED } else { look }, &path);
+    /// False if the call has no name that counts.
+    pub fn note(&mut self, call: &seccomp_notif) -> bool {
+        let Some(read) = read_by(call) else { return false };
         // The kernel opens a script's interpreter by itself.
-        std::fs::read_link(format!("/proc/{}/exe", call.pid)).map(|it| add(OPENED, it.as_os_str().as_bytes())).ok();
+        let program = std::fs::read_link(format!("/proc/{}/exe", call.pid));
+        self.untold.extend(program.map(|it| entry(OPENED, it.as_os_str().as_bytes())).into_iter().chain([read]));
+        true
+    }
+
+    /// As [`leave_reads`].
+    pub fn leave_to(&mut self, relay: &std::os::fd::OwnedFd, thread: Option<u32>) {
+        if std::mem::replace(&mut self.are_relays, thread.is_some()) || thread.is_some() {
+            leave_reads(relay, thread);
+        }
+    }
+
+    /// Takes those that the relay has gathered.
+    pub fn extend(&mut self, reads: &[u8]) {
+        self.untold.extend(reads.split_inclusive(|byte| *byte == 0).map(Vec::from));
     }
 
     /// Answers [`READS`](crate::wire::supervisor::READS).

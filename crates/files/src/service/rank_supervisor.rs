@@ -173,16 +173,20 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     fn take_call(&mut self) {
-        let mut bytes = [0; NOTIFICATION];
-        if rustix::io::read(&self.relay, &mut bytes) != Ok(NOTIFICATION) {
-            return;
-        }
+        let mut message = [0; relay::MESSAGE_MAX];
+        let length = rustix::io::read(&self.relay, &mut message).unwrap_or(0);
+        let Some((&bytes, reads)) = message[..length].split_first_chunk() else { return };
+        self.reads.extend(reads);
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
         if self.maker.answer_system_v(&call, |reason| self.rank.stop_job(reason)) {
             return;
         }
-        self.note_read(&call);
+        let is_noted = self.note_read(&call);
+        // A thread may then have another program, a guard, or the rank's place.
+        if matches!(call.data.nr.into(), libc::SYS_execve | libc::SYS_seccomp) {
+            self.reads.leave_to(&self.relay, None);
+        }
         match rank_filter::as_native(&call) {
             Some((libc::SYS_execve, _)) => return self.maker.respond(&call, None),
             Some((libc::SYS_seccomp, [request, value, ..])) => {
@@ -206,6 +210,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
             _ => {}
         }
         if !self.guards.pass_on(&call, &self.maker) {
+            if is_noted && self.loans.is_empty() && self.as_raw(&call).is_none() {
+                self.reads.leave_to(&self.relay, Some(call.pid));
+            }
             self.serve_file_call(&call);
         }
     }
@@ -347,11 +354,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     /// The rank notes by itself what it reads through libc, and what the loader maps for it.
-    fn note_read(&mut self, call: &seccomp_notif) {
+    fn note_read(&mut self, call: &seccomp_notif) -> bool {
         let is_known = || LOADER.contains(&call.data.instruction_pointer) || raw_calls::is_runtimes(call);
-        if self.rank.process().is_some() && !(self.as_raw(call).is_some() && is_known()) {
-            self.reads.note(call);
-        }
+        self.rank.process().is_some() && !(self.as_raw(call).is_some() && is_known()) && self.reads.note(call)
     }
 
     fn before_read(&mut self, call: &seccomp_notif) -> Result<()> {

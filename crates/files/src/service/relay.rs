@@ -1,6 +1,9 @@
 //! Passes a rank's calls on to its [`super::RankSupervisor`], and leaves them to the kernel once that is gone.
 //!
 //! They would fail if nobody listened, and a rank's child may outlive its agent. So the relay is a process of its own.
+//!
+//! A child's reads mostly need only be noted. Once the supervisor has said so of a thread, the relay answers them itself, which
+//! spares two wake-ups each, and sends their names along with the next call.
 
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
 
@@ -17,12 +20,19 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::net::{self, RecvFlags, SendFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+use super::child_reads::read_by;
 use super::guards::mark_of;
 use super::making::Maker;
 use super::supervisor::{NOTIFICATION, RECEIVE, check, close_range, receive, send, socket_pair};
+use super::system_calls::is_look;
 
 /// This program is run with that argument, to call [`relay_calls`].
 pub const RELAY_ARGUMENT: &str = "relay-calls";
+
+/// The most that the supervisor is sent at once. Half of it has room for the call and any one name.
+pub(super) const MESSAGE_MAX: usize = 32 << 10;
+
+const THREADS_MAX: usize = 256;
 
 const SET_FLAGS: u32 = 0x4008_2104;
 /// From Linux 6.6, a caller and its listener wake each other on the same core.
@@ -66,8 +76,27 @@ pub fn relay_calls() -> io::Result<()> {
     Ok(())
 }
 
+/// Has the relay answer the reads of this thread, or with none, those of no thread any more.
+pub(super) fn leave_reads(relay: &OwnedFd, thread: Option<u32>) {
+    // A socket is writable only while it is mostly empty. So room is left for the word that must not be dropped.
+    if thread.is_none() || poll(&mut [PollFd::new(relay, PollFlags::OUT)], Some(&Default::default())) == Ok(1) {
+        retry_on_intr(|| net::send(relay, &thread.unwrap_or(0).to_ne_bytes(), SendFlags::NOSIGNAL)).ok();
+    }
+}
+
+fn hear_of_threads(agent: &OwnedFd, unjudged: &mut Vec<u32>) {
+    let mut word = [0; 4];
+    while let Ok((4, _)) = net::recv(agent, &mut word, RecvFlags::DONTWAIT) {
+        match u32::from_ne_bytes(word) {
+            thread @ 1.. if unjudged.len() < THREADS_MAX => unjudged.push(thread),
+            _ => unjudged.clear(),
+        }
+    }
+}
+
 fn relay_one_ranks(agent: &OwnedFd) -> io::Result<()> {
     let (mut taken, mut has_agent) = (Vec::new(), true);
+    let (mut unjudged, mut reads) = (Vec::new(), Vec::new());
     let maker = Maker::new(Policy::uniform(Access::Hidden), receive(agent.as_fd(), RecvFlags::empty())?);
     // SAFETY: the call takes no pointer.
     unsafe { libc::ioctl(maker.listener.as_raw_fd(), SET_FLAGS as _, SYNC_WAKE_UP) };
@@ -84,9 +113,17 @@ fn relay_one_ranks(agent: &OwnedFd) -> io::Result<()> {
         let mut take = || unsafe { libc::ioctl(maker.listener.as_raw_fd(), RECEIVE as _, &raw mut words) } == 0;
         if watched[0].revents().contains(PollFlags::IN) && take() {
             // SAFETY: it consists of integers.
-            taken.push(unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) });
-            let bytes = words.map(u64::to_ne_bytes);
-            has_agent &= retry_on_intr(|| net::send(agent, bytes.as_flattened(), SendFlags::NOSIGNAL)).is_ok();
+            let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
+            hear_of_threads(agent, &mut unjudged);
+            let is_own = has_agent && unjudged.contains(&call.pid) && is_look(&call) && reads.len() < MESSAGE_MAX / 2;
+            if let Some(read) = is_own.then(|| read_by(&call)).flatten() {
+                reads.extend(read);
+                maker.respond(&call, None);
+                continue;
+            }
+            taken.push(call);
+            let bytes = [words.map(u64::to_ne_bytes).as_flattened(), &std::mem::take(&mut reads)].concat();
+            has_agent &= retry_on_intr(|| net::send(agent, &bytes, SendFlags::NOSIGNAL)).is_ok();
         }
         for call in taken.extract_if(.., |_| !has_agent) {
             // A child that runs again must not go on without its guard.

@@ -147,6 +147,12 @@ fn only_reads(notification: &seccomp_notif) -> bool {
         .is_none_or(|it| matches!(it, Call::Open(_, at) if notification.data.args[at] as u32 & WRITING == 0))
 }
 
+/// Whether it opens a name for reading, or looks at one.
+pub(super) fn is_look(notification: &seccomp_notif) -> bool {
+    let has_name = call_of(notification).is_some() || LOOKS.iter().any(|it| it.0 == notification.data.nr.into());
+    notification.data.arch == NATIVE && has_name && only_reads(notification)
+}
+
 /// False if it only opens something like `/dev/null`. Allocates nothing.
 #[expect(unsafe_code, reason = "no crate wraps this call")]
 pub(super) fn may_change(notification: &seccomp_notif) -> bool {
