@@ -188,10 +188,10 @@ impl UndoFolder {
                      take back what it must not do twice, or let that be, and pass --force"
                 )
             });
-            let shared = dry_run.unproven.iter().map(|path| path.display().to_string());
+            let shared = dry_run.shared_files().into_iter().map(|path| path.display().to_string());
             let shared = shared.reduce(|all, next| all + ", " + &next).map(|paths| {
                 format!(
-                    "another program may have had {paths} open for writing while a command appended there, so its bytes \
+                    "another program may have had {paths} open for writing while the job appended there, so its bytes \
                      would be cut off too. Nothing has changed; pass --force, and take any from the copy that it names"
                 )
             });

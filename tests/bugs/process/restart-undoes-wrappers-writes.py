@@ -1,10 +1,10 @@
 #!/usr/bin/env -S python3 -B
 # Bug R41.
 """`restart` must take back what a wrapper has written beside its program, to a file that it had open in the archived set."""
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import HOLDFAST, Job, build, fresh, main, stop
+import consent
+from harness import Job, build, fresh, main, stop
 from wrapping import PYTHON
 
 SOURCE = r"""#include <mpi.h>
@@ -44,8 +44,7 @@ def fault(folder, program, mode, child, expected):
     job.until("the wrapper has written", (cwd / "done").exists)
     stop(job.process)
     (cwd / "after").unlink()
-    again = subprocess.run([HOLDFAST, "restart", archive], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True,
-                           timeout=60, check=False)
+    again = consent.restart(archive, cwd, *["log"] * (mode == "ab"))
     found = again.returncode, (cwd / "log").read_text()
     return found != (0, expected) and f"{mode} {child} gave {found}: {again.stderr[-300:]}"
 

@@ -341,10 +341,10 @@ fn newest_sound_set(
 
 fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
     let (kept, cut) =
-        folder.keep_appended(set, policy).context("cannot keep what commands have appended; restart again")?;
+        folder.keep_appended(set, policy).context("cannot keep what the job has appended; restart again")?;
     if !cut.is_empty() {
         say(format!(
-            "what commands have appended to {} is taken back, with whatever another program added while they ran; those \
+            "what the job has appended to {} is taken back, with whatever another program added meanwhile; those \
              bytes are kept below {}",
             name_some(cut.iter().map(|path| path.display().to_string())),
             kept.display()
