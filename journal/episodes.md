@@ -67,6 +67,8 @@ and settings in a replay from the start gave MPICH's output. Children beside a s
 
 A move amid the wait ended it, and counted as a failed snapshot. So the rank published, and a loss then stopped the job. The wait now goes on at the new machine (`tests/bugs/histories/child-after-a-move.py`).
 The first guess was that a moved rank counts as a replay for a while; waiting that out changed nothing.
+That did let a rank skip a wait that began just after its move, which it no longer does (found by reading; no test shows it). It was also the first guess when the script failed in half its runs under load, and wrong again.
+The events of five such runs show rank 1 on rank 0's new machine, still waiting for its own checkpoint when that is lost. It had published nothing, and the job stopped as the manual says.
 
 A second thread that printed just after a restore read the demands before the arena was mapped, and crashed the rank in about one drain of four. Threads without MPI no longer read them, and the others wait for the snapshot's end.
 

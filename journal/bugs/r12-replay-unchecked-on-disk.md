@@ -78,6 +78,8 @@ A name that only one of two machines has does so when it is used, since Python l
 - The agent sums files of over 256 MiB whole, once for each inode and time of change. A rank asks only at a snapshot, since a replay reads all later bytes again, and is checked by what it writes.
 
 **Cost.** Each of the loader's opens, and each look of a child's, waits for the supervisor. A signal could interrupt that, so the handlers' trampoline winds the loader's `openat` back.
+On a busy host a child that opens 2,000 files took 790 ms, against 30 ms before. Waking on the same core and fewer reads of `/proc` gave 250 ms, and letting the relay answer 110 ms.
+A Python child starts in about 60 ms, against 40 ms. Where Yama keeps the relay from reading a child's memory, the supervisor still answers.
 The first snapshot after a long file is opened stands still until its machine has read that. A `restart` now also needs the tools that the ranks' children have run.
 
 **Wrong at first.** A snapshot took the new machine's listing for an upgrade. The rank then needed one name both present and absent, and paused for good.
