@@ -23,7 +23,10 @@ The question and its answer are frames that existed, and the fold is as it was, 
 **What failed.** At first 19 of 40 jobs were still lost where the new machine restarted 0.6 to 1 s after a move, with transfers of up to 1.5 s (25 before). The drained machine judged by its copy's flag whether the rank had left,
 and proposed `Left` in the tick before that flag fell. It now goes by the fold, and none is lost.
 
-**What it costs.** A drain lasts one transfer longer, though no rank waits for that. The old machine has one image for that much longer. A restore takes one transfer less. No times were measured.
+A drain of 256 MB then took 11.9 s on a busy machine, 9 of them after the moves: the own copy waited for its rank to be at rest, and gave way to others. Pressing it gave 11.9 s too, since it still ran on idle time for 8 s.
+It is now urgent once an empty machine that is leaving asks for it. The write after a restore does run on idle time, for up to 4 s and one more for each 32 MB.
+
+**What it costs.** A drain lasts one transfer longer, though no rank waits for that. The old machine has one image for that much longer. A restore takes one transfer less.
 
 ## What is left
 

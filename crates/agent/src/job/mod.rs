@@ -49,6 +49,8 @@ pub(crate) struct Job {
     left_images: HashMap<Parcel, OwnedFd>,
     /// Of the parcels that are published as a restore has fetched them.
     fetched_checksums: HashMap<Parcel, u64>,
+    /// Those that are being stored urgently.
+    rushed: Vec<Parcel>,
     runnable: Option<Arc<Runnable>>,
     services: Rc<Services>,
     /// Made when the first rank comes: most machines of a pool have none of a given job.
@@ -85,6 +87,7 @@ impl Job {
             protected: spec.protect != Protect::None,
             rolls_back: spec.protect == Protect::Global,
             left_images: HashMap::new(),
+            rushed: Vec::new(),
             fetched_checksums: HashMap::new(),
             runnable: decode(&spec.program).map(|program| services.spawner.runnable(spec.submitter, program)),
             services,

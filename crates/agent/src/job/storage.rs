@@ -340,6 +340,16 @@ impl Storage for Job {
         self.services.blob_store.press(&name(self.id, parcel));
     }
 
+    fn rush(&mut self, parcel: Parcel, from: &MachineSpec) {
+        self.rushed.retain(|rushed| self.storing.contains(rushed));
+        if self.storing.contains(&parcel) && !self.rushed.contains(&parcel) {
+            self.rushed.push(parcel);
+            // A transfer's priority is fixed, at both ends, when it starts.
+            self.services.blob_store.cancel(&name(self.id, parcel));
+            self.services.blob_store.pull(&name(self.id, parcel), self.origin(from), Place::Disk, true);
+        }
+    }
+
     fn remove(&mut self, parcel: Parcel) {
         self.storing.remove(&parcel);
         self.services.blob_store.remove(&name(self.id, parcel));

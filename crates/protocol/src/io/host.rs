@@ -267,6 +267,8 @@ pub trait Storage {
     fn store(&mut self, parcel: Parcel, from: &MachineSpec);
     /// A hint that a copy is lacking until this parcel is stored, so that it should not `give_way`.
     fn press(&mut self, _parcel: Parcel) {}
+    /// A hint that a deadline hangs on a parcel that is being stored, so that it should not wait for idle time either.
+    fn rush(&mut self, _parcel: Parcel, _from: &MachineSpec) {}
     /// Deletes a parcel, or stops storing it without a report.
     fn remove(&mut self, parcel: Parcel);
     /// Gets a manifest's parcels into memory for `start`. If an earlier fetch for this rank has succeeded and not been

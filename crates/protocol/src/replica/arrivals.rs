@@ -82,7 +82,11 @@ impl ReplicaStore {
     }
 
     /// Tells a machine that has asked about a rank which runs here, once this one has its copy or has no room for one.
-    pub fn release_earlier_copy(&self, context: &mut Context, asker: MachineId, rank: Rank, epoch: Epoch) {
+    pub fn release_earlier_copy(&mut self, context: &mut Context, asker: MachineId, rank: Rank, epoch: Epoch) {
+        // Its other ranks need the network first.
+        let is_leaving = context.members.live.get(&asker).is_some_and(|it| it.draining)
+            && context.job.posts.hosted_by(asker).is_empty();
+        self.own_copies.entry(rank).and_modify(|copy| copy.holds_up_drain |= is_leaving);
         let is_done = |copy: &OwnCopy| {
             copy.is_refused || copy.is_excused || self.has_own_copy(context, rank) && self.answered >= self.replacing
         };

@@ -30,7 +30,9 @@ pub(crate) struct Original<'a> {
     /// Its last saved checkpoint, and a holder to get that from if it is not here.
     pub base: &'a Manifest,
     pub source: Option<MachineId>,
-    /// That transfer gives way to no other any more.
+    /// That transfer may begin.
+    pub is_due: bool,
+    /// It gives way to no other any more.
     pub is_overdue: bool,
     /// The image of its next checkpoint; and the manifest once that is being sealed, with its generation unless it goes alone.
     pub image: Option<Parcel>,
@@ -54,6 +56,8 @@ pub(super) struct OwnCopy {
     pub is_excused: bool,
     /// Its rank runs on another machine, which has its own copy by now (`arrivals.rs`).
     pub is_replaced: bool,
+    /// A machine that is being drained waits for it.
+    pub holds_up_drain: bool,
     /// The rank did not run here: its copy was handed off (`hints.rs`), by this machine unless that was before a restart.
     pub is_hint: bool,
     pub handed_by: Option<MachineId>,
@@ -112,11 +116,13 @@ impl ReplicaStore {
     }
 
     fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original) {
-        let Original { rank, epoch, journal, base, source, is_overdue, image, sealing } = original;
+        let Original { rank, epoch, journal, base, source, is_due, is_overdue, image, sealing } = original;
         let copy = self.own_copies.entry(rank).or_default();
         if copy.epoch != Some(epoch) {
             (*copy, self.reshaped) = (OwnCopy::new(epoch, base, journal, self.settled), true);
         }
+        let (source, is_overdue) =
+            (source.filter(|_| is_due || copy.holds_up_drain), is_overdue || copy.holds_up_drain);
         copy.is_excused = context.job.is_leaving_for_room(rank, context.me);
         let (image, sealing, source) = if copy.is_excused { (None, None, None) } else { (image, sealing, source) };
         let stored_replica = &mut copy.stored_replica;
@@ -145,6 +151,7 @@ impl ReplicaStore {
         copy.next.clone_from(&next);
         copy.is_refused &= next.iter().copied().chain(base.parcels()).any(|it| !self.stored.contains(&it));
         copy.retry_at.take_if(|at| context.now >= *at);
+        let rushed_from = source.filter(|_| copy.holds_up_drain).and_then(|source| context.members.spec(source));
         if copy.retry_at.is_none() {
             let is_pressed = sealing.is_some_and(|(_, generation)| generation.is_none());
             let missing = source.into_iter().flat_map(|source| base.parcels().map(move |it| (it, source, is_overdue)));
@@ -153,6 +160,7 @@ impl ReplicaStore {
                     self.store(context, storage, parcel, from, is_pressed);
                 }
             }
+            rushed_from.into_iter().for_each(|from| base.parcels().for_each(|parcel| storage.rush(parcel, from)));
         }
     }
 
