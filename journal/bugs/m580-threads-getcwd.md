@@ -20,4 +20,8 @@ Not taken: to ask only if the kernel's path has changed, since a replay finds it
 **The job's own directory** is never asked for, since no rank may rename it. But a child, command or script could, where its parent is writable, and every thread then got the old path.
 Both supervisors now hold such a call against the ranks' rule, fail it and stop the job (`Maker::check_move`, `child-renames-jobs-directory.py`). To follow the folder instead would mean to rewrite the job's policy, which goes by names.
 A rename's target counts only in an exchange, since `mv file .` first tries the folder itself as that.
-Not covered: a command that outlives its launcher, or one that needs no supervisor, as with both `--tmp` and `--allow-ipc` it may.
+No supervisor refuses a command that outlives its launcher, or one that needs none, as with both `--tmp` and `--allow-ipc`. Both got `EBUSY` when tried, since their sandbox makes mount points of that folder and those above it.
+For a command without a mount namespace, the launcher keeps the folder open, and looks up its name
+before any rank gets a command's or script's result. If it has moved, whoever did that, the job stops (`service/job_directory.rs`, `unwatched-command-renames-jobs-directory.py`).
+If that happens before an `attach` has opened the command's record, it leaves with code 75 and calls the command cut short.
+Not covered: what such a command has left in the background, until the next result.

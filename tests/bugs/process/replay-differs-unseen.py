@@ -3,23 +3,10 @@
 """A replay that sends, prints or writes something else stops the job, also if the receiver has since moved or been replaced."""
 import os
 import signal
-import subprocess
 import sys
 
 sys.dont_write_bytecode = True
-from harness import HOLDFAST, CannotRun, Job, Pool, build, cleanups, fresh, is_descendant, main, stop
-
-
-def attach(job, pool):
-    number = job.until_event("accepted")["job"]
-    job.process.terminate()
-    job.process.wait()
-    command = [HOLDFAST, "attach", "--pool", pool.addresses(), "--events", job.paths[2], str(number)]
-    with open(job.paths[0], "ab") as out, open(job.paths[1], "ab") as err:
-        job.process = subprocess.Popen(command, cwd=job.cwd, env=pool.env, stdin=subprocess.DEVNULL, stdout=out, stderr=err,
-                                       start_new_session=True)
-    cleanups.append(lambda: stop(job.process))
-    job.until("the job is taken over", lambda: len(job.events("accepted")) > 1)
+from harness import CannotRun, Job, Pool, build, fresh, is_descendant, main
 
 
 def is_noticed(cwd, pool, program, ranks, how):
@@ -31,7 +18,7 @@ def is_noticed(cwd, pool, program, ranks, how):
         pool.move(job, 1)
         job.until("the sender has moved too", lambda: job.where(0)["machine"] != first)
     else:
-        attach(job, pool)
+        job.attach(pool)
     if not is_descendant(pid := job.where(0)["pid"]):
         raise CannotRun("rank 0 has gone")
     os.kill(pid, signal.SIGKILL)

@@ -17,6 +17,7 @@ mod grants;
 mod guards;
 mod handover;
 mod input;
+mod job_directory;
 mod keeper;
 mod kernel_locks;
 mod loans;
@@ -121,6 +122,7 @@ pub struct FileService {
     has_run_commands: bool,
     second_writers: second_writers::SecondWriters,
     withheld: withheld::Withheld,
+    directory: Option<job_directory::JobDirectory>,
     is_stopped: bool,
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
@@ -177,6 +179,7 @@ impl FileService {
             has_run_commands: false,
             second_writers: Default::default(),
             withheld: Default::default(),
+            directory: None,
             is_stopped: false,
             blocked: Vec::new(),
             no_room: String::new(),
@@ -233,6 +236,7 @@ impl FileService {
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
                 let (rank, reply) = self.errands.poll_finished()?;
+                matches!(reply, Ok(Answer::Ran { .. } | Answer::Script(_))).then(|| self.check_job_directory(rank));
                 (self.admits_commands_reads() && self.admits_result(rank)).then(|| self.finish_errand(rank, &reply));
                 continue;
             }

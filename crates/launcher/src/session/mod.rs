@@ -191,6 +191,7 @@ impl Session {
         };
         let known = spec.as_ref().or_else(|| Some(&*settings.log_snapshot.pool.jobs.get(&wanted?)?.spec));
         let program = known.and_then(|spec| holdfast_wire::decode::<holdfast_wire::Program>(&spec.program));
+        program.iter().for_each(|program| files.set_job_directory(&program.directory));
         program.into_iter().try_for_each(|program| files.set_temporary_folders(program.temporary))?;
         let start = |spec| ArchivePublisher::start(spec, (&mut files, &mut legacy), &settings.secret, remote.clone());
         let archive_publisher = known.map(start).transpose()?.flatten();
