@@ -34,7 +34,11 @@ ours, which depends on timing and on whether the call was replayed. The first re
 
 The last was not foreseen: with all the others in place, the test still failed after the first `printf`. The heap needed nothing,
 since the library had its own already. [What remains](../docs/supported-mpi.md#uninitialised-bytes) is the program's own signal
-handlers, glibc's pointer guard, and the inode numbers of system files.
+handlers and the inode numbers of system files.
+
+glibc's pointer guard was at first left alone, on the guess that few programs call `setjmp`. But `dlsym` and `dlopen` do, and the layer for Open MPI looks each call up
+as it is first made. Quantum ESPRESSO broadcasts a line of 512 uninitialised characters, of which one word differed in a replay; unscrambled with `AT_RANDOM`, it was a stack address.
+The guard is now the job's too. It can change only before the first constructor, since `atexit` scrambles with it, and [`libholdfast_first.so`](replaced-libraries.md) runs then.
 
 ## Appendix: runs
 

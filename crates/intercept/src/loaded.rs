@@ -286,6 +286,22 @@ impl Import {
     }
 }
 
+/// The word with this value among those that the loader itself sets only once.
+pub(crate) fn loaders_word(value: u64) -> Option<Import> {
+    let mut found = None;
+    // SAFETY: it only reads the auxiliary vector.
+    let base = unsafe { libc::getauxval(libc::AT_BASE) };
+    any_object(&mut |object, headers| {
+        let relro = headers.iter().filter(|it| it.p_type == libc::PT_GNU_RELRO && object.dlpi_addr == base);
+        let mut words =
+            relro.flat_map(|it| (0..it.p_memsz / 8).map(move |at| (base + it.p_vaddr + 8 * at) as usize & !7));
+        // SAFETY: the segment is mapped.
+        found = words.find(|at| unsafe { *(*at as *const u64) } == value);
+        found.is_some()
+    });
+    found.map(|slot| Import { name: CString::default(), slot, is_read_only: true })
+}
+
 /// Those of each object, the program's first.
 pub(crate) fn imports() -> Vec<Vec<Import>> {
     /// `DT_JMPREL` and `DT_RELA`, with the tags of their sizes.

@@ -4,7 +4,7 @@
 //! Only the loader knows which a program has, so the process starts again with them preloaded first.
 
 use holdfast_rank::retrying;
-use std::ffi::{CString, OsStr, c_char, c_int};
+use std::ffi::{CString, OsStr, c_char};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 
 use crate::{kernel, loaded, other_interfaces, replaced};
@@ -12,20 +12,9 @@ use crate::{kernel, loaded, other_interfaces, replaced};
 /// While a process starts again, what `LD_PRELOAD` is to be afterwards. A program's tools are not its children's.
 const FOR_CHILDREN: &str = "HOLDFAST_PRELOAD";
 
-/// The constructor of `libholdfast_first.so`, which the loader runs before any other, and so before a replaced MPI's.
-#[unsafe(no_mangle)]
-extern "C" fn holdfast_before_constructors(_: c_int, arguments: *const *const c_char, variables: *mut *mut c_char) {
-    unsafe extern "C" {
-        static mut environ: *mut *mut c_char;
-    }
-    // SAFETY: the process has one thread until libc's constructor has set this, to the same.
-    unsafe {
-        if !environ.is_null() || holdfast_rank::valgrind::is_running() || replaced::replacements().is_empty() {
-            return;
-        }
-        environ = variables;
-    }
-    if std::env::var_os("HOLDFAST_RANK").is_some() && std::env::var_os(FOR_CHILDREN).is_none() {
+/// Before the constructors of a replaced MPI can run.
+pub(crate) fn put_replacements_first(arguments: *const *const c_char) {
+    if !replaced::replacements().is_empty() && std::env::var_os(FOR_CHILDREN).is_none() {
         put_wrappers_first(arguments);
     }
 }

@@ -30,6 +30,35 @@ static HAS_RUN_UNRECORDED: AtomicBool = AtomicBool::new(false);
 #[unsafe(link_section = ".init_array")]
 static ON_LOAD: extern "C" fn(c_int, *const *const c_char) = on_load;
 
+/// The constructor of `libholdfast_first.so`, which the loader runs before any other, since glibc 2.34.
+#[unsafe(no_mangle)]
+extern "C" fn holdfast_before_constructors(_: c_int, command_line: *const *const c_char, variables: *mut *mut c_char) {
+    unsafe extern "C" {
+        static mut environ: *mut *mut c_char;
+    }
+    // SAFETY: the process has one thread until libc's constructor has set this, to the same.
+    unsafe {
+        if !environ.is_null() || valgrind::is_running() {
+            return;
+        }
+        environ = variables;
+    }
+    if let Some(rank) = std::env::var_os("HOLDFAST_RANK") {
+        preloading::put_replacements_first(command_line);
+        // An auditor has a libc of its own, which has started.
+        std::env::var_os("LD_AUDIT").is_none().then(|| set_pointer_guard(random::mix((random::jobs_key(), rank))));
+    }
+}
+
+/// `setjmp` scrambles addresses with this. Every `dlsym` leaves those on the stack, so it must be the job's, as the canary is.
+fn set_pointer_guard(guard: u64) {
+    let old: u64;
+    // SAFETY: the ABI keeps the guard there, and nothing that was scrambled with it is in use before the first constructor.
+    unsafe { std::arch::asm!("xchg fs:[0x30], {}", inout(reg) guard => old) };
+    // SAFETY: likewise for the loader's copy.
+    loaded::loaders_word(old).inspect(|copy| unsafe { copy.rebind(guard as usize) });
+}
+
 extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     if std::env::var_os("HOLDFAST_RANK").is_none() {
         return;
