@@ -15,9 +15,39 @@ where the time had gone without reading events by hand. A user has neither the s
 Each report names one activity: replay, checkpoint, migration, repair or none. A stretch of time is useful for as long as its bytes
 would have taken at the quiet pace, and the rest goes to its activity. The pace is taken afresh after each quiet minute.
 
-## What it cannot see
+## What slows the quiet times too
 
-Whatever slows the quiet times too. So `logging` is an estimate, of 0.3 ns a byte, and that is right only on bare hardware: on
+The pace cannot show that. So `logging` was at first an estimate, of 0.3 ns a byte, which is right only on bare hardware: on
 virtual machines with 1 GB of log memory `deep` ran 1.22 times slower than unprotected when nothing happened, nearly all from
 fresh pages, which cost 5 ms a megabyte there. With logs [kept to 96 MiB](log-on-disk.md) it is 1.09.
 The gain from [balancing](balancing.md) is invisible in the same way. [Real runs](real-machines.md) set the account beside the benchmark's figure.
+
+On [135 machines](real-step.md) a quiet step took 2.50 s against 1.83, and the estimate gave 0.1 s in 82. So the agents now measure three things.
+The roll call sums them over the ranks, and the mean rank's share of the quiet time is taken off all useful time.
+
+| Part | What is measured | Its cost |
+| --- | --- | --- |
+| `determinants` | The event loop's waits while the gate holds a message, times the share of the cores that no rank wants when the wait ends (`agent/src/job/overhead.rs`) | A clock reading and a look at each rank, for each such wait |
+| `logging` | The processor time of the agent's other threads, and of the loop's turns in the share of their frames that belong to no stream (`agent/src/work_meter.rs`). Nothing where a core is spare | A clock reading a turn |
+| `logging` | Giving pages to one fresh block of the logs in 64, scaled up (`shm/src/fresh_pages.rs`) | Three system calls a fresh MiB |
+
+**How near it comes: not yet within a tenth.** Seconds in pairs of runs of `bench/run undisturbed --imitate --machines 4 --steps 8 --compare none,log`.
+The host's other cores were at a load of 50 to 190, and the unprotected run itself took between 10.6 and 16.9 s, so these cannot resolve a tenth.
+
+| | Lost in all | Lost in the steps | The account | Its `determinants` |
+| --- | --- | --- | --- | --- |
+| Default | 2.5, 1.7, 2.0 | 2.2, 1.1, 1.0 | 0.6, 0.6, 0.6 | 0.0 |
+| `--run-options=--sync-determinants` | 2.9, 2.7, 3.8 | 1.9, 2.3, 2.9 | 2.3, 2.1, 2.4 | 1.3, 1.3, 1.4 |
+
+**A wrong guess.** The first form also counted the threads that start ranks, which take 0.45 s a machine in an unprotected job too. It gave 1.0 to 1.8 by default, where the steps lost
+2.9, -2.3, -0.2, 0.1 and 2.8; and 2.3 to 2.9 with syncs, where they lost 2.1, 1.1, 1.6 and -0.5.
+
+## What it cannot see
+
+- The network's own processor time for protection's packets, outside the agent and the gate's waits.
+- A rank's time on recording determinants, on cold caches, and in waiting for a log to be spilled. A slower start.
+- Checksums of arriving bytes, which count as carrying them.
+- That the slowest machine holds up the rest: the mean is taken. Nor that a wait or some work may hide in time that would have been idle.
+- Which job the agent works for, if a machine has several. Each is charged with all of it.
+
+Next: the same pairs on a quiet host, and long enough for logs to spill.

@@ -102,17 +102,6 @@ impl Run {
         Ok(())
     }
 
-    /// Sets the job's own account of its time beside the `lost` seconds that were measured.
-    fn print_time_spent(&self, lost: f64) {
-        let mut told =
-            self.history.kinds().filter_map(|kind| if let Kind::TimeSpent(parts) = kind { Some(parts) } else { None });
-        let Some(parts) = told.next_back() else { return };
-        let costs = || parts.iter().filter(|(cause, _)| *cause != "useful");
-        let listed: Vec<_> = costs().map(|(cause, seconds)| format!("{cause} {seconds:.1}")).collect();
-        let explained: f64 = costs().map(|(_, seconds)| seconds).sum();
-        println!("of {lost:.1} s lost, the job accounts for {explained:.1}: {}", listed.join(", "));
-    }
-
     /// Prints the number.
     pub fn print_goodput(&self, unprotected_seconds: f64) {
         let (goodput, alive) = (unprotected_seconds / self.seconds, self.mean_machines());
@@ -122,7 +111,9 @@ impl Run {
             goodput * self.machines as f64 / alive,
             self.machines
         );
-        self.print_time_spent(self.seconds - unprotected_seconds);
+        if let Some(account) = own_account(&self.history) {
+            println!("of {:.1} s lost, {account}", self.seconds - unprotected_seconds);
+        }
         if self.losses.len() < HEADLINE_LOSSES {
             println!("With {} losses this is no headline figure, which needs {HEADLINE_LOSSES}.", self.losses.len());
         }
@@ -191,4 +182,14 @@ pub fn analyse(options: &Options) -> Result<(), String> {
     }
     run.print_goodput(options.unprotected);
     Ok(())
+}
+
+/// What the job itself says that it has lost, and to what.
+pub fn own_account(history: &History) -> Option<String> {
+    let mut told =
+        history.kinds().filter_map(|kind| if let Kind::TimeSpent(parts) = kind { Some(parts) } else { None });
+    let costs = told.next_back()?.iter().filter(|(cause, _)| *cause != "useful");
+    let listed: Vec<_> = costs.clone().map(|(cause, seconds)| format!("{cause} {seconds:.1}")).collect();
+    let explained: f64 = costs.map(|(_, seconds)| seconds).sum();
+    Some(format!("the job accounts for {explained:.1}: {}", listed.join(", ")))
 }

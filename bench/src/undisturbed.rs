@@ -1,5 +1,6 @@
 //! What protection costs when nothing fails.
 
+use crate::report::own_account;
 use crate::statistics::{median, with_all};
 use crate::workload::{self, Timing, Workload};
 
@@ -56,6 +57,9 @@ fn run(workload: &Workload, contender: Contender, steps: u64) -> (String, f64) {
         workload::checkpoints_saved(&outcome, workload.ranks),
         outcome.history.lost().count()
     );
+    if let Some(account) = own_account(&outcome.history).filter(|_| contender != Contender::None) {
+        println!("  {account}");
+    }
     (outcome.stdout.clone(), outcome.elapsed.as_secs_f64())
 }
 

@@ -182,6 +182,7 @@ impl Agent {
             binding: Binding::new(spec.cores),
             crowding: Crowding::new(Instant::now()),
             worked: Duration::ZERO,
+            work_meter: Default::default(),
             services: Rc::new(Services {
                 address: spec.address.clone(),
                 secret: config.secret.clone(),
@@ -203,7 +204,6 @@ impl Agent {
             }),
         };
         tracing::info!(name = spec.name, address = spec.address, slots = spec.slots, "listening");
-        let (started, standing) = (Instant::now(), Standing::Joining);
         Ok(Agent {
             machine,
             host,
@@ -214,12 +214,12 @@ impl Agent {
             prompt: false,
             patience,
             news,
-            started,
+            started: Instant::now(),
             tidied_at: 0,
             terminated_at: None,
             needed_at: 0,
             twin_since: 0,
-            standing,
+            standing: Standing::Joining,
             data,
             damage,
         })
@@ -237,6 +237,7 @@ impl Agent {
             let instant = Instant::now();
             let now = self.millis(instant);
             standstills.note_turn(now);
+            self.host.jobs.values_mut().for_each(|job| job.count_gate_wait(instant));
             for event in &events {
                 match ProcessToken::of(event.token()) {
                     Some(token) => _ = self.host.jobs.entry(token.job).and_modify(|job| job.handle_ready(token)),
@@ -272,6 +273,7 @@ impl Agent {
             if self.tend(now) {
                 return Ok(());
             }
+            self.host.work_meter.end_turn(instant.elapsed());
             self.wait(&mut events, due)?;
         }
     }
@@ -294,7 +296,10 @@ impl Agent {
 
     fn handle_incoming(&mut self, incoming: Incoming, now: Millis) {
         match incoming {
-            Incoming::Packet(from, packet) => self.machine.handle_packet(from, packet, now),
+            Incoming::Packet(from, packet) => {
+                self.host.work_meter.count(&packet);
+                self.machine.handle_packet(from, packet, now)
+            }
             Incoming::Heard(peer) => self.machine.handle_heard(peer),
             Incoming::Refused(peer) => self.machine.handle_refused(peer, now),
             Incoming::Relayed(peer) => {

@@ -21,6 +21,7 @@ use crate::data_dir::{records_file, set_aside};
 use crate::job::{Job, parse_parcel};
 use crate::mailbox::JobNews;
 use crate::services::Services;
+use crate::work_meter::WorkMeter;
 
 pub(crate) struct RealHost {
     pub transport: Transport,
@@ -32,6 +33,7 @@ pub(crate) struct RealHost {
     pub crowding: Crowding,
     /// The event loop's processor time at the last tidying.
     pub worked: Duration,
+    pub work_meter: WorkMeter,
 }
 
 impl RealHost {
@@ -60,13 +62,22 @@ impl RealHost {
         self.services.dying.borrow_mut().retain_mut(|process| !process.is_gone());
         reap_orphans();
         self.jobs.values_mut().for_each(Job::tidy);
-        self.watch_for_strangers();
+        let [worked, all_threads] = [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime]
+            .map(|clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default());
+        let own = worked.saturating_sub(std::mem::replace(&mut self.worked, worked));
+        self.count_logging(own, all_threads.saturating_sub(worked));
+        self.watch_for_strangers(own);
         self.binding.follow(self.jobs.values().flat_map(Job::pids).collect(), self.ranks_have_cores());
     }
 
-    fn watch_for_strangers(&mut self) {
-        let worked = Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap_or_default();
-        let own = worked.saturating_sub(std::mem::replace(&mut self.worked, worked));
+    fn count_logging(&mut self, own: Duration, other_threads: Duration) {
+        let (work, cores) = (self.work_meter.read(own, other_threads), self.services.cores.max(1));
+        // With a core to spare, the agent takes none from a rank.
+        let taken = if self.processes() < cores as usize { Duration::ZERO } else { work / cores };
+        self.jobs.values_mut().for_each(|job| job.count_logging(taken));
+    }
+
+    fn watch_for_strangers(&mut self, own: Duration) {
         let own = if self.processes() < self.services.cores as usize { Duration::ZERO } else { own };
         self.crowding.observe(Instant::now(), self.jobs.values().map(Job::take_displacement).sum(), own);
     }
@@ -114,6 +125,7 @@ impl RealHost {
 impl Network for RealHost {
     fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
         if !self.has_damaged_log() {
+            self.work_meter.count(&packet);
             self.transport.send(to, address, packet);
         }
     }

@@ -30,6 +30,7 @@ mod staging;
 mod supervision;
 mod vitals;
 mod wait_strategy;
+mod work_meter;
 
 pub use child::Invocation;
 pub use data_dir::volume_of;

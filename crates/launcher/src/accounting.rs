@@ -1,15 +1,14 @@
 //! Where a job's wall time goes (journal/accounting.md).
 //!
 //! Bytes sent stand for the program's progress. Any stretch of time is useful for as long as its progress would have
-//! taken at the pace of the quiet times around it. The rest was lost to whatever the runtime was doing.
+//! taken at the pace of the quiet times around it. The rest was lost to whatever the runtime was doing. Protection slows the quiet
+//! times too. The agents measure by how much, and that share is taken off all useful time.
 
-use holdfast_protocol::io::event::{Activity, Progress};
+use holdfast_protocol::io::event::{Activity, Overhead, Progress};
 use serde::{Deserialize, Serialize};
 
 /// The pace is worked out afresh after so many quiet seconds, since programs have phases and machines drift.
 const QUIET_A_WINDOW: f64 = 60.0;
-/// What a logged byte takes from its core, in seconds: a copy into cold memory, and its checksum.
-const LOGGING_A_BYTE: f64 = 0.3e-9;
 
 /// Seconds of wall time, which add up to all that this launcher has seen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -23,12 +22,14 @@ pub struct TimeSpent {
     pub moves: f64,
     pub repair: f64,
     pub logging: f64,
+    #[serde(default)]
+    pub determinants: f64,
     pub paused: f64,
 }
 
 impl TimeSpent {
     /// Each part with its name, the useful one first.
-    pub fn parts(&self) -> [(&'static str, f64); 9] {
+    pub fn parts(&self) -> [(&'static str, f64); 10] {
         [
             ("useful work", self.useful),
             ("detection", self.detection),
@@ -38,6 +39,7 @@ impl TimeSpent {
             ("moves", self.moves),
             ("repair", self.repair),
             ("logging", self.logging),
+            ("determinants", self.determinants),
             ("paused", self.paused),
         ]
     }
@@ -69,6 +71,18 @@ const QUIET: Cause = Cause::Runtime(Activity::Quiet);
 struct Stretch {
     seconds: f64,
     bytes: f64,
+    /// The seconds of it for which the mean rank was held up.
+    logging: f64,
+    determinants: f64,
+}
+
+impl Stretch {
+    fn extend(&mut self, other: Stretch) {
+        self.seconds += other.seconds;
+        self.bytes += other.bytes;
+        self.logging += other.logging;
+        self.determinants += other.determinants;
+    }
 }
 
 #[derive(Clone)]
@@ -82,30 +96,37 @@ pub(crate) struct Accounting {
     cause: Cause,
     /// The most that the ranks have been seen to have sent. A replay is no progress.
     sent: Option<u64>,
-    /// Those that share the work of logging.
-    cores: u32,
+    /// That of the last report.
+    overhead: Option<Overhead>,
 }
 
 impl Accounting {
     pub fn new(now: f64) -> Accounting {
         let (closed, window, earlier_quiet) = Default::default();
-        Accounting { closed, window, earlier_quiet, since: now, cause: QUIET, sent: None, cores: 1 }
+        Accounting { closed, window, earlier_quiet, since: now, cause: QUIET, sent: None, overhead: None }
     }
 
-    fn book(&mut self, cause: Cause, now: f64, bytes: u64) {
-        let stretch = self.window.entry(cause).or_default();
-        stretch.seconds += (now - std::mem::replace(&mut self.since, now)).max(0.0);
-        stretch.bytes += bytes as f64;
+    fn book(&mut self, cause: Cause, now: f64, stretch: Stretch) {
+        let seconds = (now - std::mem::replace(&mut self.since, now)).max(0.0);
+        self.window.entry(cause).or_default().extend(Stretch { seconds, ..stretch });
     }
 
     /// True if that has closed a window.
-    pub fn handle_progress(&mut self, progress: Progress, cores: u32, now: f64) -> bool {
+    pub fn handle_progress(&mut self, progress: Progress, ranks: u32, now: f64) -> bool {
         let before = self.sent.unwrap_or(progress.sent);
-        (self.sent, self.cores) = (Some(before.max(progress.sent)), cores.max(1));
+        self.sent = Some(before.max(progress.sent));
+        let last = self.overhead.replace(progress.overhead).unwrap_or(progress.overhead);
+        let a_rank = |micros: u64, last: u64| micros.saturating_sub(last) as f64 / 1e6 / f64::from(ranks.max(1));
+        let stretch = Stretch {
+            bytes: progress.sent.saturating_sub(before) as f64,
+            logging: a_rank(progress.overhead.logging, last.logging),
+            determinants: a_rank(progress.overhead.determinants, last.determinants),
+            ..Stretch::default()
+        };
         let next = if self.cause == Cause::Pause { Cause::Pause } else { Cause::Runtime(progress.activity) };
         // Reports come as soon as the activity changes, so the time before this one belongs to the last.
         let cause = std::mem::replace(&mut self.cause, next);
-        self.book(cause, now, progress.sent.saturating_sub(before));
+        self.book(cause, now, stretch);
         let is_full = cause == QUIET && self.window[&QUIET].seconds >= QUIET_A_WINDOW;
         if is_full {
             self.close_window();
@@ -116,33 +137,34 @@ impl Accounting {
     /// No round is completed while one of the job's machines is silent, so the last report marks the failure.
     pub fn handle_lost_ranks(&mut self, now: f64) {
         if self.cause != Cause::Pause {
-            self.book(Cause::Detection, now, 0);
+            self.book(Cause::Detection, now, Stretch::default());
             self.cause = Cause::Runtime(Activity::Restore);
         }
     }
 
     pub fn handle_pause(&mut self, is_paused: bool, now: f64) {
-        self.book(Cause::Pause, now, 0);
+        self.book(Cause::Pause, now, Stretch::default());
         self.cause = if is_paused { Cause::Pause } else { QUIET };
     }
 
     fn close_window(&mut self) {
         let mut quiet = self.window.get(&QUIET).copied().unwrap_or_default();
         if quiet.seconds < QUIET_A_WINDOW {
-            quiet.seconds += self.earlier_quiet.seconds;
-            quiet.bytes += self.earlier_quiet.bytes;
+            quiet.extend(self.earlier_quiet);
         }
         self.earlier_quiet = quiet;
+        let whole = quiet.seconds.max(quiet.logging + quiet.determinants).max(f64::MIN_POSITIVE);
         for (cause, stretch) in std::mem::take(&mut self.window) {
             let is_stall = cause >= Cause::Runtime(Activity::Replay);
             // Of a program that sends nothing, only the stalls are known.
             let unmeasured = if is_stall { 0.0 } else { stretch.seconds };
             let useful = if quiet.bytes > 0.0 { stretch.bytes * quiet.seconds / quiet.bytes } else { unmeasured };
             let useful = if cause == QUIET { stretch.seconds } else { useful.min(stretch.seconds) };
-            let logging = (stretch.bytes * LOGGING_A_BYTE / f64::from(self.cores)).min(useful);
+            let [logging, determinants] = [quiet.logging, quiet.determinants].map(|part| useful * part / whole);
             *self.closed.lost_to(cause) += stretch.seconds - useful;
             self.closed.logging += logging;
-            self.closed.useful += useful - logging;
+            self.closed.determinants += determinants;
+            self.closed.useful += (useful - logging - determinants).max(0.0);
         }
     }
 
@@ -163,7 +185,7 @@ mod tests {
     fn a_slow_checkpoint_costs_what_it_fell_behind_and_a_replay_is_no_progress() {
         let mut accounting = Accounting::new(0.0);
         let report = |accounting: &mut Accounting, now, sent, activity| {
-            accounting.handle_progress(Progress { sent, activity }, 1, now);
+            accounting.handle_progress(Progress { sent, activity, ..Progress::default() }, 1, now);
         };
         report(&mut accounting, 0.0, 0, Activity::Quiet);
         report(&mut accounting, 10.0, 100, Activity::Checkpoint);
@@ -174,6 +196,23 @@ mod tests {
         report(&mut accounting, 37.0, 240, Activity::Quiet);
         report(&mut accounting, 40.0, 270, Activity::Quiet);
         let seconds = accounting.total(40.0).parts().map(|(_, seconds)| seconds.round());
-        assert_eq!(seconds, [27.0, 1.0, 2.0, 4.0, 6.0, 0.0, 0.0, 0.0, 0.0]);
+        assert_eq!(seconds, [27.0, 1.0, 2.0, 4.0, 6.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn what_slows_the_quiet_times_is_not_useful_and_a_checkpoints_work_is_counted_once() {
+        let mut accounting = Accounting::new(0.0);
+        for (now, sent, activity, logging, determinants) in [
+            // A launcher that attaches finds that the counts have begun.
+            (0.0, 0, Activity::Quiet, 7, 7),
+            (20.0, 200, Activity::Checkpoint, 9, 11),
+            (40.0, 300, Activity::Quiet, 21, 13),
+            (50.0, 400, Activity::Quiet, 22, 15),
+        ] {
+            let overhead = Overhead { logging: logging * 4_000_000, determinants: determinants * 4_000_000 };
+            accounting.handle_progress(Progress { sent, activity, overhead }, 4, now);
+        }
+        let TimeSpent { useful, checkpoints, logging, determinants, .. } = accounting.total(50.0);
+        assert_eq!([useful, checkpoints, logging, determinants].map(f64::round), [28.0, 10.0, 4.0, 8.0]);
     }
 }

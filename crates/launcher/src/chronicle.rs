@@ -124,8 +124,7 @@ impl Chronicle {
             }
             protocol::Event::Progress(progress) => {
                 let Some((_, job)) = launcher.job() else { return };
-                let cores = job.roster.iter().filter_map(|id| members.spec(*id)).map(|spec| spec.cores).sum::<u32>();
-                if self.accounting.handle_progress(progress, cores.min(job.spec.size), unix_time()) {
+                if self.accounting.handle_progress(progress, job.spec.size, unix_time()) {
                     self.note_time_spent();
                 }
             }

@@ -81,6 +81,7 @@ struct Header {
     is_transferring: AtomicBool,
     /// A block of the spill file that a rank has found changed or unreadable, or zero.
     suspect: AtomicU32,
+    fresh_page_nanos: AtomicU64,
     /// Always [`CANARY`].
     canary: AtomicU32,
 }
@@ -246,6 +247,10 @@ impl Arena {
         self.table(CHECKSUMS_AT, BLOCKS / 2)
     }
 
+    pub(crate) fn fresh_page_nanos(&self) -> &AtomicU64 {
+        &self.header().fresh_page_nanos
+    }
+
     pub(crate) fn suspect(&self) -> &AtomicU32 {
         &self.header().suspect
     }
@@ -297,9 +302,8 @@ impl Arena {
             return chain;
         }
         if let Some((first, count)) = header.memory.take_fresh(self.block_links(), memory_blocks, most) {
-            // A single block may be a quiet tape's, and stay all but empty.
-            if most > 1 && first + count > header.warmed.0.load(Relaxed) {
-                self.populate(first, count);
+            if first + count > header.warmed.0.load(Relaxed) {
+                self.enter_fresh(first, count, most > 1);
             }
             return (first, count);
         }
@@ -366,7 +370,7 @@ impl Arena {
     }
 
     /// Has consecutive blocks of memory backed by pages, which in one call costs less than a fault for each.
-    fn populate(&self, first: u32, count: u32) {
+    pub(crate) fn populate(&self, first: u32, count: u32) {
         let (start, length) = (self.block(first).cast(), count as usize * BLOCK);
         // SAFETY: the blocks are mapped, and the advice changes no byte.
         let _ = unsafe { rustix::mm::madvise(start, length, Advice::LinuxPopulateWrite) };

@@ -88,6 +88,11 @@ impl ProcessSlot {
         self.spins_on.store(on.map_or(0, |cursor| cursor.tape.0), Relaxed);
     }
 
+    /// Whether the rank spins on a tape.
+    pub fn is_spinning(&self) -> bool {
+        self.spins_on.load(Relaxed) != 0
+    }
+
     /// Whether the rank has no better use for its core than to spin.
     pub fn spins_in_vain(&self, arena: &Arena) -> bool {
         let tape = self.spins_on.load(Relaxed);

@@ -366,6 +366,7 @@ mod tests {
         let head = Cursor::new_tape(&arena, 12_345);
         let (mut writer, mut reader) = (head, head);
         writer.write(&arena, &bytes, Pressure::Spill);
+        assert!(!arena.take_fresh_page_time().is_zero() && arena.take_fresh_page_time().is_zero());
         assert_eq!(reader.available(&arena), 0);
         assert!(writer.publish(&arena));
         let mut read = vec![0; bytes.len()];

@@ -3,6 +3,7 @@
 mod connections;
 mod installed;
 mod listening;
+mod overhead;
 mod process;
 mod processes;
 mod spilling;
@@ -75,6 +76,7 @@ pub(crate) struct Job {
     storing: BTreeSet<Parcel>,
     frozen: bool,
     snapshot_micros: u64,
+    overhead: overhead::OverheadMeter,
     pub waiting: waiting::Waiting,
     pub reports: VecDeque<Report>,
 }
@@ -109,6 +111,7 @@ impl Job {
             storing: BTreeSet::new(),
             frozen: false,
             snapshot_micros: 0,
+            overhead: Default::default(),
             waiting: Default::default(),
             reports: VecDeque::new(),
         }

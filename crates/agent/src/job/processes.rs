@@ -1,6 +1,7 @@
 //! Starting ranks and ending them.
 
 use holdfast_protocol::cluster::Crash;
+use holdfast_protocol::io::event::Overhead;
 use holdfast_protocol::io::host::{Exit, Gauges, LogLimits, Processes, Report, Space, Start};
 use holdfast_protocol::types::manifest::Snapshot;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
@@ -407,6 +408,14 @@ impl Processes for Job {
         let working =
             process_slots.filter(|it| it.pid.load(SeqCst) != 0 && !it.is_asleep() && !it.is_polling.load(SeqCst));
         self.processes.len() > cores && working.count() >= cores
+    }
+
+    fn note_gate(&mut self, holds_messages: bool) {
+        self.time_gate(holds_messages);
+    }
+
+    fn overhead(&self) -> Overhead {
+        self.overhead.total()
     }
 
     fn idle_time(&self) -> Millis {

@@ -338,6 +338,11 @@ impl Gate {
         self.held.push_back(Waiting { barrier, piggyback_end, recorded_below, stream, end });
     }
 
+    /// Whether anything for another rank has yet to be released.
+    pub fn holds_messages(&self) -> bool {
+        self.held.iter().any(|waiting| waiting.stream.to != Rank::LAUNCHER)
+    }
+
     /// Somebody waits for this much of a stream to be published.
     pub fn urge(&mut self, stream: Stream, end: Offset) {
         self.urgent.insert(stream, end);

@@ -54,6 +54,25 @@ pub struct Progress {
     /// All that the ranks have sent from their start. It falls when one is restored, until that has caught up.
     pub sent: u64,
     pub activity: Activity,
+    pub overhead: Overhead,
+}
+
+/// For how long protection has held ranks up so far, in microseconds, summed over the ranks. It falls when a machine leaves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Overhead {
+    /// Their cores have worked for it.
+    pub logging: u64,
+    /// Their cores have been idle while messages waited in the gate.
+    pub determinants: u64,
+}
+
+impl Progress {
+    pub(crate) fn merge(&mut self, other: &Progress) {
+        self.sent = self.sent.saturating_add(other.sent);
+        self.activity = self.activity.max(other.activity);
+        self.overhead.logging = self.overhead.logging.saturating_add(other.overhead.logging);
+        self.overhead.determinants = self.overhead.determinants.saturating_add(other.overhead.determinants);
+    }
 }
 
 /// What happened to a job.

@@ -402,8 +402,7 @@ impl RoundReply {
         self.busiest_rank = self.busiest_rank.max(other.busiest_rank);
         self.wants_haste |= other.wants_haste;
         self.slacks.merge(&other.slacks);
-        self.progress.sent = self.progress.sent.saturating_add(other.progress.sent);
-        self.progress.activity = self.progress.activity.max(other.progress.activity);
+        self.progress.merge(&other.progress);
     }
 }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crate::cluster::provenance::Provenance;
 use crate::cluster::{Change, Crash, JobSpec, LogEntry, MachineSpec, Pool};
+use crate::io::event::Overhead;
 use crate::io::frame::{Digest, Invitation, Packet};
 use crate::types::determinant_log::Piece;
 use crate::types::ids::*;
@@ -168,6 +169,12 @@ pub trait Processes {
     /// Whether ranks share the cores, and at this moment have better uses for them all than to wait. Only a hint.
     fn is_saturated(&self) -> bool {
         false
+    }
+    /// Says whether messages wait in the gate, until the next call. Only for [`Self::overhead`].
+    fn note_gate(&mut self, _holds_messages: bool) {}
+    /// What protection has cost the ranks here. Nothing is decided by it.
+    fn overhead(&self) -> Overhead {
+        Overhead::default()
     }
 }
 

@@ -474,7 +474,7 @@ impl LocalRank {
             _ => Activity::Quiet,
         };
         RoundReply {
-            progress: Progress { sent: 0, activity },
+            progress: Progress { activity, ..Progress::default() },
             outcomes_below: self.journal.outcomes_below(),
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
             unreplayed: self.keeps_to_turn

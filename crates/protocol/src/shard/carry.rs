@@ -62,6 +62,7 @@ impl JobShard {
         ) {
             self.streams.clear(context, host, stream, end);
         }
+        host.note_gate(self.gate.holds_messages());
         if self.gate.take_overflow() {
             self.piggyback_cost.overflowed();
         }

@@ -149,6 +149,7 @@ impl JobShard {
             progress: Progress {
                 sent: self.streams.all_written(host),
                 activity: if self.restores.is_empty() { Activity::Quiet } else { Activity::Restore },
+                overhead: host.overhead(),
             },
             ..RoundReply::default()
         };

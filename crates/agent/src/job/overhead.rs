@@ -1,0 +1,50 @@
+//! For how long protection holds up a job's ranks on this machine (journal/accounting.md).
+
+use holdfast_protocol::io::event::Overhead;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use super::Job;
+
+#[derive(Default)]
+pub(super) struct OverheadMeter {
+    /// Seconds, summed over the ranks.
+    logging: f64,
+    determinants: f64,
+    /// While messages wait in the gate: until when that has been counted.
+    held_since: Option<Instant>,
+}
+
+impl OverheadMeter {
+    pub fn total(&self) -> Overhead {
+        Overhead { logging: (self.logging * 1e6) as u64, determinants: (self.determinants * 1e6) as u64 }
+    }
+}
+
+impl Job {
+    fn cores_in_use(&self) -> usize {
+        self.processes.len().min(self.services.cores as usize).max(1)
+    }
+
+    pub(super) fn time_gate(&mut self, holds_messages: bool) {
+        self.overhead.held_since = holds_messages.then(Instant::now);
+    }
+
+    /// Counts the event loop's wait, if messages were in the gate meanwhile. It comes before anything wakes a rank.
+    pub fn count_gate_wait(&mut self, now: Instant) {
+        let (Some(since), Some(arena)) = (self.overhead.held_since.take(), &self.arena) else { return };
+        let process_slots = self.processes.values().map(|process| arena.process_slot(process.process_slot));
+        let waiting = process_slots.filter(|it| it.is_asleep() || it.is_polling.load(Relaxed) || it.is_spinning());
+        let idle_cores = self.cores_in_use().saturating_sub(self.processes.len() - waiting.count());
+        let ranks = (self.processes.len() * idle_cores) as f64 / self.cores_in_use() as f64;
+        self.overhead.determinants += (now - since).as_secs_f64() * ranks;
+    }
+
+    /// Counts the time that the agent has taken from each rank's core, and the ranks' own on fresh pages.
+    pub fn count_logging(&mut self, taken: Duration) {
+        // Starting ranks keeps the other threads busy in an unprotected job too.
+        let Some(arena) = self.arena.as_ref().filter(|_| self.spawning == 0) else { return };
+        let on_pages = arena.take_fresh_page_time().as_secs_f64() / self.cores_in_use() as f64;
+        self.overhead.logging += (taken.as_secs_f64() + on_pages) * self.processes.len() as f64;
+    }
+}
