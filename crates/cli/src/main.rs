@@ -54,6 +54,7 @@ fn main() -> ExitCode {
     let role = match std::env::args_os().nth(1).unwrap_or_default().to_str() {
         Some(holdfast_files::KEEPER_ARGUMENT) => Some(holdfast_files::keep_locks(keeper::follow)),
         Some(holdfast_files::RELAY_ARGUMENT) => Some(holdfast_files::relay_calls()),
+        Some(holdfast_files::WATCHER_ARGUMENT) => Some(holdfast_files::watch_appends()),
         _ => None,
     };
     if let Some(ended) = role {

@@ -188,7 +188,7 @@ impl UndoFolder {
                      take back what it must not do twice, or let that be, and pass --force"
                 )
             });
-            let shared = dry_run.shared_files().into_iter().map(|path| path.display().to_string());
+            let shared = dry_run.unproven.iter().map(|path| path.display().to_string());
             let shared = shared.reduce(|all, next| all + ", " + &next).map(|paths| {
                 format!(
                     "another program may have had {paths} open for writing while the job appended there, so its bytes \

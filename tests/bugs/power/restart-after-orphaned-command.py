@@ -35,12 +35,7 @@ def test(lab):
         if name == "attached":
             lab.launch("attach"), pc.wait_for("the command to go on", lambda: pc.read(lab.job / "log"))
         lab.ask("cancel", name), (lab.job / "end").touch()
-        has_appended, last = bool(pc.read(lab.job / "log")), lab.launch("restart", archive)
-        if has_appended:
-            code, words = last.wait(60), last.last_words()
-            if code != 1 or f"had /jobs/{name}/log open for writing" not in words or "Also, " in words:
-                return False, f"`restart` did not just refuse for the log: code {code}, {words}"
-            last = lab.launch("restart", "--force", archive)
+        last = lab.launch("restart", archive)
         code = last.wait(60) and last.last_words()
         lab.cut(lab.desk), lab.boot(lab.desk)
         records = [it.name for it in lab.job.glob(".holdfast-*") if ".removed-" not in it.name]

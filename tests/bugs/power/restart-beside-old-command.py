@@ -15,7 +15,7 @@ int main(int count, char **words) {
 }
 """
 APPENDS = "exec >> log; test -e again && echo new && exit; while true; do echo old; sleep 0.005; done"
-RAISES = "echo old > log; until test -e raise; do sleep 0.005; done; echo raised >> count"
+RAISES = "echo old >> log; until test -e raise; do sleep 0.005; done; echo raised >> count"
 
 
 def restart(lab, name, program, command):
@@ -26,12 +26,7 @@ def restart(lab, name, program, command):
     (lab.job / "go").touch()
     pc.wait_for("the command", lambda: b"old" in pc.read(lab.job / "log"))
     first.process.terminate(), first.wait(20), (lab.job / "again").touch()
-    consent = ["--force"] * (command == APPENDS)
-    if consent:
-        refused = lab.launch("restart", archive, pool=False)
-        if refused.wait(60) != 1 or "had /appends/log open for writing" not in refused.last_words() or "Also, " in refused.last_words():
-            return f"it did not just refuse for the log: {refused.last_words()}"
-    (records,), again = lab.job.glob(".holdfast-*/commands"), lab.launch("restart", *consent, archive, pool=False)
+    (records,), again = lab.job.glob(".holdfast-*/commands"), lab.launch("restart", archive, pool=False)
     pc.wait_for("the old job's end", lambda: not records.exists() or again.process.poll() is not None, every=0.002)
     (lab.job / "raise").touch()
     return again.wait(60)

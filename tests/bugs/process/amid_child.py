@@ -1,6 +1,5 @@
 """For the scripts of L400: a job whose set falls due while a child runs that has read a file, which is changed afterwards."""
 from concurrent.futures import ThreadPoolExecutor
-import consent
 from harness import *
 
 SOURCE = r"""#include <mpi.h>
@@ -77,7 +76,7 @@ def fault(folder, program, way, reading):
         wait_for("the file has changed again", lambda: (cwd / "changed").exists() or first.poll() is not None)
         stop(first)
     (top / "end").touch()
-    again = consent.restart(archive, cwd, *["data"] * (way == "command"))
+    again = subprocess.run(command, **place, capture_output=True, timeout=60)
     return again.returncode and f"{way}, `{reading}`: `restart` exited with {again.returncode}: {again.stderr[-300:]}"
 
 

@@ -4,7 +4,6 @@
 The launcher keeps back for a second the result of one that dies of a signal."""
 import sys
 sys.dont_write_bytecode = True
-import consent
 from unusual_calls import *
 
 COMMAND = "printf 1 >> steps; test -e again || kill -9 $$"
@@ -21,7 +20,7 @@ def test(folder):
     job.until("two more sets", lambda: len(job.events("archived")) >= wanted)
     stop(job.process)
     (cwd / "wait").unlink(), (cwd / "again").touch()
-    restart = consent.restart(archive, cwd, "steps")
+    restart = subprocess.run([HOLDFAST, "restart", archive], cwd=cwd, timeout=120, stdin=subprocess.DEVNULL, capture_output=True, text=True)
     steps = (cwd / "steps").read_text()
     return (restart.returncode, steps) == (0, "1"), f"the code is {restart.returncode} and the file has {steps}: {restart.stderr[-300:]!r}"
 

@@ -4,7 +4,6 @@
 One that outlives its launcher can still write, and then `restart` must not end with 0 and its appends doubled."""
 import sys
 sys.dont_write_bytecode = True
-import consent
 from unusual_calls import *
 
 COMMAND = "printf 1 >> steps; while test -e stay; do sleep 0.05; done; printf 2 >> steps"
@@ -28,7 +27,7 @@ def test(folder):
     job.until("two more sets", lambda: len(job.events("archived")) >= wanted)
     stop(job.process)
     (cwd / "stay").unlink()
-    spans = consent.restart(restart[-1], cwd, "steps").returncode, (cwd / "steps").read_text()
+    spans = subprocess.run(restart, cwd=cwd, timeout=60, **quiet).returncode, (cwd / "steps").read_text()
     job, cwd, restart = begin(folder, program, "outlives", "600s")
     job.process.kill(), job.process.wait(), (cwd / "stay").unlink()
     wait_for("the command has gone on", lambda: (cwd / "steps").read_text() == "12", 20)

@@ -3,7 +3,6 @@
 """A set is due while a rank writes to a filter. `restart` must give that all of its input once, and sets must go on after it."""
 import sys
 sys.dont_write_bytecode = True
-import consent
 from harness import *
 
 SOURCE = r"""#include <mpi.h>
@@ -43,7 +42,7 @@ def restarted(folder, program, closes):
     stop(job.process)
     for name in holds:
         (cwd / name).unlink(missing_ok=True)
-    code = consent.restart(archive, cwd, *["result"] * (not closes)).returncode
+    code = subprocess.run([HOLDFAST, "restart", archive], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, timeout=60).returncode
     return code, (cwd / "result").read_text()
 
 

@@ -3,7 +3,6 @@
 """`restart` must keep the bytes that no command of the job has written, whatever follows `>>` in a command's script."""
 import sys
 sys.dont_write_bytecode = True
-import consent
 from unusual_calls import *
 
 SCRIPT = """printf 1 >> steps
@@ -31,7 +30,7 @@ def test(folder):
         with open(cwd / name, "a") as file:
             file.write("b")
     (cwd / "wait").unlink()
-    again = consent.restart(folder / "archive", cwd, "moved", "steps")
+    again = subprocess.run([HOLDFAST, "restart", folder / "archive"], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
     right = {"steps": "a1", "branch": "ab", "absent": "b", "string": "ab", "comment": "ab", "shared": "a1b", "old": "a"}
     found = {name: (cwd / name).read_text() for name in [*right, "moved"] if (cwd / name).exists()}
     return (again.returncode, found) == (0, right), f"`restart` exited with {again.returncode}, and the files have {found}"

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 # Bug L40.
 """`restart` must refuse, and change nothing, if another program had a file open for writing before a command appended to it, or has
-opened it meanwhile: for a moment, for good, or by another name. Once the user has taken all appended bytes out, it must go on."""
+opened it meanwhile: for a moment, for good, or by another name. It must not count the command's own opens, nor a reader's."""
 import subprocess
 
 from harness import HOLDFAST, Job, fresh, main, stop
@@ -37,10 +37,9 @@ def test(folder):
         return subprocess.run([HOLDFAST, "restart", archive], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True,
                               timeout=60, check=False)
 
-    refused, files = restart(), [cwd / name for name in ("held", "linked", "own", "stays", "visited")]
+    refused, files = restart(), [cwd / name for name in ("held", "linked", "stays", "visited")]
     for shared in files:
-        old = "111" if shared.name == "own" else "1x"
-        if refused.returncode != 1 or f"had {', '.join(map(str, files))} open for writing" not in refused.stderr or shared.read_text() != old:
+        if refused.returncode != 1 or f"had {', '.join(map(str, files))} open for writing" not in refused.stderr or shared.read_text() != "1x":
             return False, f"`restart` did not refuse for {shared.name}: code {refused.returncode}, {refused.stderr}"
         shared.write_text("")
     done, own = restart(), (cwd / "own").read_text()

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 # Bug L40.
 """The launcher is killed amid a command, and another program then appends to the command's file. `restart` must refuse, and change
-nothing. It cannot tell that file from the one that only the command has written."""
+nothing. It must not name the file that only the command has written."""
 import subprocess
 
 from harness import HOLDFAST, Job, fresh, main
@@ -24,7 +24,7 @@ def test(folder):
     (cwd / "stay").unlink()
     again = subprocess.run([HOLDFAST, "restart", archive], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True,
                            timeout=60, check=False)
-    found = again.returncode, shared.read_text(), f"had {cwd}/own, {shared} open for writing" in again.stderr
+    found = again.returncode, shared.read_text(), f"had {shared} open for writing" in again.stderr
     return found == (1, "1x", True), f"{found}: {again.stderr[-300:]}"
 
 

@@ -3,7 +3,6 @@
 """`restart` must take back what a child has changed, with or without the library, and a child that has changed nothing must not stop it."""
 import sys
 sys.dont_write_bytecode = True
-import consent
 from harness import *
 
 SOURCE = r"""#include <mpi.h>
@@ -26,7 +25,7 @@ int main(int argc, char **argv) {
 """
 
 
-def restarted(folder, program, name, command, *appended):
+def restarted(folder, program, name, command):
     cwd, archive = fresh(folder, name), folder / f"{name}-archive"
     (cwd / "before").touch(), (cwd / "after").touch()
     for old in ("removed", "moved", "count", "reopened"):
@@ -38,7 +37,7 @@ def restarted(folder, program, name, command, *appended):
     job.until("the child has ended", (cwd / "done").exists)
     stop(job.process)
     (cwd / "after").unlink()
-    again = consent.restart(archive, cwd, *appended)
+    again = subprocess.run([HOLDFAST, "restart", archive], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
     return again, cwd
 
 
@@ -48,7 +47,7 @@ def test(folder):
     name = sys.argv[1] if sys.argv[1:] else "ran"
     others = "rm removed && env -i mkdir made && env -i mv moved made && echo $(($(cat count) + 1)) > new && cat new > count"
     others += " && exec 5< reopened && printf 2 >> /dev/fd/5"
-    again, cwd = restarted(folder, program, "appends", f"echo line >> {name} && {others}", name, "reopened")
+    again, cwd = restarted(folder, program, "appends", f"echo line >> {name} && {others}")
     ran = [(cwd / it).read_text() for it in (name, "made/moved", "count", "reopened")]
     if ran != ["line\n", "1", "2\n", "12"] or again.returncode != 0:
         return False, f"`restart` exited with {again.returncode}, and the file has {ran!r}: {again.stderr[-300:]}"

@@ -3,7 +3,6 @@
 """What a command has appended since the archived set must be there once after `restart`, even if it has no `>>`."""
 import sys
 sys.dont_write_bytecode = True
-import consent
 from unusual_calls import *
 
 
@@ -17,7 +16,7 @@ def test(folder):
     job.until("the command has run", lambda: "appended" in job.stdout)
     stop(job.process)
     (cwd / "wait").unlink()
-    again = consent.restart(folder / "archive", cwd, "steps")
+    again = subprocess.run([HOLDFAST, "restart", folder / "archive"], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
     steps = (cwd / "steps").read_text()
     return (again.returncode, steps) == (0, "1"), f"`restart` exited with {again.returncode}, and the file has {steps!r}; one run gives '1'"
 

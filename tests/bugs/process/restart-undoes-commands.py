@@ -4,7 +4,6 @@
 What it has only opened for writing keeps its user's change."""
 import sys
 sys.dont_write_bytecode = True
-import consent
 from unusual_calls import *
 
 SCRIPT = """set -e
@@ -33,7 +32,7 @@ def restarted(folder, program, name, stays):
     job.until("the command has run", lambda: (cwd / "ran").exists() if stays else "appended" in job.stdout)
     stop(job.process)
     (cwd / "wait").unlink(), (cwd / "stay").unlink(missing_ok=True), (cwd / "input").write_text("b")
-    again = consent.restart(options[3], cwd, "log", "made/new")
+    again = subprocess.run([HOLDFAST, "restart", options[3]], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
     found = {file: (cwd / file).read_text() for file in OLD | RIGHT if (cwd / file).exists()}
     return [f"{name}: `restart` exited with {again.returncode}, and left {found}: {again.stderr}"] * ((again.returncode, found) != (0, RIGHT))
 

@@ -68,7 +68,7 @@ use open_files::OpenFiles;
 pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use supervised_rank::SupervisedRank;
-pub use undo::{DryRun, UNDO_PREFIX, UndoLog, roll_back};
+pub use undo::{DryRun, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, roll_back, watch_appends};
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 pub use used_mounts::MOUNTS_FILE;
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};

@@ -1,7 +1,6 @@
 //! Keeps what a rollback takes back as commands' appends. Another program may have appended while such a command ran, and
 //! a file does not tell who wrote which bytes.
 
-use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder};
 use std::io::{self, Seek, SeekFrom};
 use std::os::unix::fs::DirBuilderExt;
@@ -13,11 +12,6 @@ use super::{DryRun, copy, sync_folder};
 use crate::service::paths::Place;
 
 impl DryRun {
-    /// The files from which a rollback would cut bytes that may be another program's.
-    pub fn shared_files(&self) -> BTreeSet<&Path> {
-        self.appended.values().map(|(_, path)| path.as_path()).collect()
-    }
-
     /// Copies the ends of those files to their full paths below `folder`, which is made if there are any. Returns the paths.
     pub fn keep_appended(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
         let keep = |now: &Path, from, path: &Path| {

@@ -12,7 +12,9 @@ use rustix::fs::{Access, OFlags, RenameFlags, access};
 use rustix::io::Errno;
 
 use super::notes::{self, Note};
+use super::own_appends::Slot;
 use super::record::{Digest, Record};
+use super::watcher::Order;
 use super::{UndoLog, doubled, gone, status};
 use crate::service::paths::{Paths, Place};
 use crate::service::supervisor::Event;
@@ -47,6 +49,8 @@ struct Append {
     record: Option<u64>,
     /// Nothing else of the job has changed the file meanwhile.
     is_alone: bool,
+    /// For the proofs of that record, and of those in earlier logs.
+    slots: Vec<Slot>,
 }
 
 /// A file that commands have opened for writing, as Fortran does with its inputs, and that is not known to be written.
@@ -143,6 +147,7 @@ impl UndoLog {
         self.begin_request();
         let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
         self.note_change();
+        self.watcher.order(Order::Prove);
         let is_seen = match event {
             Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
             Event::Refused(_) => true,
@@ -168,7 +173,8 @@ impl UndoLog {
         unlogged: &mut Unlogged,
     ) -> io::Result<()> {
         unlogged.folder = self.folder.parent().map(Path::to_owned);
-        let going_on = last.map(|last| last.commands).unwrap_or_default();
+        let going_on;
+        (going_on, self.watcher) = last.map(|last| (last.commands, last.watcher)).unwrap_or_default();
         for (id, mut command) in going_on.into_iter().chain(unlogged.commands.drain()) {
             // What it has left running would not run again, so its work must stay.
             if !command.is_awaited {
@@ -181,6 +187,7 @@ impl UndoLog {
             // It will run again from its start, so what it has appended before the set must go too.
             for (path, append) in &mut command.appends {
                 append.record = append.is_alone.then(|| self.before_append(path, append.from)).transpose()?;
+                append.slots.extend(self.slot_for(path, append.record));
             }
             if !is_seen {
                 self.note_unseen(&mut command)?;
@@ -201,7 +208,27 @@ impl UndoLog {
         if is_noted { Ok(()) } else { self.append(Record::Unseen(command.text.clone())) }
     }
 
+    fn slot_for(&mut self, path: &Path, record: Option<u64>) -> Option<Slot> {
+        let slot = Slot::of(&self.folder, record?);
+        self.watcher.order(Order::ProveIn(path.into(), slot.clone()));
+        Some(slot)
+    }
+
+    /// Leaves out an open that does not write, or is known to fail.
+    pub(super) fn announce_open(&mut self, path: &Path, flags: OFlags) {
+        let may_open = match access(path, Access::WRITE_OK) {
+            Ok(()) => !flags.contains(OFlags::CREATE | OFlags::EXCL),
+            Err(error) => error == Errno::NOENT && flags.contains(OFlags::CREATE),
+        };
+        let writes = flags.intersects(OFlags::ACCMODE) && !flags.intersects(OFlags::PATH | OFlags::DIRECTORY);
+        (may_open && writes).then(|| self.watcher.order(Order::Announce(path.into())));
+    }
+
     fn note_ends(&mut self, command: Supervised) -> io::Result<()> {
+        let needed = self.commands.values().flat_map(|it| it.appends.keys().map(Into::into)).collect();
+        self.watcher.order(Order::End(command.appends.values().flat_map(|it| it.slots.clone()).collect(), needed));
+        // All slots of this log are in one file.
+        command.appends.values().find_map(|it| it.slots.last()).map(|slot| slot.sync());
         // What a rank has changed gets its old size back in any case.
         let is_logged = |path: &Path| status(path).is_some_and(|it| self.changed.contains_key(&it.id));
         let appends = command.appends.iter().filter(|(path, _)| !is_logged(path));
@@ -293,8 +320,10 @@ impl UndoLog {
             found.map(|it| self.end_unwritten(it.id)).transpose()?;
             let from = found.map(|it| it.size);
             let record = (!is_logged).then(|| self.before_append(&path, from)).transpose()?;
+            record.inspect(|_| self.watcher.order(Order::Watch((&path).into(), from)));
+            let slots = Vec::from_iter(self.slot_for(&path, record));
             is_logged.then(|| self.ends.before_command(&path)).transpose()?;
-            command.appends.insert(path, Append { from, record, is_alone });
+            command.appends.insert(path, Append { from, record, is_alone, slots });
             return Ok(());
         }
         command.has_changed = true;
@@ -335,7 +364,9 @@ impl UndoLog {
         }
         command.has_changed |= !matches!(change, Change::Open(..));
         match *change {
-            Change::Open(_, flags) => self.before_commands_open(command, path, flags, is_open),
+            Change::Open(_, flags) => self
+                .before_commands_open(command, path.clone(), flags, is_open)
+                .map(|()| self.announce_open(&path, flags)),
             Change::Make(_) if status(&path).is_none() => self.append(Record::Absent(path.into())),
             Change::Make(_) => Ok(()),
             Change::Remove(_) => {

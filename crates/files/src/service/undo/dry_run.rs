@@ -3,12 +3,13 @@
 //! A folder that is not mounted yet looks like one in which there is nothing to undo. So whatever is missing must have a
 //! reason: the job had made it after that moment, or a command of the job was seen to remove it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
@@ -16,12 +17,16 @@ use rustix::io::Errno;
 
 use super::ends::OwnSizes;
 use super::notes::{Note, noted_records};
+use super::own_appends::{Proof, Slot};
 use super::record::{self, DATA, Record};
 use super::rollback::{kept_at, permit};
 use super::{check_unnamed, commands, disk, doubled, gone, later};
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
 use crate::wire::FileId;
+
+/// A command of the old job may still be appending, with its watcher that far behind.
+const PROOF_TIME: Duration = Duration::from_secs(1);
 
 /// What a name would lead to.
 #[derive(Clone)]
@@ -47,7 +52,7 @@ pub struct DryRun {
     cuts: HashMap<FileId, u64>,
     /// Where appends of commands begin that others have added to, and the name under which they were made.
     left: HashMap<FileId, (u64, PathBuf)>,
-    /// Where the files are now from which others' appends may be cut; where the cut is, and their name by then.
+    /// Where the files are now from which appends would be taken back; where those begin, and their name by then.
     pub(super) appended: BTreeMap<PathBuf, (u64, PathBuf)>,
     /// The kept files that differ from their checksums although their times do not show it, each with its name.
     suspects: HashMap<FileId, PathBuf>,
@@ -59,6 +64,9 @@ pub struct DryRun {
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
+    /// The names of those appended files whose bytes are not proven to be the job's.
+    pub unproven: BTreeSet<PathBuf>,
+    waits_since: Option<Instant>,
     own_sizes: OwnSizes,
 }
 
@@ -82,10 +90,10 @@ impl DryRun {
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
         // A time alone is put back only where the file is still as the job left it.
-        for (_, record, note) in records.iter().rev().filter(|it| !matches!(it.2, Some(Note::Touched { .. }))) {
+        for (offset, record, note) in records.iter().rev().filter(|it| !matches!(it.2, Some(Note::Touched { .. }))) {
             self.has_commands |= matches!(record, Record::Command(_));
             let Some(path) = record.paths().first().copied() else { continue };
-            match self.apply(folder, record, note.as_ref(), policy) {
+            match self.apply((folder, *offset), record, note.as_ref(), policy) {
                 // The job may have taken away its own permission, which it would have back by now.
                 Err(error) if Errno::from_io_error(&error) == Some(Errno::ACCESS) => {}
                 applied => applied.map_err(|error| record::cannot_restore(path, &error))?,
@@ -137,7 +145,13 @@ impl DryRun {
         left.try_for_each(|(_, (_, path))| doubled::note_left(folder, path))
     }
 
-    fn apply(&mut self, folder: &Path, record: &Record, note: Option<&Note>, policy: &Policy) -> io::Result<()> {
+    fn apply(
+        &mut self,
+        (folder, offset): (&Path, u64),
+        record: &Record,
+        note: Option<&Note>,
+        policy: &Policy,
+    ) -> io::Result<()> {
         if let Record::Mounted(path) = record {
             return self.expect_mount(path.as_ref());
         }
@@ -195,7 +209,7 @@ impl DryRun {
                     (self.bytes[&id][0].end != old.size).then(|| self.destroy(path));
                 }
             }
-            &Record::Appending { from, .. } => self.cut_back(path, from, note)?,
+            &Record::Appending { from, .. } => self.cut_back(path, from, note, &Slot::of(folder, offset))?,
             &Record::Contents { offset, length, at, checksum, .. } => {
                 let data = Place::of(&folder.join(DATA))?.open_plain(rustix::fs::OFlags::RDONLY)?;
                 if record::checksum(&data, at..at + length).ok() != Some(checksum) {
@@ -209,7 +223,7 @@ impl DryRun {
         Ok(())
     }
 
-    /// Notes a file that `record` would cut or remove although it has more than ranks have written.
+    /// Notes a file that ranks have appended to and `record` would cut or remove, unless it is known to have only their bytes.
     fn compare_end(&mut self, path: &Path, record: &Record) -> io::Result<()> {
         let from = match record {
             Record::Absent(_) => 0,
@@ -218,11 +232,16 @@ impl DryRun {
         };
         if let (Some(id), Entry::At(now)) = (self.file(path)?, self.entry(path))
             && self.size(id) > from
-            && self.own_sizes.is_shared(&now, self.size(id))
+            && let is_shared @ (None | Some(true)) = self.own_sizes.is_shared(&now, self.size(id))
         {
+            self.unproven.extend(is_shared.map(|_| path.into()));
             self.appended.insert(now, (from, path.into()));
         }
         Ok(())
+    }
+
+    fn size(&self, id: FileId) -> u64 {
+        self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end)
     }
 
     fn expect_mount(&mut self, path: &Path) -> io::Result<()> {
@@ -255,7 +274,7 @@ impl DryRun {
         Ok(())
     }
 
-    fn cut_back(&mut self, path: &Path, from: Option<u64>, note: Option<&Note>) -> io::Result<()> {
+    fn cut_back(&mut self, path: &Path, from: Option<u64>, note: Option<&Note>, slot: &Slot) -> io::Result<()> {
         let (to, start) =
             if let Some(Note::Appended { to, start }) = note { (*to, &start[..]) } else { (u64::MAX, &[][..]) };
         let Some(id) = self.file(path)? else { return Ok(()) };
@@ -263,6 +282,11 @@ impl DryRun {
         if let (Entry::At(now), from) = (self.entry(path), from.unwrap_or(0))
             && (from + 1..=to).contains(&size)
         {
+            // A stranger may have filled the room of bytes that a power cut took, or written the file anew.
+            let modified = super::status(&now).filter(|_| !self.cuts.contains_key(&id)).map(|it| it.modified);
+            let covers =
+                |(proven, time)| proven >= size && (proven == size && note.is_some() || modified <= Some(time));
+            (!self.finds_proof(slot, covers)).then(|| self.unproven.insert(path.into()));
             self.appended.insert(now, (from, path.into()));
         }
         match from {
@@ -281,8 +305,14 @@ impl DryRun {
         Ok(())
     }
 
-    fn size(&self, id: FileId) -> u64 {
-        self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end)
+    fn finds_proof(&mut self, slot: &Slot, covers: impl Fn(Proof) -> bool) -> bool {
+        while !slot.read().is_some_and(&covers) {
+            if self.waits_since.get_or_insert_with(Instant::now).elapsed() > PROOF_TIME {
+                return false;
+            }
+            std::thread::sleep(PROOF_TIME / 200);
+        }
+        true
     }
 
     fn remove(&mut self, path: &Path) {

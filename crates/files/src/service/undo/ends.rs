@@ -35,6 +35,8 @@ struct End {
     size: u64,
     boot: u32,
     has_had_stranger: bool,
+    /// No command has opened the file to rewrite it.
+    is_exact: bool,
 }
 
 /// Those of the log that is in use, each with its offset.
@@ -74,7 +76,7 @@ impl Ends {
     }
 
     fn follow(&mut self, file: &Metadata) {
-        let end = End { file: key(file), size: u64::MAX, boot: *BOOT, has_had_stranger: false };
+        let end = End { file: key(file), size: u64::MAX, boot: *BOOT, has_had_stranger: false, is_exact: true };
         let at = ROOM * self.1.len() as u64;
         self.1.entry(end.file).or_insert((at, end));
     }
@@ -82,29 +84,32 @@ impl Ends {
     fn note(&mut self, file: &Metadata, found: u64, size: u64) -> io::Result<()> {
         let Some((at, end)) = self.1.get_mut(&key(file)) else { return Ok(()) };
         let is_news = found > end.size && !end.has_had_stranger;
-        let next = End { size, has_had_stranger: end.has_had_stranger || is_news, ..*end };
+        let (is_first, is_exact) = (end.is_exact && end.size == u64::MAX, end.is_exact && size < u64::MAX);
+        let next = End { size, has_had_stranger: end.has_had_stranger || is_news, is_exact, ..*end };
         (next != *end).then(|| self.0.write_all_at(&notes::with_checksum(&next), *at)).transpose()?;
-        is_news.then(|| self.0.sync_data()).transpose()?;
+        (is_first || is_news).then(|| self.0.sync_data()).transpose()?;
         *end = next;
         Ok(())
     }
 }
 
-/// The sizes up to which those files are the job's, as a log has left them.
+/// The sizes up to which those files are the job's, as a log has left them, where that is known.
 #[derive(Default)]
-pub(super) struct OwnSizes(HashMap<Key, u64>);
+pub(super) struct OwnSizes(HashMap<Key, Option<u64>>);
 
 impl OwnSizes {
     pub fn read(folder: &Path) -> OwnSizes {
         let bytes = fs::read(folder.join(ENDS)).unwrap_or_default();
         OwnSizes(HashMap::from_iter(bytes.chunks(ROOM as usize).filter_map(|bytes| {
             let (end, _) = notes::take_checked::<End>(bytes)?;
-            if end.has_had_stranger { Some((end.file, 0)) } else { (end.boot == *BOOT).then_some((end.file, end.size)) }
+            let size = (end.boot == *BOOT && end.is_exact).then_some(end.size);
+            Some((end.file, if end.has_had_stranger { Some(0) } else { size }))
         })))
     }
 
-    /// Whether the file at `path` may have another program's bytes, at this `size`.
-    pub fn is_shared(&self, path: &Path, size: u64) -> bool {
-        path.metadata().is_ok_and(|file| self.0.get(&key(&file)).is_some_and(|own| size > *own))
+    /// Whether the file at `path` may have another program's bytes, at this `size`. None if nothing shows that either way.
+    pub fn is_shared(&self, path: &Path, size: u64) -> Option<bool> {
+        let own = path.metadata().ok().and_then(|file| self.0.get(&key(&file)));
+        own.map_or(Some(false), |own| own.map(|own| size > own))
     }
 }

@@ -1,7 +1,7 @@
 //! An undo log, with which the job's files can be returned to the moment at which the log was begun.
 //!
 //! It is a write-ahead log: how something was is on the disk before it is changed. That is needed once for each file, and
-//! for each block that the file had at that moment. Appends and new files cost no more syncs, and reads nothing at all.
+//! for each block that the file had at that moment. Appends and new files cost at most one more sync, and reads nothing at all.
 //!
 //! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
@@ -15,10 +15,12 @@ mod gone;
 mod later;
 mod made;
 mod notes;
+mod own_appends;
 mod parity;
 mod record;
 mod removal;
 mod rollback;
+mod watcher;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
@@ -41,6 +43,7 @@ pub use dry_run::DryRun;
 use gone::{GONE, Needed};
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
 pub use rollback::roll_back;
+pub use watcher::{WATCHER_ARGUMENT, watch_appends};
 
 /// The start of the name of a folder of undo logs. A job does not see those when it lists its directory.
 pub const UNDO_PREFIX: &str = ".holdfast-undo-";
@@ -81,6 +84,7 @@ pub struct UndoLog {
     named: Vec<PathBuf>,
     commands: HashMap<u64, commands::Supervised>,
     unwritten: HashMap<FileId, commands::Unwritten>,
+    watcher: watcher::Watcher,
     ends: ends::Ends,
 }
 
@@ -151,6 +155,7 @@ impl UndoLog {
         let create = |name| File::options().read(true).write(true).create(true).truncate(true).open(draft.join(name));
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
+        create(own_appends::PROOFS)?;
         let ends = ends::Ends::new(create(ends::ENDS)?);
         note_length(&length, 0)?;
         sync_folder(&draft)?;
@@ -176,6 +181,7 @@ impl UndoLog {
             links,
             named: Vec::new(),
             commands: HashMap::new(),
+            watcher: Default::default(),
             ends,
             unwritten: HashMap::new(),
         })
@@ -261,7 +267,10 @@ impl UndoLog {
                 let may_disturb = flags.intersects(OFlags::ACCMODE) && !self.commands.is_empty();
                 let path = (may_disturb || flags.intersects(OFlags::CREATE | OFlags::TRUNC)).then(|| named(path, true));
                 let path = path.flatten().inspect(|path| _ = self.disturb_appends(path));
-                path.map_or(Ok(()), |path| self.before_open(path, flags))
+                let Some(path) = path else { return Ok(()) };
+                self.before_open(path.clone(), flags)?;
+                may_disturb.then(|| self.announce_open(&path, flags));
+                Ok(())
             }
             (
                 &Request::MakeFolder { path, .. } | &Request::Symlink { path, .. } | &Request::Link { to: path, .. },
