@@ -20,7 +20,8 @@ def main(folder):
     until((job.folder / "aside.0").exists, 60, 0.002)
     job.home(0).agent.terminate()
     reach(job, CHILDS_ROUND + 1)
-    until(lambda: " aside " in (job.folder / "record.0").read_text(), 30, 0.005)
+    # Another rank may share the machine, and is promised nothing until it has published too.
+    until(lambda: all(" aside " in (job.folder / f"record.{rank}").read_text() for rank in range(job.ranks)), 30, 0.005)
     pool.power_off(job.home(0))
     job.finish()
     return int(not checker.Check(checker.Evidence(job.folder)).report(job.last_words()))
