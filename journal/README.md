@@ -47,6 +47,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Files, clocks and seeds](files.md)
 - [What is ambiguous is declared](declared.md)
 - [An episode of children ends in a record or a checkpoint](episodes.md)
+- [A child gets the real file that its rank has open](lent-files.md)
 - [Mixed machines](mixed-machines.md)
 - [Programs built for Open MPI, and the MPI-5 ABI](other-interfaces.md)
 - [The binaries that people have](replaced-libraries.md)

@@ -93,6 +93,8 @@ After a barrier and 3 s the first still saw the old byte. When it had mapped the
 
 ## M53: a child's writes that its rank still holds
 
+This now holds only where the child cannot have [the real file](lent-files.md), which has closed what is open here and replaced the stop.
+
 A child has a pipe in place of its rank's open file, and the rank passes the bytes on at a point that a replay repeats ([M53](bugs/m53-child-and-open-files.md)). Another rank that was told to read the file found it without them.
 
 | Option | Result |

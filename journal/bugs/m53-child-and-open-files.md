@@ -26,7 +26,8 @@ A child that runs again must repeat them, or the job stops. Once any child has h
 **Open.**
 
 - A larger file ends the job (`child-misses-huge-nameless-input.py`). A copy of any size would exhaust the memory of a rank whose child never reads it.
-- Other ranks now find what the rank has [offered](../current-or-refused.md#m53-a-childs-writes-that-its-rank-still-holds) the launcher. A reader that only the child has told mostly stops the job, but may still miss them.
+
+**Third fix.** The child gets [the real file](../lent-files.md), since a reader that only the child had told missed its writes. The fixes above now serve only files that cannot be lent.
 
 **What failed.** Passing the writes on before each message. Another rank then found them, also in a replay (`rank-misses-others-childs-write.py`), and a barrier beside such a child took 536 µs instead of 18.
 But a child that logs times or loads beside its rank then had its first lines in the file at once, and could not repeat them. So any loss of that rank stopped the job, which now goes on. That is far more common, and the change was undone.

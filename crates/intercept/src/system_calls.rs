@@ -13,6 +13,7 @@ use crate::{clocks, files, from_program, hardware, identity, pipes, random, wait
 #[inline]
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
     files::children::prepare_if_child();
+    files::children::before_seek(number, arguments);
     if holdfast_rank::signals::is_nested() {
         // SAFETY: the caller says so.
         unsafe { files::nested::before_call(number, arguments) };

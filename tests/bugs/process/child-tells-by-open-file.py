@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
-# Bug M53. Expected to fail.
-"""A child tells another rank of its writes by a file that it had open already. That must find them, or the job must stop."""
+# Bug M53.
+"""A child tells another rank of its writes by a file that it had open already. That must find them."""
 import sys
 
 from harness import Job, fresh, main
@@ -26,7 +26,7 @@ mpi.MPI_Finalize()
 def test(folder):
     job = Job(fresh(folder, "run"), "-n", 2, sys.executable, "-c", PROGRAM)
     found = job.wait(), job.stdout
-    return found in ((0, "a\n"), (1, "")), f"it gave {found}"
+    return found == (0, "a\n"), f"it gave {found}"
 
 
 main(test)

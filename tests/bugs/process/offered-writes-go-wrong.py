@@ -52,7 +52,7 @@ def test(folder):
     code, _, log = found["unseen"]
     is_of_one_run = code == 0 and log == log.splitlines(True)[0] * 3 + "end\n"
     first_line = found["seen"][1].partition("\n")[0] + "\n"
-    is_stopped = found["seen"] == (1, first_line * 3, first_line * 2)
+    is_stopped = found["seen"] == (1, first_line * 3, first_line * 3)
     return found["read"] == found["command"] == (0, SEEN, RIGHT) and is_of_one_run and is_stopped, f"it gave {found}"
 
 

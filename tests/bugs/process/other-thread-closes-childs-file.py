@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M334. Expected to fail.
+# Bug M334.
 """A child's output must reach a file that another thread has closed, and a command has renamed. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

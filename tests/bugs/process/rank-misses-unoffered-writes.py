@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug M53. Expected to fail.
+# Bug M53.
 """What a child has written through its rank's descriptor must be found by whomever it tells itself: a rank, a command, or its own shell."""
 import sys
 
@@ -35,8 +35,6 @@ def test(folder):
             raise CannotRun(f"stock MPICH printed {control.stdout!r}")
         job = Job(fresh(folder, way), *words)
         found[way] = job.wait(), job.stdout
-        if "MAY_STOP" in globals() and found[way] == (1, "") and "log, which still lacks" in job.stderr:
-            del found[way]
     return set(found.values()) <= {(0, "a\n")}, f"it gave {found}"
 
 

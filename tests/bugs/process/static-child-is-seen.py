@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug M340.
-"""A static child's seek or pwrite on the pipe that it has for its rank's file must stop the job. It may ask for the position."""
+"""A static child's seek or pwrite must work on its rank's write-only file. On one that it could read that must stop the job."""
 import subprocess
 
 from harness import Job, build, fresh, main
@@ -19,7 +19,7 @@ RANK = r"""#include <fcntl.h>
 #include <unistd.h>
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
-    if (write(dup2(open("data", O_WRONLY | O_CREAT, 0644), 9), "----", 4) != 4) return 2;
+    if (write(dup2(open("data", (argv[3] ? O_RDWR : O_WRONLY) | O_CREAT, 0644), 9), "----", 4) != 4) return 2;
     if (fork() == 0) _exit(execv(argv[1], argv + 1));
     wait(NULL);
     return MPI_Finalize();
@@ -31,8 +31,12 @@ def test(folder):
     subprocess.run(["cc", "-static", "-xc", "-o", folder / "child", "-"], input=CHILD, text=True, check=True)
     (folder / "rank.c").write_text(RANK)
     program = build(folder, folder / "rank.c")
-    ways = "ask", "pwrite", "seek", "back", "truncate"
-    asks, *others = (Job(fresh(folder, way), "-n", 1, program, folder / "child", way) for way in ways)
+    ways = {"ask": "----1", "pwrite": "1---", "seek": "1---", "back": "---1", "truncate": "-"}
+    for way, right in ways.items():
+        job = Job(fresh(folder, f"only-{way}"), "-n", 1, program, folder / "child", way)
+        if (found := (job.wait(), (job.cwd / "data").read_text())) != (0, right):
+            return False, f"{way} gave {found}"
+    asks, *others = (Job(fresh(folder, way), "-n", 1, program, folder / "child", way, "update") for way in ways)
     wrong = [job for job in others if job.wait() != 1 or "by position" not in job.stderr]
     wrong += [] if (asks.wait(), (asks.cwd / "data").read_text()) == (0, "----1") else [asks]
     return not wrong, f"wrong: {[(job.cwd.name, job.wait(), job.last_words()) for job in wrong]}"

@@ -26,6 +26,9 @@ pub(super) struct Opened {
     writable: bool,
     /// A fence would take the file from under a process outside the job that has it open.
     is_inherited: bool,
+    is_beside_children: bool,
+    /// For the next [`Request::SharedAppend`].
+    position: Option<u64>,
 }
 
 #[derive(Default)]
@@ -68,7 +71,10 @@ impl<L: Link> Client<L> {
         let prefetch = if readable { FETCH_MIN } else { 0 };
         let view = as_view(self.exchange(&Request::Open { handle, path, flags, mode, prefetch: prefetch as u32 })?);
         let id = view.status.id;
-        self.handles.insert(handle, Opened { id, readable, writable, is_inherited: false });
+        self.handles.insert(
+            handle,
+            Opened { id, readable, writable, is_inherited: false, is_beside_children: false, position: None },
+        );
         let cached = self.files.entry(id).or_default();
         cached.handles += 1;
         cached.last_fetch = (prefetch, FETCH_MIN);
@@ -81,6 +87,16 @@ impl<L: Link> Client<L> {
     /// Says that a script has the file open too, so that it is not written directly.
     pub fn mark_inherited(&mut self, handle: Handle) {
         self.handles.entry(handle).and_modify(|opened| opened.is_inherited = true);
+    }
+
+    /// Says whether children write the file too. Each change then waits, since the rank may tell them of it.
+    pub fn set_beside_children(&mut self, handle: Handle, is_so: bool) {
+        self.handles.entry(handle).and_modify(|opened| (opened.is_beside_children, opened.position) = (is_so, None));
+    }
+
+    /// Until the next such call, appends only stand for writes from this `position` on.
+    pub fn append_for(&mut self, handle: Handle, position: u64) {
+        self.handles.entry(handle).and_modify(|opened| opened.position = Some(position));
     }
 
     /// `close`. It waits until the launcher has made the rank's changes, so the file is whole however the job ends.
@@ -228,6 +244,7 @@ impl<L: Link> Client<L> {
         if at.is_some()
             && !bytes.is_empty()
             && !self.handles[&handle].is_inherited
+            && !self.handles[&handle].is_beside_children
             && self.write_directly(handle, offset, bytes)
         {
             self.lookups.clear();
@@ -238,15 +255,22 @@ impl<L: Link> Client<L> {
             (cached.status.size, cached.unsettled) = (cached.status.size.max(end), Some(handle));
             return Ok(end);
         }
+        let mut position = self.handles[&handle].position;
         for bytes in bytes.chunks(WRITE_MAX) {
-            let cached = self.change(handle, &Request::Write { handle, offset: at.and(Some(offset)), bytes });
+            let waits = self.handles[&handle].is_beside_children;
+            let request = match at {
+                None if waits => Request::SharedAppend { handle, position, bytes },
+                _ => Request::Write { handle, offset: at.and(Some(offset)), bytes },
+            };
+            position = position.map(|at| at + bytes.len() as u64);
+            let cached = self.change(handle, &request);
             let keep_below = if cached.ever_read { u64::MAX } else { UNREAD_KEPT };
             cached.pages.write(offset, bytes, cached.status.size, keep_below);
             offset += bytes.len() as u64;
             cached.status.size = cached.status.size.max(offset);
             self.limit_caches();
             self.unanswered += bytes.len();
-            if self.unanswered >= UNANSWERED_MAX {
+            if waits || self.unanswered >= UNANSWERED_MAX {
                 self.refresh(handle)?;
             }
         }
@@ -267,6 +291,9 @@ impl<L: Link> Client<L> {
         let cached = self.change(handle, &Request::Resize { handle, size, grow_only });
         cached.status.size = if grow_only { cached.status.size.max(size) } else { size };
         cached.pages.truncate(cached.status.size);
+        if self.handles[&handle].is_beside_children {
+            self.refresh(handle)?;
+        }
         Ok(())
     }
 

@@ -22,12 +22,10 @@ pub(super) enum ChildNews {
     Unseen,
     /// The rank has none left.
     Ended,
-    /// This and the rest are told without an archive too.
+    /// Only this is told without an archive too.
     Temporary(Vec<ChildEffect>),
-    /// The files that they have written through the rank's descriptors, each with whether the rank holds bytes back that are due.
-    Withholds(std::collections::BTreeMap<crate::wire::FileId, bool>),
-    /// One opens this path, which has this inode on its machine.
-    Reads(Vec<u8>, u64),
+    /// Likewise.
+    Differs(crate::wire::supervisor::Difference),
 }
 
 /// Those of the file and of its folder.
@@ -52,12 +50,8 @@ impl FileService {
                 effects.into_iter().for_each(|it| self.judge_child(rank, it));
                 return false;
             }
-            Ok(ChildNews::Withholds(files)) => {
-                self.note_withheld(rank, files);
-                return false;
-            }
-            Ok(ChildNews::Reads(path, inode)) => {
-                self.before_childs_read(rank, &path, inode);
+            Ok(ChildNews::Differs(it)) => {
+                self.judge_second_run((rank, it.handle), it.id, it.is_last_act, it.problem);
                 return false;
             }
             Ok(ChildNews::Ended) => Event::Ended,

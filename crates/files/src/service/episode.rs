@@ -14,6 +14,8 @@ pub(super) struct Episode {
     unsynced: Unsynced,
     has_changed: bool,
     is_unseen: bool,
+    /// The inodes of the files for which they have pipes, each with whether one has looked at that.
+    pub withheld: std::collections::HashMap<u64, bool>,
     /// The process that has started its first child. If that is a wrapper, it goes on writing beside the program.
     starter: Option<u32>,
 }
@@ -46,6 +48,12 @@ impl Episode {
         tell(rank, &ChildNews::Changes(change, inodes(&paths[0])))
     }
 
+    /// The launcher has logged that already.
+    pub fn note_lent(&mut self, path: PathBuf) {
+        self.unsynced.add_change(&Change::Open(Vec::new(), rustix::fs::OFlags::WRONLY), &[path]);
+        self.has_changed = true;
+    }
+
     /// For a 32-bit program, or one whose memory the agent may not read.
     pub fn before_unknown_change(&mut self, rank: &impl SupervisedRank) -> Result<(), Errno> {
         rank.demand_checkpoint();
@@ -59,6 +67,7 @@ impl Episode {
         if self.starter.is_some() {
             return Ok(());
         }
+        self.withheld.clear();
         if std::mem::take(&mut self.has_changed) { tell(rank, &ChildNews::Ended) } else { Ok(()) }
     }
 

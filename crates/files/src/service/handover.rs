@@ -44,6 +44,8 @@ pub enum Doubt {
     Unrepeatable(String),
     /// Likewise, unless the record with this `id` tells, and the `mounts` that it may write to have lasted.
     Command { rank: u32, id: u64, text: String, mounts: Mounts },
+    /// Has been carried out if the file has these bytes at `size`.
+    SharedAppend { rank: u32, handle: Handle, size: u64, length: u64, checksum: u64 },
 }
 
 impl Doubt {
@@ -116,6 +118,7 @@ pub(super) fn is_unrepeatable(request: &Request) -> bool {
     use Request::{Link, MakeFolder, Open, OpenFilter, Remove, Rename, Run, Script, Symlink};
     matches!(request, MakeFolder { .. } | Symlink { .. } | Link { .. } | Remove { .. } | Rename { .. })
         || matches!(request, Run { .. } | OpenFilter { .. } | Script(Cue::Start | Cue::Exit { .. }))
+        || matches!(request, Request::SharedAppend { .. })
         || matches!(*request, Open { flags, .. } if is_exclusive(flags))
 }
 
@@ -348,8 +351,10 @@ impl FileService {
             self.files.doubt_mapped_files();
         }
         self.files.doubt_paths();
+        (!snapshots.is_empty()).then(|| self.lent.suspect_all());
         self.files.keep_all_nameless();
         for doubt in doubts {
+            self.resolve_shared_append(doubt)?;
             if let Doubt::Append { rank, handle, size } = *doubt {
                 self.files.cut_back((rank, handle), size)?;
                 self.files.unsynced.add_handle((rank, handle));
@@ -402,7 +407,7 @@ impl FileService {
         self.witness.as_mut().expect("just seen")(Some(doubt.clone()))
             .inspect_err(|_| self.spent[1].extend(record.take()))?;
         self.errands.records.extend(record.map(|record| (rank, (record, false))));
-        if let Doubt::Append { handle, .. } = doubt {
+        if let Doubt::Append { handle, .. } | Doubt::SharedAppend { handle, .. } = doubt {
             self.files.appended.insert((rank, handle));
         } else if matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(_)) {
             self.lasting_doubts.insert(rank, doubt);
@@ -437,6 +442,9 @@ impl FileService {
         let (path, to) = match *request {
             Request::Write { handle, offset: None, .. } if !self.files.appended.contains(&(rank, handle)) => {
                 return self.files.size((rank, handle)).map(|size| Doubt::Append { rank, handle, size });
+            }
+            Request::SharedAppend { handle, position: None, bytes } => {
+                return self.files.doubt_append((rank, handle), bytes);
             }
             Request::Run { command, .. } | Request::OpenFilter { command, .. } => {
                 return unrepeatable(&format!("running {}", String::from_utf8_lossy(command)));

@@ -20,7 +20,8 @@ mod input;
 mod job_directory;
 mod keeper;
 mod kernel_locks;
-mod loans;
+mod lent_files;
+mod lent_positions;
 mod locking;
 mod locks;
 mod logging;
@@ -48,7 +49,6 @@ mod unfollowed;
 mod unsynced;
 mod used_mounts;
 mod waiter;
-mod withheld;
 
 use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
@@ -121,8 +121,8 @@ pub struct FileService {
     progressed: BTreeSet<u32>,
     has_run_commands: bool,
     second_writers: second_writers::SecondWriters,
-    withheld: withheld::Withheld,
     directory: Option<job_directory::JobDirectory>,
+    lent: lent_files::LentFiles,
     is_stopped: bool,
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
@@ -178,8 +178,8 @@ impl FileService {
             progressed: BTreeSet::new(),
             has_run_commands: false,
             second_writers: Default::default(),
-            withheld: Default::default(),
             directory: None,
+            lent: Default::default(),
             is_stopped: false,
             blocked: Vec::new(),
             no_room: String::new(),
@@ -230,14 +230,13 @@ impl FileService {
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
-        self.admits_commands_reads();
         self.judge_commands();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
                 let (rank, reply) = self.errands.poll_finished()?;
                 matches!(reply, Ok(Answer::Ran { .. } | Answer::Script(_))).then(|| self.check_job_directory(rank));
-                (self.admits_commands_reads() && self.admits_result(rank)).then(|| self.finish_errand(rank, &reply));
+                self.admits_result(rank).then(|| self.finish_errand(rank, &reply));
                 continue;
             }
             if self.is_committed {
@@ -325,7 +324,8 @@ impl FileService {
                 return;
             };
             let mut room = Default::default();
-            let request = self.translate(rank, request, &mut room);
+            let mut request = self.translate(rank, request, &mut room);
+            self.files.place_append(rank, &mut request);
             let arrivals = &mut self.stream(rank).arrivals;
             while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
             let (_, arrived_at) = arrivals[0];
@@ -339,8 +339,7 @@ impl FileService {
                 self.awaiting_turn.push_back(rank);
                 break;
             }
-            if self.blocked.is_empty() && !(self.admits(rank, &request) && self.admits_read(rank, &request, &concerned))
-            {
+            if self.blocked.is_empty() && !self.admits(rank, request.as_write().as_ref().unwrap_or(&request)) {
                 self.stream(rank).held = true;
                 break;
             }
@@ -350,9 +349,8 @@ impl FileService {
                 self.blocked.push(rank);
                 break;
             }
-            // The launcher's own reads do not count.
-            self.withheld.take_read();
-            if matches!(request, Request::Offer { .. }) && self.has_running_command() {
+            self.lent.note(rank, &request, &concerned);
+            if matches!(request, Request::Offer { .. }) && self.may_have_unseen_reader(rank) {
                 self.accept_offers(&Request::Settle, &concerned);
             }
             done = end;
@@ -369,7 +367,7 @@ impl FileService {
     /// Whether a request about these files must wait for writes that other ranks made before it and that may not be here yet.
     fn hold_for_owners(&mut self, rank: u32, concerned: &[FileId], arrived_at: u64) -> bool {
         let mut awaited = None;
-        for owner in &self.files.other_owners(rank, concerned) | &self.withheld.other_lenders(rank, concerned) {
+        for owner in self.files.other_owners(rank, concerned) {
             let stream = self.streams.entry(owner).or_default();
             if stream.held || stream.flushed_at >= arrived_at {
                 continue;
@@ -390,6 +388,8 @@ impl FileService {
             self.no_room = format!("its records of the job: {error}");
             return false;
         }
+        let write = request.as_write();
+        let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
         let logged = self.files.log_change(rank, request);
         if let Some((refused, text)) = self.stream(rank).refused.take()

@@ -4,9 +4,19 @@
 
 use super::FileService;
 use super::open_files::Offer;
-use crate::wire::{FileId, Request};
+use crate::wire::{self, FileId, Request};
 
 impl FileService {
+    /// Whether a command or another rank's child may be reading files, which they do without asking.
+    pub(super) fn may_have_unseen_reader(&mut self, rank: u32) -> bool {
+        let mut errands =
+            self.streams.values().filter_map(|it| postcard::from_bytes(wire::first_frame(&it.errand)?).ok());
+        errands.any(|it| !matches!(it, Request::Input | Request::Persist { .. }))
+            || !self.errands.filters.is_empty()
+            || self.errands.has_background() == Some(true)
+            || self.lent.has_other_parent(rank)
+    }
+
     /// Makes the writes on offer for the files that `request` concerns. False if the disk has no room.
     pub(super) fn accept_offers(&mut self, request: &Request, concerned: &[FileId]) -> bool {
         for id in concerned.iter().filter(|_| !matches!(request, Request::Offer { .. } | Request::Withdraw { .. })) {

@@ -151,6 +151,11 @@ impl OpenFiles {
         Some(self.handles.get(&key)?.file.metadata().ok().filter(|metadata| metadata.is_file())?.len())
     }
 
+    pub fn note_append(&mut self, key @ (rank, handle): Key, end: u64) {
+        let usage = self.files.get_mut(&self.handles[&key].id).expect("an open file has a usage");
+        usage.users.get_mut(&rank).expect("a handle has a user").appended_to.insert(handle, end);
+    }
+
     /// Takes back an append. The error is for the user.
     pub fn cut_back(&self, key: Key, size: u64) -> Result<(), String> {
         let Some(opened) = self.handles.get(&key).filter(|_| self.size(key) > Some(size)) else { return Ok(()) };
@@ -285,6 +290,7 @@ impl OpenFiles {
                 self.view(rank, handle, 0, prefetch, false).inspect_err(|_| self.close(rank, handle))
             }
             Request::Read { handle, offset, length, if_changed } => self.view(rank, handle, offset, length, if_changed),
+            Request::Lend { handle, .. } => self.lend((rank, handle)),
             Request::Grant { handle } => self.grant((rank, handle)),
             Request::Release { handle, fence } => {
                 let Opened { file, id, .. } = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
@@ -347,7 +353,7 @@ impl OpenFiles {
                     disk::write(file, offset, bytes)?;
                 } else {
                     let end = disk::append(file, bytes, &mut self.failed_append)?;
-                    usage.users.get_mut(&rank).expect("a handle has a user").appended_to.insert(handle, end);
+                    self.note_append((rank, handle), end);
                 }
             }
             Request::Offer { offset, bytes, .. } => {

@@ -63,7 +63,7 @@ fn positioned(number: c_long) -> Steps {
     match number {
         libc::SYS_lseek => {
             let moves = [0, UPPER].map(|half| when(argument(1) + half, BPF_JGE, 1, &[NOTIFY])).concat();
-            [moves, only_if(2, BPF_JEQ, libc::SEEK_SET as u32)].concat()
+            [moves, when(argument(2), BPF_JEQ, libc::SEEK_CUR as u32, &[ALLOW]), vec![NOTIFY]].concat()
         }
         // The loader reads libc's program headers so, in every process.
         libc::SYS_pread64 => [when(argument(3), BPF_JEQ, ELF_HEADER, &allow_loader()), vec![NOTIFY]].concat(),

@@ -26,7 +26,7 @@ use super::child_reads::ChildReads;
 use super::child_writers::ChildWriters;
 use super::episode::Episode;
 use super::guards::{Guards, LOOK};
-use super::loans::Loans;
+use super::lent_positions::Positioned;
 use super::making::Maker;
 use super::raw_calls::{self, RawCalls};
 use super::repeated_writes::RepeatedWrites;
@@ -74,7 +74,6 @@ impl RankSupervisor {
                     writers: ChildWriters::default(),
                     reads: ChildReads::default(),
                     repeated: RepeatedWrites::default(),
-                    loans: Loans::new(raw_calls.is_none()),
                     raw_calls,
                     rank,
                 }
@@ -142,7 +141,6 @@ struct Server<Rank> {
     writers: ChildWriters,
     reads: ChildReads,
     repeated: RepeatedWrites,
-    loans: Loans,
     /// None in the rank's first process.
     raw_calls: Option<RawCalls>,
     rank: Rank,
@@ -195,14 +193,18 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
             Some((number, [target, ..])) if SIGNALS.iter().any(|it| it.0 == number) => {
                 let rank = self.rank.process().map(|it| it.0).filter(|rank| !is_thread_of(*rank, call.pid));
-                rank.inspect(|_| self.loans.before_notice(&self.rank));
                 if rank.is_some_and(|rank| reaches(rank, call.pid, number, target as i32)) {
                     self.rank.demand_checkpoint();
                 }
                 return self.maker.respond(&call, None);
             }
-            Some((number, arguments)) if needs_file(number, arguments) => {
-                note_refusal(call.pid, arguments[0] as i32).ok();
+            Some((number, arguments)) if number == libc::SYS_lseek || needs_file(number, arguments) => {
+                needs_file(number, arguments).then(|| note_refusal(call.pid, arguments[0] as i32));
+                if let Some(Err(error)) =
+                    Positioned::of(call.pid, number, arguments).map(|it| self.before_seek(&call, it))
+                {
+                    return self.maker.respond(&call, Some(Err(error)));
+                }
                 if number != libc::SYS_ftruncate {
                     return self.maker.respond(&call, None);
                 }
@@ -210,11 +212,38 @@ impl<Rank: SupervisedRank> Server<Rank> {
             _ => {}
         }
         if !self.guards.pass_on(&call, &self.maker) {
-            if is_noted && self.loans.is_empty() && self.as_raw(&call).is_none() {
+            if is_noted && self.episode.withheld.is_empty() && self.as_raw(&call).is_none() {
                 self.reads.leave_to(&self.relay, Some(call.pid));
             }
             self.serve_file_call(&call);
         }
+    }
+
+    /// From now on a child may change any part of a lent file.
+    fn before_seek(&mut self, call: &seccomp_notif, file: Positioned) -> Result<()> {
+        let why = match file.mark {
+            LoanMark::Unreadable => "but may only write at its end",
+            LoanMark::Repeated => "and runs again for a replay",
+            LoanMark::Sequential | LoanMark::Asked => {
+                self.before_change(call, Change::Open(file.path.as_os_str().as_bytes().into(), OFlags::RDWR))?;
+                file.admit(|| self.maker.is_waiting(call));
+                return Ok(());
+            }
+        };
+        self.rank.stop_job(format!(
+            "has a child process that uses its rank's open file {} by position, {why}. The job is stopped, since its answer \
+             could be wrong; let the child open the file",
+            file.path.display()
+        ));
+        Err(Errno::SPIPE)
+    }
+
+    fn report_difference(&self, link: &str) -> Option<()> {
+        let file = fs::open(link, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let mut bytes = vec![0; 2 * libc::PATH_MAX as usize];
+        rustix::io::pread(file, &mut bytes[..], 0).ok()?;
+        let news = super::children::ChildNews::Differs(postcard::from_bytes(crate::wire::first_frame(&bytes)?).ok()?);
+        self.rank.tell_launcher(postcard::to_allocvec(&news).ok()?).then_some(())
     }
 
     fn serve_request(&mut self, call: &seccomp_notif, request: u32, value: u64) -> Result<i32> {
@@ -224,8 +253,17 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
         match request {
             BEGIN => self.repeated.begin(),
-            LEND => self.loans.add(self.rank.process().map_or(call.pid, |it| it.0), value),
-            SHOWN => self.loans.report(&self.rank),
+            LEND => {
+                let name = std::fs::read_link(format!("/proc/{}/fd/{value}", call.pid)).or(Err(Errno::BADF))?;
+                let path = self.jobs_path((&self.agents_name(name.as_os_str().as_bytes()), true));
+                path.into_iter().for_each(|path| self.episode.note_lent(path));
+            }
+            WITHHOLD => {
+                self.episode.withheld.entry(value).or_default();
+                self.reads.leave_to(&self.relay, None);
+            }
+            WAS_SOUGHT => return Ok((self.episode.withheld.get(&value) == Some(&true)).into()),
+            DIFFERS => self.report_difference(&format!("/proc/{}/fd/{value}", call.pid)).ok_or(Errno::STALE)?,
             EXPECT => self.repeated.expect(value),
             CHECKSUMS => {
                 return self.maker.hand_over(call, &self.repeated.checksums(self.rank.directory())?, OFlags::CLOEXEC);
@@ -242,7 +280,6 @@ impl<Rank: SupervisedRank> Server<Rank> {
             VERIFY => self.verify_inputs(),
             START => self.episode.before_start(&self.rank)?,
             END => {
-                self.loans.report(&self.rank);
                 self.rank.outlives_power_cuts().then(|| self.sync());
                 self.episode.end(&self.rank, |process| is_thread_of(process, call.pid))?;
             }
@@ -360,17 +397,17 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     fn before_read(&mut self, call: &seccomp_notif) -> Result<()> {
+        if !self.episode.withheld.is_empty()
+            && self.as_raw(call).is_none()
+            && let Some(Ok(status)) = name_read_by(call).map(|(name, _)| fs::stat(self.agents_name(&name)))
+        {
+            self.episode.withheld.entry(status.st_ino).and_modify(|is_sought| *is_sought = true);
+        }
         let find = |is_replaying| {
             let (name, opens) = name_read_by(call)?;
             let path = self.inputs_path(&self.agents_name(&name)).filter(|path| opens || !path.is_dir())?;
             Some((path, opens, is_replaying))
         };
-        if !self.loans.is_empty() && self.as_raw(call).is_none() {
-            if let Some((path, true, _)) = find(false) {
-                self.loans.before_read(&self.rank, &path);
-            }
-            return Ok(());
-        }
         let found = self.as_raw(call).and_then(find);
         let Some(((path, opens, is_replaying), raw_calls)) = found.zip(self.raw_calls.as_mut()) else { return Ok(()) };
         if !raw_calls.may_read(&path, is_replaying) {
@@ -396,7 +433,6 @@ impl<Rank: SupervisedRank> Server<Rank> {
             self.refuse_raw(call, "changes", path)?;
         }
         if !paths.is_empty() && self.as_raw(call).is_none() {
-            self.loans.before_notice(&self.rank);
             self.writers.before_change(&self.rank, &change);
         }
         if paths.is_empty() { Ok(()) } else { self.episode.before_change(&self.rank, change, &paths) }

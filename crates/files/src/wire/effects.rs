@@ -5,6 +5,12 @@ use rustix::fs::OFlags;
 use super::Request;
 
 impl Request<'_> {
+    /// The plain write that has the same effect, if this is a [`Self::SharedAppend`].
+    pub(crate) fn as_write(&self) -> Option<Request<'_>> {
+        let Request::SharedAppend { handle, position, bytes } = *self else { return None };
+        Some(Request::Write { handle, offset: position, bytes })
+    }
+
     /// Whether it may change a file's contents, status or names.
     pub(crate) fn changes_file(&self) -> bool {
         match *self {

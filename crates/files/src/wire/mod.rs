@@ -262,6 +262,19 @@ pub enum Request<'a> {
     },
     /// One-way: what the launcher must know to judge a second writer of a temporary file.
     Writer(WriterFact<'a>),
+    /// A child may get this file to write. Answered by a [`supervisor::LentFile`]. If that `is_logged`, it counts as an append.
+    Lend {
+        handle: Handle,
+        is_logged: bool,
+    },
+    /// One-way: an append to a file that children write too, and that therefore cannot be cut off again.
+    /// It goes to the `position` instead, if it has one and another rank may have moved the end.
+    SharedAppend {
+        handle: Handle,
+        position: Option<u64>,
+        #[serde(with = "serde_bytes")]
+        bytes: &'a [u8],
+    },
 }
 
 /// What only the rank knows of its writes.
@@ -342,6 +355,8 @@ impl Request<'_> {
             Request::Read { handle, .. }
             | Request::Write { handle, .. }
             | Request::Offer { handle, .. }
+            | Request::Lend { handle, .. }
+            | Request::SharedAppend { handle, .. }
             | Request::Withdraw { handle }
             | Request::Resize { handle, .. }
             | Request::Lock { handle, .. }
@@ -360,8 +375,17 @@ impl Request<'_> {
 
     /// Whether the launcher sends no [`Reply`] to this.
     pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Release, Report, Resize, Write, Writer};
-        matches!(self, Write { .. } | Resize { .. } | Close { .. } | Release { .. } | Report { .. } | Writer(_))
+        use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
+        matches!(
+            self,
+            Write { .. }
+                | SharedAppend { .. }
+                | Resize { .. }
+                | Close { .. }
+                | Release { .. }
+                | Report { .. }
+                | Writer(_)
+        )
     }
 }
 

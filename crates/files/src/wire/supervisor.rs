@@ -3,6 +3,7 @@
 //! A request is an operation of `seccomp` that the kernel does not have, so it fails with `EINVAL` where there is no supervisor.
 
 use rustix::fs::{FileType, Mode, Stat};
+use serde::{Deserialize, Serialize};
 
 /// From a child that runs again, once it has set its [`GUARD_MARK`]. It gets a socket, which it passes to its guard. That is
 /// sent a `seccomp_notif` for each call, and answers with one byte.
@@ -39,31 +40,78 @@ pub const OPENED: u8 = b'o';
 pub const SOUGHT: u8 = b's';
 /// It was read as a link.
 pub const READ_LINK: u8 = b'l';
-/// From a rank whose next child gets a pipe in place of a file, with the address of that pipe's [`LoanWord`]s.
+/// From a rank, with the descriptor of a file that its children get to write.
 pub const LEND: u32 = BEGIN + 3;
-/// From one that has raised a [`LoanWord::Shown`].
-pub const SHOWN: u32 = BEGIN + 4;
+/// From a rank, with a descriptor from which to read a [`Difference`]. It fails or never returns if the job must stop.
+pub const DIFFERS: u32 = BEGIN + 4;
+/// From a rank, with the inode of a file that its machine can read but not write, so that its children get a pipe for that.
+pub const WITHHOLD: u32 = BEGIN + 5;
+/// From a rank that has got bytes by such a pipe. The result is 1 if any child of this episode has looked at the file.
+pub const WAS_SOUGHT: u32 = BEGIN + 6;
 
-/// What a rank keeps of such a pipe for its supervisor to read, in this order.
-#[derive(Clone, Copy)]
-pub enum LoanWord {
-    /// The process that empties it.
-    Monitor,
-    /// Its descriptor there.
-    Pipe,
-    /// Of the file's id.
-    Device,
-    /// Likewise.
-    Inode,
-    /// How many bytes have been read from it.
-    Gathered,
-    /// With those that are being read.
-    Announced,
-    /// How many the rank has written or offered.
-    Shown,
+/// The launcher's file that a rank is about to lend.
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct LentFile {
+    pub inode: u64,
+    pub size: u64,
+    pub mode: u32,
+    pub boot: Vec<u8>,
+    pub has_other_writer: bool,
+    pub has_other_rank: bool,
 }
-/// How many there are.
-pub const LOAN_WORDS: usize = LoanWord::Shown as usize + 1;
+
+impl LentFile {
+    /// Whether this is the very file. Computers that are made from one image have the same inodes on their own disks.
+    pub fn is(&self, file: impl std::os::fd::AsFd) -> bool {
+        let is_shared = || rustix::fs::fstatfs(&file).is_ok_and(|it| !LOCAL.contains(&(it.f_type as u32)));
+        rustix::fs::fstat(&file).is_ok_and(|it| it.st_ino == self.inode) && (self.is_local() || is_shared())
+    }
+
+    /// Whether the launcher runs on this computer.
+    pub fn is_local(&self) -> bool {
+        self.boot == crate::boot_id()
+    }
+}
+
+/// The file systems that no other kernel has: ext4, XFS, Btrfs, F2FS, ZFS, bcachefs, tmpfs and overlayfs.
+pub(crate) const LOCAL: [u32; 8] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x2fc1_2fc1, 0xca45_1a4e, 0x0102_1994, 0x794c_7630];
+
+/// A child's second run leaves a lent file otherwise than readers would have found it meanwhile.
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the names say it all")]
+pub struct Difference {
+    pub id: super::FileId,
+    pub handle: super::Handle,
+    pub is_last_act: bool,
+    pub problem: String,
+}
+
+/// Commands of `fcntl`.
+pub const F_SETSIG: i32 = 10;
+/// Likewise.
+pub const F_GETSIG: i32 = 11;
+
+/// What a lent file has for its signal, which all its descriptors share and nothing sends. It is cleared once children may seek.
+#[derive(Clone, Copy, PartialEq)]
+pub enum LoanMark {
+    /// They have only written at its position.
+    Sequential = 61,
+    /// One waits to do more.
+    Asked,
+    /// The rank could read it, but they cannot.
+    Unreadable,
+    /// They run again, and only their writes at the position can be compared.
+    Repeated,
+}
+
+impl LoanMark {
+    /// From the result of [`F_GETSIG`].
+    pub fn of(signal: i32) -> Option<LoanMark> {
+        [Self::Sequential, Self::Asked, Self::Unreadable, Self::Repeated].into_iter().find(|it| *it as i32 == signal)
+    }
+}
 
 /// A limit that the kernel ignores, and that all of a child's descendants inherit. Its hard value names their guard.
 pub const GUARD_MARK: libc::__rlimit_resource_t = libc::RLIMIT_LOCKS;

@@ -45,6 +45,12 @@ pub(super) struct Description {
     pub is_early: bool,
     /// The thread that has opened it.
     pub opener: usize,
+    /// The program has made, emptied or written the file through it.
+    pub is_written: bool,
+    /// While children share its position, the key of that loan.
+    pub loan: Option<u64>,
+    /// It cannot be lent since it has no name, and yet another rank has it open.
+    pub is_shared_without_name: bool,
 }
 
 impl Description {
@@ -52,7 +58,20 @@ impl Description {
         let is_new = flags & (libc::O_EXCL | libc::O_TRUNC) != 0;
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
         let is_early = super::joining::is_provisional();
-        Rc::new(Description { backing, flags, position: Some(0), is_new, is_early, opener: this_thread() }.into())
+        Rc::new(
+            Description {
+                backing,
+                flags,
+                position: Some(0),
+                is_new,
+                is_early,
+                opener: this_thread(),
+                is_written: is_new,
+                loan: None,
+                is_shared_without_name: false,
+            }
+            .into(),
+        )
     }
 
     pub fn handle(&self) -> Option<Handle> {
@@ -280,6 +299,13 @@ impl Files {
     }
 
     pub(super) fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
+        if self.lent.is_empty() && description.loan.is_none() {
+            return self.operate_alone(description, operation);
+        }
+        self.operate_beside_children(description, operation)
+    }
+
+    pub(super) fn operate_alone(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
         match operation {
             Operation::Read { into, at } => {
                 let start = at.map_or_else(|| self.position(description), unsigned)?;
@@ -374,6 +400,7 @@ impl Files {
             Backing::Filter(filter) => return self.feed(filter, &from.concat()),
             _ => return Err(Errno::BADF),
         };
+        description.is_written = true;
         let append = flags & libc::RWF_APPEND != 0 || description.flags & libc::O_APPEND != 0;
         if append && at.is_some() {
             // Linux appends here too, but leaves the position, which the launcher knows only until the next append.

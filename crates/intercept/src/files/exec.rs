@@ -127,7 +127,8 @@ impl Files {
         numbers: Vec<c_int>,
         share: bool,
     ) -> Option<Kept> {
-        let position = self.position(&mut description.borrow_mut()).ok()?;
+        let tell = Operation::Seek { offset: 0, from: libc::SEEK_CUR };
+        let position = self.operate_on(&mut description.borrow_mut(), tell).ok()? as u64;
         let Description { backing: Backing::Job { handle, path, .. }, flags, .. } = &*description.borrow() else {
             return None;
         };

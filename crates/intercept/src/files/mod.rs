@@ -108,6 +108,8 @@ pub(crate) struct Files {
     offers: children::Offers,
     /// Those on job files, since a child first had one to write.
     numbered_calls: u64,
+    /// The files that children may be writing by themselves.
+    lent: std::collections::BTreeSet<holdfast_files::wire::FileId>,
     places: Places,
     /// The program's working directory, which need not exist on this machine.
     folder: Vec<u8>,
@@ -236,6 +238,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, caller_state: exec::Cal
         closed: Vec::new(),
         offers: BTreeMap::new(),
         numbered_calls,
+        lent: Default::default(),
         name_seed: random::mix((holdfast_rank::launched().map(f64::to_bits), rank)),
         folder: folder.unwrap_or_else(|| if at_start { launched_in } else { places.respell(here) }),
         entered: None,

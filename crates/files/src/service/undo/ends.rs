@@ -1,7 +1,7 @@
 //! Where the job has left the end of each file that a rank appends to. Whatever lies beyond that at the rank's next write, or at
 //! a restart, may be another program's (journal/proven-appends.md).
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
@@ -39,12 +39,12 @@ struct End {
     is_exact: bool,
 }
 
-/// Those of the log that is in use, each with its offset.
-pub(super) struct Ends(File, HashMap<Key, (u64, End)>);
+/// Those of the log that is in use, each with its offset; and the files that children may be writing unseen.
+pub(super) struct Ends(File, HashMap<Key, (u64, End)>, HashSet<Key>);
 
 impl Ends {
     pub fn new(file: File) -> Ends {
-        Ends(file, HashMap::new())
+        Ends(file, HashMap::new(), HashSet::new())
     }
 
     /// For before a rank's request on `file`. Fortran appends to a file that `is_old` by seeking its end.
@@ -57,9 +57,14 @@ impl Ends {
                 offset.unwrap_or(file.len()).saturating_add(bytes.len() as u64).max(file.len())
             }
             Request::Resize { size, grow_only, .. } => size.max(if grow_only { file.len() } else { 0 }),
+            Request::Lend { .. } => {
+                (file.is_file() && (is_old || file.len() == 0)).then(|| self.follow(file));
+                self.2.insert(key(file));
+                file.len()
+            }
             _ => return Ok(()),
         };
-        self.note(file, file.len(), size)
+        self.note(file, file.len(), if self.2.contains(&key(file)) { u64::MAX } else { size })
     }
 
     /// The job accounts for what `path` has, or is about to have, up to `size`.

@@ -240,7 +240,9 @@ impl UndoLog {
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        if let (Request::Write { .. } | Request::Resize { .. }, Some((file, _))) = (request, file) {
+        if let (Request::Write { .. } | Request::Resize { .. } | Request::Lend { .. }, Some((file, _))) =
+            (request, file)
+        {
             let (found, id) = (file.metadata()?, disk::status(rustix::fs::fstat(file)?).id);
             self.ends.before(request, &found, self.changed.get(&id).is_none_or(|it| it.old_size == found.len()))?;
         }
@@ -256,6 +258,7 @@ impl UndoLog {
             (Request::Resize { .. } | Request::SetMode { .. } | Request::SetTimes { .. }, Some(file)) => {
                 self.before_change_to(file, 0..0)
             }
+            (Request::Lend { is_logged: true, .. }, Some(file)) => self.before_change_to(file, 0..0),
             (&Request::SetMode { target: Target::Path { path, .. }, .. }, _) => {
                 named(path, true).map_or(Ok(()), |path| self.before_mode(&path))
             }

@@ -23,15 +23,12 @@ use serde::{Deserialize, Serialize};
 use super::{notes, status};
 use crate::service::disk;
 use crate::service::paths::Place;
+use crate::wire::supervisor::{F_SETSIG, LOCAL};
 use crate::wire::{FileId, Status, Timestamp};
 
 /// Beside a log: a [`Proof`] for each record of an append, at twice that record's offset, which leaves room for it.
 pub(super) const PROOFS: &str = "proofs";
 const PROOF_MAX: u64 = 40;
-const F_SETSIG: i32 = 10;
-/// The file systems of which this kernel sees every open: ext4, XFS, Btrfs, F2FS, ZFS, bcachefs, tmpfs and overlayfs.
-const LOCAL: [u32; 8] =
-    [0xef53, 0x5846_5342, 0x9123_683e, 0xf2f5_2010, 0x2fc1_2fc1, 0xca45_1a4e, 0x0102_1994, 0x794c_7630];
 /// An announced open that has not come by then may have failed, and a stranger's must not pass for it.
 const OPEN_TIME: Duration = Duration::from_secs(2);
 

@@ -38,10 +38,6 @@ pub(super) struct Backlog {
 }
 
 impl Child {
-    pub(super) fn index_of(&self, name: Name) -> Option<usize> {
-        (0..self.destinations.len()).find(|index| self.name_of(*index) == Some(name))
-    }
-
     /// None unless that destination is a job file.
     pub(super) fn name_of(&self, index: usize) -> Option<Name> {
         let id = |index: usize| self.destinations[index].file().map(|(_, id)| id);
@@ -52,12 +48,13 @@ impl Child {
 /// Writes what children have gathered for the file that this call is about.
 #[inline]
 pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
-    let file = (IS_ON.load(Relaxed) && files.is_in_order).then(|| files.file_of(call)).flatten();
-    let Some((path, id)) = file else { return files };
-    // It may release a lock.
-    if matches!(call, Call::OnDescriptor(_, Operation::Close)) {
-        return super::before_notice(files);
+    if !files.lent.is_empty() && files.is_in_order && matches!(call, Call::OnName(..)) {
+        files.client.doubt_caches();
     }
+    let file = (IS_ON.load(Relaxed) && files.is_in_order).then(|| files.file_of(call)).flatten();
+    let Some((path, id)) = file.filter(|_| !matches!(call, Call::OnDescriptor(_, Operation::Close))) else {
+        return files;
+    };
     let live = || with_children(|children| children.news_for(&path, id)).map(|news| frame(&news));
     if let Some(record) = holdfast_rank::keyed_outcome(files.next_key(), live) {
         files = write_ahead(files, script::receive(&record[..]).expect("we made it"));
@@ -88,7 +85,6 @@ pub(super) fn write_ahead(mut files: Entered, mut news: News) -> Entered {
             drop(files);
             destination.unwrap_or_else(|| diverged()).give_up();
         }
-        super::loans::note_shown(name);
     }
     offer_again(files, withdrawn)
 }
@@ -119,6 +115,7 @@ pub(super) fn write(name: Option<Name>, destination: &Destination, bytes: &[u8],
         return crate::files::joining::append(name.1, bytes).unwrap_or_else(|_| destination.give_up());
     }
     let Some(mut files) = destination.enter(Some(bytes)) else { return };
+    destination.check_unread();
     let mut withdrawn = News::new();
     files.end_offers(name.1, &mut withdrawn);
     let rest = with_children(|children| {
@@ -183,7 +180,7 @@ impl Children {
     pub(super) fn destination(&self, name: Name) -> Option<&Destination> {
         self.backlogs.get(&name).map(|it| &it.destination).or_else(|| {
             let child = self.all.iter().find(|child| child.key == name.0)?;
-            child.destinations.get(child.index_of(name)?)
+            child.destinations.get((0..child.destinations.len()).find(|index| child.name_of(*index) == Some(name))?)
         })
     }
 

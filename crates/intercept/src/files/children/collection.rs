@@ -87,7 +87,6 @@ impl Child {
                     self.monitor.as_ref().is_some_and(|it| it.may_have(index)),
                 );
             }
-            self.monitor.as_ref().and_then(|it| it.loan(index)).inspect(|it| it.note_shown());
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Where a child's output belongs: in the stream or file that it has inherited, whatever becomes of the rank's descriptors,
 //! or of the file's name.
 
+use holdfast_files::wire::supervisor::WAS_SOUGHT;
 use holdfast_files::wire::{FileId, Request};
 use libc::c_int;
 use rustix::fs::{FileType, Mode, OFlags};
@@ -137,6 +138,24 @@ impl Destination {
             Target::File(..) => self.enter(Some(bytes)).map_or(Ok(()), |mut files| self.write_file(&mut files, bytes)),
         };
         written.unwrap_or_else(|_| self.give_up());
+    }
+
+    /// Stops the job if a child may have told a reader of bytes that were still in its pipe. The files must be entered.
+    pub fn check_unread(&self) {
+        let status = self.file().and_then(|(path, _)| holdfast_rank::marked::stat(path).ok());
+        let why = if self.description().is_some_and(|it| it.borrow().is_shared_without_name) {
+            "that has no name, and another rank has it open"
+        } else if status.is_some_and(|it| crate::supervisor::request(WAS_SOUGHT, it.st_ino) == Ok(1)) {
+            "its machine cannot write that, and a child there has looked at it"
+        } else {
+            return;
+        };
+        let (file, advice) =
+            (self.shown(), "The job is stopped, since its answer could be wrong; give the child a pipe");
+        holdfast_rank::abort(
+            1,
+            &format!("a child process's writes reach its rank's open file {file} late, since {why}. {advice}"),
+        );
     }
 
     pub fn give_up(&self) -> ! {

@@ -84,6 +84,7 @@ fn leave(end: End) -> bool {
     let is_whole = !ends_well || await_children(&mut all, &ids, end);
     let mut open = Vec::new();
     if ends_well {
+        enter_out_of_turn().inspect(|_| super::loans::close_all(false));
         unwatched::close_all();
         decoy::check();
         updates.iter().for_each(|update| update.check());

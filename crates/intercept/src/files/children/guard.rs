@@ -155,6 +155,17 @@ fn path_of(process: u32, folder: c_int, address: u64) -> Option<Vec<u8>> {
     Some(tidy(&[holdfast_rank::marked::readlink(base).ok()?.as_bytes(), b"/", name].concat()))
 }
 
+/// Whether this is a name like `/dev/stdout` for a file that the process has open. What it so writes is not compared.
+fn reopens_file(process: u32, path: &[u8]) -> bool {
+    let number = match path {
+        b"/dev/stdout" => Some(&b"1"[..]),
+        b"/dev/stderr" => Some(&b"2"[..]),
+        _ => path.strip_prefix(b"/dev/fd/").or(path.strip_prefix(b"/proc/self/fd/")),
+    };
+    let status = number.and_then(|it| holdfast_rank::marked::stat(format!("/proc/{process}/fd/{}", shown(it))).ok());
+    status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
+}
+
 impl Guard {
     pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
@@ -257,6 +268,9 @@ impl Guard {
     fn allows(&mut self, process: u32, path: &[u8], how: Use) -> bool {
         let folders = (1..path.len()).filter(|end| path[*end] == b'/').map(|end| &path[..end]);
         let parent = folders.clone().next_back().unwrap_or(b"/");
+        if how != Use::Read && reopens_file(process, path) {
+            return joining::is_unguarded(process, path);
+        }
         if self.places.of(path) != Place::Job
             || is_bytecode(path)
             || joining::is_unguarded(process, path)

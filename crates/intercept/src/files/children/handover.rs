@@ -33,7 +33,6 @@ pub(in crate::files) fn pass_on(gathered: &Gathered) {
             // The monitor has passed stderr on already.
             if let Some((name, destination)) = found.filter(|(_, it)| !it.is_stderr()) {
                 super::backlog::write(name, &destination, bytes, true);
-                name.inspect(|it| super::loans::note_shown(*it));
             }
         }
     }

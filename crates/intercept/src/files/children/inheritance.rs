@@ -1,4 +1,4 @@
-//! The descriptors that a child starts with. It gets pipes in place of the rank's streams and of the job files that it may write.
+//! The descriptors that a child starts with. It gets pipes in place of the rank's streams, and of the outputs that cannot be lent.
 
 use holdfast_files::wire::{Handle, Status};
 use libc::pid_t;
@@ -90,8 +90,12 @@ pub(in crate::files) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
 /// bytes left to read, since writes through a pipe need no shared file system.
 pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> {
     let input = |files: &mut Files, number| {
-        let (flags, position) =
-            files.descriptors.get(&number).map(|it| it.borrow()).map(|it| (it.flags, it.position))?;
+        let (flags, position) = files
+            .descriptors
+            .get(&number)
+            .map(|it| it.borrow())
+            .filter(|it| it.loan.is_none())
+            .map(|it| (it.flags, it.position))?;
         let (handle, path) = files.handle_of(number).zip(files.path_of(number))?;
         let is_input = flags & libc::O_ACCMODE == libc::O_RDONLY
             || flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR
@@ -156,6 +160,9 @@ impl Inventory {
                     all.inputs.extend(at_position(file, description.position.unwrap_or(0)).map(|it| (it, numbers)));
                 }
                 None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
+                None if let Some(key) = description.loan => {
+                    all.inputs.extend(super::loans::file_of(key).map(|it| (it, numbers)))
+                }
                 None => all.outputs.push(Destination::for_file(numbers, files)),
             }
         }
@@ -194,12 +201,7 @@ impl Inventory {
             rustix::io::ioctl_fionbio(&reader, true)?;
             destination.file().inspect(|_| refusals::watch(&writer));
             replacements.push((set_aside(writer)?, destination.numbers.clone()));
-            outputs.push(Output::new(
-                reader.as_raw_fd(),
-                destination.file().map(|it| it.1),
-                destination.stream().is_some(),
-                destination.is_stderr(),
-            ));
+            outputs.push(Output::new(reader.as_raw_fd(), destination.stream().is_some(), destination.is_stderr()));
             monitors_ends.push(reader);
         }
         let sockets = guard.as_ref().map(|_| guard::socket_pair()).transpose()?;

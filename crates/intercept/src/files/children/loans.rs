@@ -1,83 +1,381 @@
-//! Lets the supervisor see how much of a child's output to a job file the launcher has yet to get. Nothing here calls libc.
+//! The job files that children write through their rank's descriptors. They get their machine's file, so any reader finds that at once.
+//!
+//! The rank keeps the same open file until it has no child left, and so shares its position. Its own calls still go to the
+//! launcher: each records that position first, and waits for its effect. `journal/lent-files.md` has the reasons.
 
-use holdfast_files::wire::FileId;
-use holdfast_files::wire::supervisor::{LEND, LOAN_WORDS, LoanWord, SHOWN};
-use libc::pid_t;
-use std::os::fd::RawFd;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use holdfast_files::wire::supervisor::{F_GETSIG, F_SETSIG, LEND, LentFile, LoanMark, WITHHOLD};
+use holdfast_files::wire::{Handle, Request, Target, frame, script};
+use holdfast_rank::tree::Tree;
+use holdfast_rank::{has_more_to_replay, keyed_outcome, marked};
+use libc::c_int;
+use rustix::fs::{Mode, OFlags, SeekFrom};
+use rustix::io::Result;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
+use std::rc::{Rc, Weak};
 
-use super::offers::Name;
-use super::with_children;
-use crate::files::borrowed;
-use crate::supervisor::request;
+use super::second_run::{FirstRun, SecondRun};
+use super::{has_real_children, set_aside, with_children};
+use crate::files::Files;
+use crate::files::descriptors::{Description, Operation, on_placeholder};
+use crate::files::names::shown;
 
-#[derive(Default)]
+/// By the key of the record of where its children have left the position.
+pub(super) type Loans = BTreeMap<u64, Loan>;
+
 pub(super) struct Loan {
-    words: [AtomicU64; LOAN_WORDS],
-    /// How many bytes the rank has fetched, to write or offer them.
-    fetched: AtomicU64,
+    description: Weak<RefCell<Description>>,
+    /// None once no child has it, or if a replay skips them.
+    file: Option<OwnedFd>,
+    /// Counts only without that.
+    position: u64,
+    /// An earlier process has recorded that as the last.
+    is_final: bool,
+    path: Vec<u8>,
+    launchers: LentFile,
+    /// The rank has opened it for update and not written it, as Fortran does its inputs. A rollback must not cut such a one.
+    may_be_input: bool,
+    second_run: Option<SecondRun>,
+}
+
+/// How a call of the rank's finds a loan: the position, whether no child has the file any more, and whether a write must append.
+type Turn = (u64, bool, bool);
+
+fn control(file: &OwnedFd, command: c_int, value: c_int) -> c_int {
+    on_placeholder(libc::SYS_fcntl, [file.as_raw_fd(), command, value]).map_or(0, |it| it as c_int)
+}
+
+fn is_alone() -> bool {
+    !has_real_children() && Tree::own_orphan().is_none()
+}
+
+pub(super) fn size_of(file: &OwnedFd) -> u64 {
+    rustix::fs::fstat(file).map_or(0, |it| it.st_size as u64)
+}
+
+/// For the rank itself, which the supervisor need not hold up.
+pub(super) fn cut(file: &OwnedFd, size: u64) -> Result<()> {
+    control(file, F_SETSIG, 0);
+    rustix::io::retry_on_intr(|| rustix::fs::ftruncate(file, size))
+}
+
+/// Whether its position is at the end, which children may be moving on.
+fn is_at_end(file: &OwnedFd) -> bool {
+    let (before, position) = (size_of(file), marked::tell(file).unwrap_or(0));
+    (before..=size_of(file)).contains(&position)
+}
+
+/// Has the children append too, so that no reader finds a gap where the rank's write is yet to land. The owner tells the supervisor.
+fn begin_appending(file: &OwnedFd, is_only_writer: bool) -> bool {
+    let flags = control(file, libc::F_GETFL, 0);
+    if flags & libc::O_APPEND != 0 {
+        return true;
+    }
+    control(file, libc::F_SETOWN, rustix::process::getpid().as_raw_pid());
+    let may_append = LoanMark::of(control(file, F_GETSIG, 0)).is_some_and(|it| it != LoanMark::Asked)
+        && is_only_writer
+        && is_at_end(file);
+    if may_append {
+        control(file, libc::F_SETFL, flags | libc::O_APPEND);
+    }
+    may_append
+}
+
+fn end_appending(file: &OwnedFd) {
+    if control(file, libc::F_GETOWN, 0) != 0 {
+        control(file, libc::F_SETFL, control(file, libc::F_GETFL, 0) & !libc::O_APPEND);
+        control(file, libc::F_SETOWN, 0);
+    }
+}
+
+/// Moves on from the `position` at which the rank has begun an append. False if another writer may have displaced that.
+fn pass_append(file: &OwnedFd, position: u64, written: std::ops::Range<u64>, has_other_writer: bool) -> bool {
+    let length = written.end - written.start;
+    if marked::seek(file, SeekFrom::Current(length as i64)) == Ok(position + length) {
+        return written.start == position;
+    }
+    marked::seek(file, SeekFrom::End(0)).is_ok() && !has_other_writer
+}
+
+/// A network file system, for one, may put two computers' appends at the same place.
+fn stop_for_race(path: &[u8]) -> ! {
+    let advice = "The job is stopped, since one may have displaced the other; close the file before starting a child";
+    let problem = "a rank with a child process and another process have written at once at the end of";
+    holdfast_rank::abort(1, &format!("{problem} {}. {advice}", shown(path)))
 }
 
 impl Loan {
-    pub fn new(file: FileId, pipe: RawFd) -> Loan {
-        let loan = Loan::default();
-        for (word, value) in
-            [(LoanWord::Device, file.device), (LoanWord::Inode, file.inode), (LoanWord::Pipe, pipe as u64)]
+    /// None unless this machine has the launcher's very file, and may write it.
+    fn open(&self, flags: c_int) -> Option<OwnedFd> {
+        let is_launchers = |status: rustix::fs::Stat| status.st_ino == self.launchers.inode;
+        marked::stat(&self.path[..]).is_ok_and(is_launchers).then_some(())?;
+        let kept = OFlags::from_bits_retain(flags as u32) & (OFlags::APPEND | OFlags::SYNC);
+        // A network file system would otherwise hold the bytes back, and then write whole pages over the launcher's.
+        let kept = if self.launchers.is_local() { kept } else { kept | OFlags::DSYNC };
+        let flags = kept | OFlags::WRONLY | OFlags::CLOEXEC;
+        let file = match self.may_be_input {
+            true => crate::supervisor::open_seen(&self.path, flags),
+            false => holdfast_rank::open(&self.path[..], flags, Mode::empty()),
+        };
+        let withhold = |_: &_| _ = crate::supervisor::request(WITHHOLD, self.launchers.inode);
+        file.and_then(set_aside).inspect_err(withhold).ok().filter(|it| self.launchers.is(it))
+    }
+
+    fn begin(&mut self, file: OwnedFd, flags: c_int) {
+        let mark = match flags & libc::O_ACCMODE {
+            _ if self.second_run.is_some() => LoanMark::Repeated,
+            libc::O_RDWR => LoanMark::Unreadable,
+            _ => LoanMark::Sequential,
+        };
+        control(&file, F_SETSIG, mark as c_int);
+        crate::supervisor::request(LEND, file.as_raw_fd() as u64).ok();
+        self.file = Some(file);
+        self.shared().map(|file| marked::seek(file, SeekFrom::Start(self.position)));
+    }
+
+    /// The open file whose position the rank shares.
+    fn shared(&self) -> Option<&OwnedFd> {
+        self.file.as_ref().filter(|_| !self.second_run.as_ref().is_some_and(SecondRun::has_stand_in))
+    }
+
+    /// For a call that no earlier process has made, and that writes so many bytes at the position.
+    fn take_turn(&mut self, key: u64, length: u64) -> Turn {
+        (self.file.is_some() && is_alone()).then(|| self.close(Some(key)));
+        self.second_run.as_mut().zip(self.file.as_ref()).into_iter().for_each(|(run, file)| run.compare(file));
+        let Some(file) = self.shared() else { return (self.position, self.file.is_none(), false) };
+        let appends = length > 0 && begin_appending(file, !self.launchers.has_other_writer);
+        // It also waits for a child's write that has begun.
+        let reserved = if appends { 0 } else { length };
+        let end = marked::seek(file, SeekFrom::Current(reserved as i64));
+        (end.map_or(self.position, |end| end - reserved), false, appends)
+    }
+
+    /// With the `key`, it records where the children have left the position.
+    fn close(&mut self, key: Option<u64>) {
+        self.position = self.shared().and_then(|it| marked::tell(it).ok()).unwrap_or(self.position);
+        let Some(file) = self.file.take() else { return };
+        let live = || (!has_more_to_replay()).then(|| frame(&self.position));
+        // No record may cover a second run that has yet to be compared.
+        let earlier = key.and_then(|key| keyed_outcome(key, || None)).map(|it| decode::<u64>(&it));
+        let earlier = earlier.or(self.is_final.then_some(self.position));
+        self.second_run.take().into_iter().for_each(|run| run.finish(&file, earlier));
+        key.filter(|_| earlier.is_none()).map(|key| keyed_outcome(key, live));
+        (self.position, self.is_final) = (earlier.unwrap_or(self.position), earlier.is_some());
+    }
+}
+
+fn decode<T: serde::de::DeserializeOwned>(record: &[u8]) -> T {
+    script::receive(record).expect("we made it")
+}
+
+/// What a child gets for the description that has this loan.
+pub(super) fn file_of(key: u64) -> Option<OwnedFd> {
+    with_children(|children| set_aside(children.loans.get(&key)?.file.as_ref()?).ok())
+}
+
+/// For when the rank may have no child left. A snapshot needs no record.
+pub(super) fn close_if_alone(is_recorded: bool) {
+    if with_children(|children| children.loans.values().any(|it| it.file.is_some())) && is_alone() {
+        close_all(is_recorded);
+    }
+}
+
+pub(super) fn close_all(is_recorded: bool) {
+    let mut loans = with_children(|children| std::mem::take(&mut children.loans));
+    loans.iter_mut().for_each(|(key, loan)| loan.close(is_recorded.then_some(*key)));
+    with_children(|children| children.loans.append(&mut loans));
+}
+
+impl Files {
+    /// Those that children could write, in an order that repeats.
+    fn outputs(&self) -> Vec<(RawFd, Rc<RefCell<Description>>)> {
+        let writable = self.descriptors.iter().filter(|(_, it)| it.borrow().flags & libc::O_ACCMODE != libc::O_RDONLY);
+        let by_handle = writable.filter_map(|(number, it)| Some((it.borrow().handle()?, (*number, it.clone()))));
+        BTreeMap::from_iter(by_handle).into_values().collect()
+    }
+
+    /// Learns the positions of all lent files.
+    pub(super) fn follow_loans(&mut self) {
+        for (_, description) in self.outputs().into_iter().filter(|(_, it)| it.borrow().loan.is_some()) {
+            self.operate_on(&mut description.borrow_mut(), Operation::Advise).ok();
+        }
+    }
+
+    /// For a wrapper whose child takes the rank's place: all append from now on to the files that other processes have at
+    /// these `links`. Gives the wrapper's descriptions of those, and the stand-ins, which must not grow.
+    pub(in crate::files) fn leave_loans(&mut self, links: &[String]) -> (Vec<Rc<RefCell<Description>>>, Vec<RawFd>) {
+        self.follow_loans();
+        let id = |status: Result<rustix::fs::Stat>| status.map(|it| (it.st_dev, it.st_ino));
+        let is_held = |file: &OwnedFd| links.iter().any(|link| id(marked::stat(link)) == id(rustix::fs::fstat(file)));
+        let (mut descriptions, mut stand_ins) = (Vec::new(), Vec::new());
+        for loan in with_children(|children| std::mem::take(&mut children.loans)).into_values() {
+            let is_stand_in = loan.shared().is_none();
+            let Some(file) = loan.file.filter(is_held) else { continue };
+            control(&file, libc::F_SETFL, libc::O_APPEND);
+            control(&file, F_SETSIG, 0);
+            descriptions.extend(loan.description.upgrade());
+            stand_ins.extend(is_stand_in.then(|| file.into_raw_fd()));
+        }
+        (descriptions, stand_ins)
+    }
+
+    /// Lends all files but those that a child gets to read, for one that `runs` or is skipped.
+    pub(super) fn lend_outputs(
+        &mut self,
+        is_input: impl Fn(RawFd) -> bool,
+        runs: bool,
+        first_run: impl Fn() -> Option<FirstRun>,
+    ) {
+        let is_needed = |loan: &Loan| loan.description.strong_count() > 0 || loan.second_run.is_some();
+        with_children(|children| children.loans.retain(|_, loan| is_needed(loan)));
+        for (_, shared) in self.outputs().into_iter().filter(|(number, _)| !is_input(*number)) {
+            let (known, flags, handle) = { (shared.borrow().loan, shared.borrow().flags, shared.borrow().handle()) };
+            let known = known.and_then(|key| with_children(|children| children.loans.remove_entry(&key)));
+            let mut opened = None;
+            let Some(((key, mut loan), handle)) = known.or_else(|| self.lend(&shared, &mut opened)).zip(handle) else {
+                continue;
+            };
+            let id = self.client.id_of(handle);
+            self.lent.insert(id);
+            if runs && loan.file.is_none() {
+                let opened = opened.or_else(|| loan.open(flags));
+                let first_run = first_run();
+                let file = match (first_run, opened) {
+                    (None, Some(file)) => file,
+                    (_, opened) => {
+                        let appends = flags & libc::O_APPEND != 0;
+                        let start = if appends { loan.launchers.size } else { loan.position };
+                        let mut first_run = first_run.unwrap_or_default();
+                        first_run.has_other_writer = loan.launchers.has_other_writer;
+                        first_run.old_size = loan.launchers.size;
+                        let run = SecondRun::new(first_run, (id, handle), &loan.path, appends, start, loan.position);
+                        loan.second_run.insert(run).begin(opened, key + 1)
+                    }
+                };
+                loan.begin(file, flags);
+            }
+            if let Some(end) = loan.shared().is_none().then(|| keyed_outcome(key, || None)).flatten() {
+                (loan.position, loan.is_final) = (decode(&end), true);
+            }
+            with_children(|children| children.loans.insert(key, loan));
+        }
+    }
+
+    /// None if the child must have a pipe instead. The first process to find that out has then `opened` the file.
+    fn lend(&mut self, shared: &Rc<RefCell<Description>>, opened: &mut Option<OwnedFd>) -> Option<(u64, Loan)> {
+        let description = &mut *shared.borrow_mut();
+        let (handle, flags) = (description.handle()?, description.flags);
+        let may_be_input = flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR && !description.is_written;
+        let path = self.request_bytes(&Request::Path { handle }).ok();
+        let is_logged = path.is_some() && !may_be_input;
+        let launchers: LentFile = decode(&self.request_bytes(&Request::Lend { handle, is_logged }).ok()?);
+        description.is_shared_without_name = path.is_none() && launchers.has_other_rank;
+        let path = path?;
+        let (position, file, second_run) = (self.position(description).ok()?, None, None);
+        let weak = Rc::downgrade(shared);
+        let loan =
+            Loan { description: weak, file, position, is_final: false, path, launchers, may_be_input, second_run };
+        // The third is for a second run.
+        let [decision, key, _] = [(); 3].map(|()| self.next_key());
+        let live = || {
+            *opened = loan.open(flags);
+            Some(frame(&opened.is_some()))
+        };
+        // A file may be written through a descriptor although its mode now forbids that.
+        let mode = Some(loan.launchers.mode).filter(|mode| mode & libc::S_IWUSR == 0);
+        let mut set_mode = |mode| self.client.request(&Request::SetMode { target: Target::Open(handle), mode });
+        mode.map(|mode| set_mode(mode | libc::S_IWUSR));
+        description.loan = decode::<bool>(&keyed_outcome(decision, live)?).then_some(key);
+        mode.map(set_mode);
+        Some((description.loan?, loan))
+    }
+
+    /// As [`Self::operate_on`], while children may write some file.
+    pub(in crate::files) fn operate_beside_children(
+        &mut self,
+        description: &mut Description,
+        operation: Operation,
+    ) -> Result<usize> {
+        let is_lent = |handle: &_| description.loan.is_some() || self.lent.contains(&self.client.id_of(*handle));
+        let Some(handle) = description.handle().filter(is_lent) else {
+            return self.operate_alone(description, operation);
+        };
+        self.client.doubt_caches();
+        if description.loan.is_none()
+            && keyed_outcome(self.next_key(), || Some(frame(&is_alone()))).is_some_and(|it| decode(&it))
         {
-            loan.word(word).store(value, SeqCst);
+            self.lent.clear();
+            return self.operate_alone(description, operation);
         }
-        loan
+        self.client.set_beside_children(handle, true);
+        let result = match description.loan {
+            Some(key) => self.operate_on_loan((key, handle), description, operation),
+            None => self.operate_alone(description, operation),
+        };
+        self.client.set_beside_children(handle, false);
+        result
     }
 
-    fn word(&self, word: LoanWord) -> &AtomicU64 {
-        &self.words[word as usize]
-    }
-
-    /// It must not move from now on.
-    pub fn declare(&self, monitor: pid_t) {
-        self.word(LoanWord::Monitor).store(monitor as u64, SeqCst);
-        request(LEND, self.words.as_ptr() as u64).ok();
-    }
-
-    pub fn before_gathering(&self) {
-        let waiting = borrowed(self.word(LoanWord::Pipe).load(SeqCst) as RawFd).and_then(rustix::io::ioctl_fionread);
-        self.word(LoanWord::Announced).store(self.word(LoanWord::Gathered).load(SeqCst) + waiting.unwrap_or(0), SeqCst);
-    }
-
-    /// How many bytes the monitor may read, lest any be on their way unannounced.
-    pub fn announced(&self) -> usize {
-        (self.word(LoanWord::Announced).load(SeqCst) - self.word(LoanWord::Gathered).load(SeqCst)) as usize
-    }
-
-    pub fn note_gathered(&self, length: usize) {
-        self.word(LoanWord::Gathered).fetch_add(length as u64, SeqCst);
-    }
-
-    /// The rank has fetched all but so many.
-    pub fn note_fetched(&self, left: usize) {
-        self.fetched.fetch_max(self.word(LoanWord::Gathered).load(SeqCst) - left as u64, SeqCst);
-    }
-
-    /// It has written or offered what it had fetched.
-    pub fn note_shown(&self) {
-        let fetched = self.fetched.load(SeqCst);
-        if self.word(LoanWord::Shown).fetch_max(fetched, SeqCst) < fetched {
-            request(SHOWN, 0).ok();
+    fn operate_on_loan(
+        &mut self,
+        (key, handle): (u64, Handle),
+        description: &mut Description,
+        mut operation: Operation,
+    ) -> Result<usize> {
+        // Nothing may close it meanwhile.
+        let Some(mut loan) = with_children(|children| children.loans.remove(&key)) else {
+            return self.operate_alone(description, operation);
+        };
+        let length = match &operation {
+            Operation::Write { from, at: None, .. } => from.iter().map(|it| it.len() as u64).sum(),
+            _ => 0,
+        };
+        let mut is_live = false;
+        let live = || {
+            is_live = true;
+            Some(frame(&loan.take_turn(key, length)))
+        };
+        let (start, is_over, appends): Turn = decode(&keyed_outcome(self.next_key(), live).expect("it is recorded"));
+        description.position = Some(start);
+        if is_over {
+            loan.second_run.take().zip(loan.file).into_iter().for_each(|(run, file)| run.finish(&file, Some(start)));
+            description.loan = None;
+            self.client.set_beside_children(handle, false);
+            return self.operate_alone(description, operation);
         }
+        let mut is_for_position = false;
+        if let (true, Operation::Write { flags, .. }) = (appends, &mut operation) {
+            is_for_position = description.flags & libc::O_APPEND == 0 && *flags & libc::RWF_APPEND == 0;
+            is_for_position.then(|| self.client.append_for(handle, start));
+            *flags |= libc::RWF_APPEND;
+        }
+        let result = self.operate_alone(description, operation);
+        let end = self.position(description).unwrap_or(start);
+        if is_live
+            && appends
+            && loan.shared().is_some_and(|it| marked::tell(it) != Ok(start))
+            && !loan.launchers.is_local()
+        {
+            stop_for_race(&loan.path);
+        }
+        let (position, start) = (start, if length > 0 && result.is_ok() { end - length } else { start });
+        if let Some((run, file)) = loan.second_run.as_mut().zip(loan.file.as_ref()) {
+            run.note_call(file, start, end, length > 0, is_live);
+        }
+        match loan.shared() {
+            Some(file) if is_live && length > 0 => {
+                if is_for_position && !pass_append(file, position, start..end, self.client.others_at(handle).1) {
+                    stop_for_race(&loan.path);
+                }
+                (appends && !is_for_position).then(|| marked::seek(file, SeekFrom::End(0)));
+                end_appending(file);
+            }
+            Some(file) if end != start => _ = marked::seek(file, SeekFrom::Start(end)),
+            None if !loan.is_final => loan.position = end,
+            _ => {}
+        }
+        with_children(|children| children.loans.insert(key, loan));
+        result
     }
-}
-
-impl Drop for Loan {
-    fn drop(&mut self) {
-        // SAFETY: it is ours. A plain store would be left out, since only another process reads it.
-        unsafe { self.word(LoanWord::Monitor).as_ptr().write_volatile(0) };
-    }
-}
-
-/// As [`Loan::note_shown`].
-pub(super) fn note_shown(name: Name) {
-    with_children(|children| {
-        let child = children.all.iter().find(|child| child.key == name.0)?;
-        child.monitor.as_ref()?.loan(child.index_of(name)?).map(Loan::note_shown)
-    });
 }

@@ -18,6 +18,7 @@ mod monitor;
 mod offers;
 mod others_writes;
 mod refusals;
+mod second_run;
 mod starts;
 mod transcript;
 mod unwatched;
@@ -56,7 +57,7 @@ pub(crate) use monitor::after_snapshot;
 pub(super) use offers::Offers;
 pub(super) use others_writes::before_notice;
 pub(crate) use others_writes::expect_offers;
-pub(crate) use refusals::note_result;
+pub(crate) use refusals::{before_seek, note_result};
 pub(crate) use unwatched::before_snapshot;
 pub(super) use writes::{Closed, before_call, before_process};
 
@@ -70,6 +71,7 @@ struct Children {
     /// By rising key.
     all: Vec<Child>,
     backlogs: backlog::Backlogs,
+    loans: loans::Loans,
     decoys: Vec<Decoy>,
     unwatched: Vec<unwatched::Unwatched>,
     /// The reason to stop the job that one of those has left.
@@ -199,6 +201,7 @@ pub(crate) fn start(
     super::joining::offer_place();
     files.report(notice());
     files.client.settle_all();
+    files.follow_loans();
     let with_input = inheritance::with_input(&mut files, way);
     // A process that was restored between the record and the start could not tell whether the child had run.
     holdfast_rank::defer_snapshots(true);
@@ -206,7 +209,7 @@ pub(crate) fn start(
         children.starts += 1;
         children.starts * KEYS
     });
-    let (guard, past) = announce(&mut files, key);
+    let (guard, past) = announce(&mut files, key, |number| with_input.contains_key(&number));
     let on_end = action(libc::SIGCHLD).0;
     let mut inventory = Inventory::take(&files, &with_input, guard.as_ref());
     inventory.has_other_channels |= way == Way::Fork && USERS_SIGNALS.into_iter().chain(real_time()).any(is_expected);
@@ -439,6 +442,7 @@ fn end_transcript_if_last() {
         let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;
         inheritance::refill(&pipes, exchange).unwrap_or_else(|_: Errno| note_other_channel());
     }
+    enter_out_of_turn().inspect(|_| loans::close_if_alone(true));
     crate::supervisor::after_children();
     let is_whole = IS_TRANSCRIBING.load(Relaxed);
     with_children(|children| children.transcript.take()).into_iter().for_each(Transcript::end);
@@ -455,6 +459,7 @@ fn note_end() {
     if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !has_real_children() {
         let ended = with_children(|children| take(&mut children.unended));
         if Tree::own_orphan().is_none() {
+            loans::close_all(true);
             crate::supervisor::after_children();
             checksums::ARE_AWAITED.store(false, Relaxed);
             let mut written = checksums::of_episode();

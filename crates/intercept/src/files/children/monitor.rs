@@ -14,7 +14,6 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use super::guard::{self, Guard};
 use super::inheritance::RUNTIME;
-use super::loans::Loan;
 use super::refusals::has_pipe_refused;
 use super::transcript::BYTES_MAX;
 use crate::files::descriptors::on_placeholder;
@@ -59,7 +58,6 @@ pub(super) struct Output {
     pipe: RawFd,
     /// This machine's file that its bytes are for, only as a path.
     pub file: Option<RawFd>,
-    loan: Option<Loan>,
     is_stream: bool,
     /// Then its bytes are passed on at once.
     is_stderr: bool,
@@ -72,12 +70,11 @@ pub(super) struct Output {
 }
 
 impl Output {
-    pub fn new(pipe: RawFd, file: Option<holdfast_files::wire::FileId>, is_stream: bool, is_stderr: bool) -> Output {
+    pub fn new(pipe: RawFd, is_stream: bool, is_stderr: bool) -> Output {
         let (is_open, has_refused) = (true.into(), false.into());
         Output {
             pipe,
             file: None,
-            loan: file.map(|it| Loan::new(it, pipe)),
             is_stream,
             is_stderr,
             relay: OnceLock::new(),
@@ -92,20 +89,9 @@ impl Output {
         exclusively(|| act(unsafe { &mut *self.bytes.get() }))
     }
 
-    /// Likewise, for a rank that fetches all up to `end`.
-    fn fetch<T>(&self, end: usize, act: impl FnOnce(&mut Vec<u8>) -> T) -> T {
-        self.with_bytes(|bytes| {
-            self.loan.as_ref().inspect(|it| it.note_fetched(bytes.len().saturating_sub(end)));
-            act(bytes)
-        })
-    }
-
     fn gather(&self, buffer: &mut [u8]) {
         for _ in (0..READS).take_while(|_| self.is_open.load(SeqCst)) {
-            self.loan.as_ref().inspect(|it| it.before_gathering());
-            // One byte is needed to find the end.
-            let wanted = self.loan.as_ref().map_or(READ, Loan::announced).clamp(1, buffer.len());
-            match borrowed(self.pipe).and_then(|pipe| rustix::io::read(pipe, &mut buffer[..wanted])) {
+            match borrowed(self.pipe).and_then(|pipe| rustix::io::read(pipe, &mut *buffer)) {
                 Err(Errno::AGAIN) => break,
                 Ok(0) | Err(_) => self.is_open.store(false, SeqCst),
                 Ok(length) => {
@@ -113,10 +99,7 @@ impl Output {
                         borrowed(2).and_then(|stderr| write_all(stderr, &buffer[..length])).ok();
                     }
                     let is_wanted = |bytes: &[u8]| !self.is_stderr || bytes.len() <= BYTES_MAX;
-                    self.with_bytes(|bytes| {
-                        self.loan.as_ref().inspect(|it| it.note_gathered(length));
-                        is_wanted(bytes).then(|| bytes.extend_from_slice(&buffer[..length]))
-                    });
+                    self.with_bytes(|bytes| is_wanted(bytes).then(|| bytes.extend_from_slice(&buffer[..length])));
                 }
             }
         }
@@ -181,9 +164,7 @@ impl Monitor {
         let pid = unsafe { libc::clone(run, top.cast(), libc::CLONE_VM, (&raw const *shared).cast_mut().cast()) };
         let started = if pid < 0 { Err(kernel::last_error()) } else { Ok(pid) };
         mask(libc::SIG_SETMASK, signals);
-        let pid = started?;
-        shared.outputs.iter().flat_map(|it| &it.loan).for_each(|it| it.declare(pid));
-        Ok(Monitor { pid, has_ended: false, has_guard, shared, _stack: stack })
+        Ok(Monitor { pid: started?, has_ended: false, has_guard, shared, _stack: stack })
     }
 
     /// After a restore it has.
@@ -212,7 +193,7 @@ impl Monitor {
     /// All that has been written so far, for each output.
     pub fn take_output(&mut self) -> Vec<Vec<u8>> {
         Monitor::empty_pipes([&mut *self]);
-        self.shared.outputs.iter().map(|output| output.fetch(usize::MAX, std::mem::take)).collect()
+        self.shared.outputs.iter().map(|output| output.with_bytes(std::mem::take)).collect()
     }
 
     /// How many bytes of this output it has gathered, and whether more may come.
@@ -225,12 +206,12 @@ impl Monitor {
     pub fn take_start(&mut self, index: usize, length: usize) -> Option<Vec<u8>> {
         let (gathered, is_open) = self.progress(index);
         let take = |bytes: &mut Vec<u8>| bytes.drain(..length.min(gathered)).collect();
-        (gathered >= length || !is_open).then(|| self.shared.outputs[index].fetch(length, take))
+        (gathered >= length || !is_open).then(|| self.shared.outputs[index].with_bytes(take))
     }
 
     /// Those from this position on, which it keeps.
     pub fn copy(&self, index: usize, from: usize) -> Vec<u8> {
-        self.shared.outputs[index].fetch(usize::MAX, |bytes| bytes.get(from..).unwrap_or_default().to_vec())
+        self.shared.outputs[index].with_bytes(|bytes| bytes.get(from..).unwrap_or_default().to_vec())
     }
 
     /// That of this output's pipe, while some process may write to it.
@@ -244,10 +225,6 @@ impl Monitor {
         let path = format!("/proc/{}/fd/{}", rustix::process::getpid().as_raw_pid(), stream.into_raw_fd());
         self.shared.outputs[index].relay.get_or_init(|| CString::new(path).expect("it has no null byte"));
         Monitor::empty_pipes([self]);
-    }
-
-    pub fn loan(&self, index: usize) -> Option<&Loan> {
-        self.shared.outputs[index].loan.as_ref()
     }
 
     pub fn may_have(&self, index: usize) -> bool {

@@ -42,7 +42,6 @@ impl Files {
         };
         self.client.request(&Request::Offer { handle, offset, bytes: &bytes }).ok()?;
         self.offers.entry(handle).or_insert(Offered { description, pieces: Vec::new() }).pieces.push((name, bytes));
-        super::loans::note_shown(name);
         Some(())
     }
 

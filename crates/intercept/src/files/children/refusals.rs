@@ -3,9 +3,9 @@
 //! The rank may not look at the child's status, so the pipe's mode tells it, and the job stops. The rank's supervisor sets
 //! that for the calls that bypass this library.
 
-use holdfast_files::wire::supervisor::{PIPE_FOR_FILE, PIPE_HAS_REFUSED, is_pipe_with, needs_file};
+use holdfast_files::wire::supervisor::{F_GETSIG, LoanMark, PIPE_FOR_FILE, PIPE_HAS_REFUSED, is_pipe_with, needs_file};
 use libc::c_long;
-use rustix::fs::{Mode, fchmod, fstat};
+use rustix::fs::{Mode, SeekFrom, fchmod, fstat};
 use rustix::io::{Errno, Result};
 use std::os::fd::{OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
@@ -18,6 +18,24 @@ static ASKED: AtomicI32 = AtomicI32::new(-1);
 
 pub(super) fn watch(pipe: &OwnedFd) {
     fchmod(pipe, PIPE_FOR_FILE).ok();
+}
+
+/// Runs before each redirected call. The supervisor must hear of a child's first use by position of a lent file.
+#[inline]
+pub(crate) fn before_seek(number: c_long, [descriptor, offset, origin, ..]: Arguments) {
+    if !holdfast_rank::supervision::is_passive(number) || holdfast_rank::under_agent() {
+        return;
+    }
+    let signal = crate::files::descriptors::on_placeholder(libc::SYS_fcntl, [descriptor as RawFd, F_GETSIG, 0]);
+    if let (Some(_), Ok(file)) = (signal.ok().and_then(|it| LoanMark::of(it as i32)), borrowed(descriptor as RawFd)) {
+        // These have no mark, and no effect beyond the call's own.
+        let _ = rustix::io::retry_on_intr(|| match (number, origin as i32) {
+            (libc::SYS_lseek, libc::SEEK_SET) => rustix::fs::seek(file, SeekFrom::Start(offset as u64)),
+            (libc::SYS_lseek, libc::SEEK_END) => rustix::fs::seek(file, SeekFrom::End(offset as i64)),
+            (libc::SYS_lseek, _) if offset == 0 => Ok(0),
+            _ => rustix::io::pwrite(file, &[], 0).map(|_| 0),
+        });
+    }
 }
 
 /// Runs in any process after each redirected call.

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use super::guard::{Guard, Standing, monitor_name};
 use super::monitor::pause;
+use super::second_run::FirstRun;
 use crate::files::Files;
 use crate::files::order::enter_out_of_turn;
 
@@ -43,7 +44,11 @@ pub(super) fn await_tick_after(time: u64) {
 }
 
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
-pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Vec<u8>>) {
+pub(super) fn announce(
+    files: &mut Files,
+    key: u64,
+    is_input: impl Fn(i32) -> bool,
+) -> (Option<Guard>, Option<Vec<u8>>) {
     let [first, went_on, transcript, ended] = [0, WENT_ON, TRANSCRIPT, ENDED].map(|part| earlier_record(key + part));
     // A replay that has a transcript runs no child, and must not need the launcher.
     let runs =
@@ -61,19 +66,30 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         note_going_on();
         FIRST_START.store(key, Relaxed);
     }
+    // Other threads may start theirs in another order.
+    let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
+    let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;
+    let is_done = ended.is_some() && !is_unsure;
+    let processes = first
+        .as_ref()
+        .map(|(time, tree, there)| tree.zip(Some(*time)).filter(|_| *there == here && !here.0.is_empty()));
+    let is_gone = std::cell::LazyCell::new(|| processes.flatten().is_some_and(|(tree, time)| have_ended(tree, time)));
+    let rank = files.rank;
+    let first_run = || FirstRun {
+        rank,
+        is_last_act,
+        is_done: ended.is_some(),
+        may_live: ended.is_none() && !*is_gone,
+        ..Default::default()
+    };
+    files.lend_outputs(is_input, runs, || first.is_some().then(first_run));
     files.before_process();
     // A record is stable before the next request leaves.
     files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
     if runs {
         super::checksums::before_start(!super::HAS_UNENDED.load(Relaxed), ended.as_deref());
     }
-    // Other threads may start theirs in another order.
-    let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
-    let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;
-    let is_gone = |(time, tree, there): &Start| {
-        *there == here && !here.0.is_empty() && tree.is_some_and(|tree| have_ended(tree, *time))
-    };
-    let is_alone = is_last_act && first.as_ref().is_some_and(is_gone);
+    let is_alone = is_last_act && *is_gone;
     LAST_START.store(key, Relaxed);
     // The guard tells by files' times what the child has changed.
     await_tick_after(now);
@@ -83,7 +99,7 @@ pub(super) fn announce(files: &mut Files, key: u64) -> (Option<Guard>, Option<Ve
         _ => Standing::Overtaken,
     };
     let first_start = first.map(|(time, ..)| time).or(is_unsure.then_some(now));
-    (first_start.map(|time| Guard::new(files, time, standing, ended.is_some() && !is_unsure)), transcript)
+    (first_start.map(|time| Guard::new(files, time, standing, is_done)), transcript)
 }
 
 /// Whether anything besides the rank and these `monitors` lives in its tree.
@@ -124,7 +140,7 @@ pub(super) fn has_printing_child(monitors: &[i32]) -> bool {
 }
 
 /// Whether only zombies are left of the first run's tree, and of the monitors of any later runs. That may take a moment.
-fn have_ended(tree: Tree, first_start: u64) -> bool {
+pub(super) fn have_ended(tree: Tree, first_start: u64) -> bool {
     let (monitor, group) = (monitor_name(first_start), tree.root());
     let is_zombie =
         |it: Process| (it.group == group || it.name == monitor || tree.has_living(&it)).then_some(it.is_zombie);

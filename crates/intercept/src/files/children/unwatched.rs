@@ -68,6 +68,7 @@ pub(super) fn close_ended() {
 
 /// Its output stays with its monitor until the exit, and a restored process would lack what that has yet to gather.
 pub(crate) fn before_snapshot() {
+    super::loans::close_if_alone(false);
     close_ended();
     with_children(|children| {
         let all = children.all.iter_mut().filter(|_| children.has_handled_ends);

@@ -99,9 +99,7 @@ pub(in crate::files) fn before_call(call: &Call) {
 pub(super) fn is_noticed(call: &Call) -> bool {
     match call {
         Call::OnName(_, operation) => operation.changes_something(),
-        Call::OnDescriptor(_, Operation::Write { .. } | Operation::Resize { .. } | Operation::Close)
-        | Call::Lock(..)
-        | Call::Sync => true,
+        Call::OnDescriptor(_, Operation::Write { .. } | Operation::Resize { .. }) | Call::Lock(..) | Call::Sync => true,
         _ => false,
     }
 }
@@ -158,7 +156,6 @@ fn pass_on(outputs: Vec<Output>) {
         });
         let Some((name, destination)) = destination else { continue };
         backlog::write(name, &destination, &bytes, is_open);
-        name.inspect(|it| super::loans::note_shown(*it));
         if !is_open && is_closed((key, index)) {
             destination.enter(None).iter_mut().for_each(|files| files.release((key, index)));
         }

@@ -102,9 +102,10 @@ fn connect() -> Result<(OwnedFd, i32)> {
 
 fn hand_over(connection: &OwnedFd, program: i32) -> Result<()> {
     let programs = processes::written_by(&[program]);
-    let (common, others): (Vec<_>, Vec<_>) = processes::written_by(&processes::others_once_waiting(program))
+    let (mut common, others): (Vec<_>, Vec<_>) = processes::written_by(&processes::others_once_waiting(program))
         .into_iter()
         .partition(|(_, path)| programs.iter().any(|it| it.1 == *path));
+    let links = Vec::from_iter(programs.iter().chain(&others).map(|(link, _)| link.clone()));
     let unfinished = others.into_iter().map(|(_, path)| path).collect();
     let live = Handover { position: position(), output: handover::take_output(), unfinished };
     if !is_repeated() {
@@ -112,7 +113,8 @@ fn hand_over(connection: &OwnedFd, program: i32) -> Result<()> {
     }
     handover::pass_on(&EARLIER.get().unwrap_or(&live).output);
     let mut files = enter().ok_or(Errno::BUSY)?;
-    let (mut kept, mut shared) = (Vec::new(), Vec::new());
+    let (mut kept, (mut shared, stand_ins)) = (Vec::new(), files.leave_loans(&links));
+    common.extend(stand_ins.into_iter().map(|it| (format!("/proc/self/fd/{it}"), Vec::new())));
     for (pipe, redirection) in handover::redirections() {
         let numbers = processes::descriptors_for(program, pipe);
         match redirection {
