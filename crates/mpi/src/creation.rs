@@ -31,9 +31,13 @@ fn decode_members(bytes: &[u8]) -> Members {
 
 /// The identity that the first rank mints; between two groups, the lesser of their two. Disjoint new communicators
 /// may share it.
+///
+/// No rank has it before all have asked, as in other MPIs. FEniCSx relies on that to keep two rounds of probes apart.
 pub async fn agree(round: &Round) -> Identity {
     let word = |bytes: Vec<u8>| u64::from_le_bytes(bytes.try_into().expect("ranks make the same collective call"));
-    let ours = broadcast_bytes(round.local(), 0, Identity::mint().0.to_le_bytes().to_vec()).await;
+    let minted = Identity::mint().0.to_le_bytes().to_vec();
+    collect(round.local(), 0, Vec::new()).await;
+    let ours = broadcast_bytes(round.local(), 0, minted).await;
     match round.remote() {
         Some(remote) => Identity(word(swap(round.local(), remote, ours.clone()).await).min(word(ours))),
         None => Identity(word(ours)),
