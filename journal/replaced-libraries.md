@@ -19,6 +19,9 @@ That costs such a program a second loading. Before glibc 2.34, libpthread claims
 then replaced. A `dlopen` cannot start again. It reads the `DT_NEEDED` of what it is about to load, recursively, and opens ours first. The Fortran bindings are opened
 with `RTLD_GLOBAL`, since `MPI_IN_PLACE` is a common block of which a plug-in has a copy too.
 
+The same failure to relocate came back with ParallelIO: a program with a `RUNPATH` finds our `libmpi`, and its library's `RPATH` the other bindings. So ours also define the private
+names that the bindings of MPICH 4.3 and 5.0 and Open MPI 4.1 and 5.0 import. Another version's may still fail there, by name. An `IFUNC` resolver runs early enough for all, but without libc.
+
 ## Fortran
 
 The program's own bindings would be the thinnest way, but both MPIs' need UCX, and Open MPI's read the insides of its handles.
@@ -32,3 +35,7 @@ wrong request. Ours replace those four, also for our `mpifort`. A program from D
 
 **How it was checked.** `tests/bugs/mpi/bindings.F90` passes with `use mpi` and `use mpi_f08`, built by conda-forge's MPICH 4.3.2 and 5.0.1 and Open MPI 5.0.11,
 both on those and here.
+
+MPICH's own Fortran tests, those that compile from one file, were built by those compilers too. For Open MPI, 64 of 66 in `f77` and 76 of 77 in `f08` passed here; for MPICH 5.0.1, 77 of 79 in `f08`.
+One in each expects `MPI_Get_version` to agree with its header, and we say 4.0. The other two showed that `MPI_Type_hindexed`'s displacements, which lack a `const`,
+were taken for results, and that 4.0.2's `MPI_Info_create_env` takes C's arguments. Both are mended.

@@ -147,7 +147,9 @@ def main() -> None:
     first = [call, "jz 2f; jmp *%rax; 2: ret", '.section .init_array, "aw"', ".quad 1b"]
     link("libholdfast_first.so", [], first, more=["-Wl,-z,initfirst"])
     newer = [str(NEWER_CALLS), f"-I{LIB.parent}/include"]
-    link("libmpi.so.12", ["libmpich.so.12"], (it for it in own_calls() if "_cptr" in it), more=newer)
+    # An RPATH may lead to MPICH 5's own bindings. They never run, but must be relocated before the process can start again.
+    private = constant(["MPIR_fortran_false", "MPIR_fortran_true"], "0")
+    link("libmpi.so.12", ["libmpich.so.12"], [private, *(it for it in own_calls() if "_cptr" in it)], more=newer)
     link("libmpicxx.so.12", ["libmpichcxx.so.12", "libmpich.so.12"])
     link("libmpifort.so.12", ["libmpichfort.so.12", "libmpich.so.12"], newer_mpich(), module("mpi_constants", ["session"]), newer)
     link("libmpi_cxx.so.40", ["libmpi.so.40"])

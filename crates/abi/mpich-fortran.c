@@ -28,6 +28,8 @@ void abi_get_version_f(int *major, int *minor, int *ierror) {
     report(ierror, MPI_SUCCESS);
 }
 
+void info_create_env_f(int *info, int *ierror) { report(ierror, MPI_Info_create_env(0, 0, info)); }
+
 void buffer_flush_f(int *ierror) { report(ierror, MPI_Buffer_flush()); }
 
 void request_get_status_all_f(int *count, int *requests, int *flag, void *statuses, int *ierror) {

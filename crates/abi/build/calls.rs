@@ -135,7 +135,9 @@ impl<'a> Call<'a> {
     /// The expression for a converted copy of what a parameter points to.
     pub fn copy(&self, parameter: &Parameter, item: &str, it: &str) -> Option<String> {
         let access = match () {
-            () if parameter.is_const || parameter.is_array && self.name == "Type_struct" => "In",
+            () if parameter.is_const || parameter.is_array && ["Type_hindexed", "Type_struct"].contains(&self.name) => {
+                "In"
+            }
             () if item == "Status" || self.updates(parameter) && parameter.base != "int" => "InOut",
             () if parameter.name.ends_with("keyval") && self.updates(parameter) => "InOut",
             () => "Out",

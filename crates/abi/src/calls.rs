@@ -144,3 +144,20 @@ export!(["OMPI_Affinity_str"] () -> i32 = fail("OMPI_Affinity_str: Holdfast does
 export!([
     "_ZN3MPI4CommC2Ev", "_ZN3MPI8Datatype4FreeEv", "_ZN3MPI3Win4FreeEv", "ompi_mpi_cxx_op_intercept", "ompi_op_set_cxx_callback"
 ] () -> i32 = fail("Holdfast does not support Open MPI's C++ bindings; build the program again with Holdfast's mpicxx"));
+
+// An RPATH may lead to Open MPI's own bindings. They never run, but must be relocated before the process can start again.
+export!([
+    "PMPIX_Allgather_init", "PMPIX_Allgatherv_init", "PMPIX_Allreduce_init", "PMPIX_Alltoall_init",
+    "PMPIX_Alltoallv_init", "PMPIX_Alltoallw_init", "PMPIX_Barrier_init", "PMPIX_Bcast_init", "PMPIX_Exscan_init",
+    "PMPIX_Gather_init", "PMPIX_Gatherv_init", "PMPIX_Neighbor_allgather_init", "PMPIX_Neighbor_allgatherv_init",
+    "PMPIX_Neighbor_alltoall_init", "PMPIX_Neighbor_alltoallv_init", "PMPIX_Neighbor_alltoallw_init",
+    "PMPIX_Reduce_init", "PMPIX_Reduce_scatter_block_init", "PMPIX_Reduce_scatter_init", "PMPIX_Scan_init",
+    "PMPIX_Scatter_init", "PMPIX_Scatterv_init", "ompi_attr_create_keyval", "ompi_attr_create_keyval_aint",
+    "ompi_attr_create_keyval_fint", "ompi_attr_get_aint", "ompi_attr_get_fint", "ompi_attr_set_aint",
+    "ompi_attr_set_fint", "ompi_datatype_match_size", "ompi_errcode_intern_lastused", "ompi_errcodes_intern",
+    "ompi_errhandler_create", "ompi_errhandler_invoke", "ompi_fortran_argv_blank_f2c", "ompi_fortran_argv_count_f2c",
+    "ompi_fortran_multiple_argvs_f2c", "ompi_fortran_neighbor_count", "ompi_fortran_string_c2f",
+    "ompi_fortran_string_f2c", "ompi_info_get", "ompi_info_get_nthkey", "ompi_info_get_valuelen",
+    "ompi_instance_count", "ompi_mpi_errors_are_fatal_comm_handler", "ompi_mpi_errors_throw_exceptions",
+    "ompi_mpi_param_check", "ompi_mpi_state", "ompi_registered_datareps", "ompi_status_empty"
+] () -> i32 = fail("Holdfast does not support calls of Open MPI's private functions"));

@@ -123,6 +123,9 @@ contains
 #ifdef OPEN_MPI
     call MPI_Allreduce_f08(2, total, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, %val(0_8))
     call expect(total == 2 * ranks, 'no ierror')
+    call MPI_Type_hindexed(2, [1, 1], [-4, 8], MPI_INTEGER, absolute, e)
+    call MPI_Type_extent(absolute, total, e)
+    call expect(total == 16, 'the narrow addresses of MPI-1')
 #endif
   end subroutine
 
