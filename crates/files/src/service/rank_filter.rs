@@ -24,6 +24,8 @@ const I386_LLSEEK: u32 = 140;
 /// glibc keeps this from programs. By it the MPI program asks its wrapper for the rank's place.
 const OWN_SIGNAL: u32 = 32;
 const ELF_HEADER: u32 = 64;
+/// libc's `execve` makes its call within so many.
+const WRAPPER_BYTES: u64 = 32;
 
 /// It picks reads too, by which children come to depend on installed files.
 pub(super) fn filter() -> Steps {
@@ -48,15 +50,21 @@ pub(super) fn filter() -> Steps {
         steps.extend(case(number as u32, &[marked, then].concat()));
     }
     steps.extend(case(libc::SYS_seccomp as u32, &only_if(0, BPF_JGE, JOIN)));
-    steps.extend(case(libc::SYS_execve as u32, &[NOTIFY]));
+    steps.extend(case(libc::SYS_execve as u32, &[allow_first_exec(), vec![NOTIFY]].concat()));
     steps.push(ALLOW);
     steps
 }
 
-/// Any other call is picked, or goes on to the next step.
-fn allow_loader() -> Steps {
-    let within = [test(BPF_JGE, LOADER.end as u32, &[NOTIFY]), test(BPF_JGE, LOADER.start as u32, &[ALLOW])];
-    when(INSTRUCTION + UPPER, BPF_JEQ, (LOADER.start >> 32) as u32, &[load(INSTRUCTION), within.concat()].concat())
+/// The agent waits for that one, and would for good if the relay died meanwhile. It is known by the agent's own libc.
+fn allow_first_exec() -> Steps {
+    let entry = libc::execve as *const () as u64;
+    allow_from(entry..entry + WRAPPER_BYTES)
+}
+
+/// A call from any other code is picked, or goes on to the next step.
+fn allow_from(code: std::ops::Range<u64>) -> Steps {
+    let within = [test(BPF_JGE, code.end as u32, &[NOTIFY]), test(BPF_JGE, code.start as u32, &[ALLOW])];
+    when(INSTRUCTION + UPPER, BPF_JEQ, (code.start >> 32) as u32, &[load(INSTRUCTION), within.concat()].concat())
 }
 
 fn positioned(number: c_long) -> Steps {
@@ -66,7 +74,7 @@ fn positioned(number: c_long) -> Steps {
             [moves, when(argument(2), BPF_JEQ, libc::SEEK_CUR as u32, &[ALLOW]), vec![NOTIFY]].concat()
         }
         // The loader reads libc's program headers so, in every process.
-        libc::SYS_pread64 => [when(argument(3), BPF_JEQ, ELF_HEADER, &allow_loader()), vec![NOTIFY]].concat(),
+        libc::SYS_pread64 => [when(argument(3), BPF_JEQ, ELF_HEADER, &allow_from(LOADER)), vec![NOTIFY]].concat(),
         _ => vec![NOTIFY],
     }
 }
@@ -75,7 +83,7 @@ fn positioned(number: c_long) -> Steps {
 fn look(number: c_long) -> Steps {
     let flags = [(libc::SYS_newfstatat, 3), (libc::SYS_statx, 2)].into_iter().filter(|it| it.0 == number);
     let on_descriptor = flags.flat_map(|(_, at)| when(argument(at), BPF_JSET, libc::AT_EMPTY_PATH as u32, &[ALLOW]));
-    on_descriptor.chain(allow_loader()).chain([NOTIFY]).collect()
+    on_descriptor.chain(allow_from(LOADER)).chain([NOTIFY]).collect()
 }
 
 /// The number and arguments of the native call that does the same. None for a 32-bit call that changes a name.
