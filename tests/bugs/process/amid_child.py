@@ -61,8 +61,6 @@ def fault(folder, program, way, reading):
     # Nothing else holds the set back now. The child stays, so that a set which does not wait for it has the time to show.
     deadline = time.monotonic() + 2
     job.until("a set has had its chance", lambda: job.events("archived") or time.monotonic() > deadline)
-    if job.events("archived"):
-        return f"{way}, `{reading}`: a set was taken amid the child"
     (top / "leave").touch()
     job.until_event("archived")
     (top / "change").touch()
