@@ -205,23 +205,27 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32, forwarder: &
     let mut is_refused = false;
     let prepare = || {
         sandbox.enter()?;
+        // Under the filter this would wait for the relay, and the agent with it.
+        let staged = staged.as_deref().map(open_staged).transpose()?;
         is_refused = !supervisor.as_mut().map_or(Ok(false), RankSupervisor::enter)? && !program.allows_unsupervised;
         if is_refused {
             return Err(io::ErrorKind::Unsupported.into());
         }
         setrlimit(Resource::Stack, stack)?;
         prepare_child(&mut placed, agent, niceness)?;
-        staged.as_deref().map_or(Ok(()), open_staged)
+        staged.map_or(Ok(()), place_staged)
     };
     Child::spawn(command, prepare).map_err(|error| if is_refused { UNSUPERVISED.into() } else { failed(error) })
 }
 
 /// Only within the sandbox, since a folder that was opened outside would lead round it.
-fn open_staged(folder: &CStr) -> io::Result<()> {
+fn open_staged(folder: &CStr) -> io::Result<OwnedFd> {
     // A machine whose disk was full has none.
     let open = |path| rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    let opened =
-        rustix::io::fcntl_dupfd_cloexec(open(folder).or_else(|_| open(c"/dev/null"))?, descriptors::FIRST_FREE)?;
+    Ok(rustix::io::fcntl_dupfd_cloexec(open(folder).or_else(|_| open(c"/dev/null"))?, descriptors::FIRST_FREE)?)
+}
+
+fn place_staged(opened: OwnedFd) -> io::Result<()> {
     // SAFETY: the call takes no pointers, and touches only this new process.
     if unsafe { libc::dup2(opened.as_raw_fd(), descriptors::STAGED) } < 0 {
         Err(io::Error::last_os_error())
