@@ -437,7 +437,9 @@ Each new rule, but that of the seats' turns, was also tried with variations that
 | S11 | As `as_soon_as_a_rank_is_restored(reboot)` in the simulator, but the old machine is only paused for 20 s, and `clock_rate` is 100. | Was left open |
 
 The last failed at one of 40 timings, number 3, where the new machine restarts 4 ms after the rank starts. The old machine returned and its copy was counted, yet the job waited for copies until its user gave up.
-Probably that copy's log is settled less far than the job has relied on. Two variations with drains held at all 40.
+That copy has the saved checkpoint, but its log is settled to 19.60, and the job has relied on 24.10. Those roll calls ran during the second in which the rank was fetched,
+and settled its log on the holders alone: the new machine begins its own copy only when the rank starts. The rank had no outcomes in that second, but no disk that is left says so.
+Two variations with drains held at all 40.
 
 ## Not covered
 
