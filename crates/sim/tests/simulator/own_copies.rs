@@ -195,3 +195,12 @@ fn the_machine_restarts_when_a_rank_that_has_moved_there_has_run_on_without_its_
     });
     assert!(campaign.marks.contains_key("a holder borrows a journal"));
 }
+
+#[test]
+fn the_machine_restarts_as_soon_as_a_paused_machines_rank_is_restored_there() {
+    completes(|timing| {
+        let mut scenario = displaced_by(Pause(HostOf(RANK), 20_000), timing);
+        (scenario.delays.transfer, scenario.jobs[0].program.clock_rate) = (1_500, 100);
+        scenario.with(after("a restored rank starts", 1, timing * timing / 2), reboot())
+    });
+}
