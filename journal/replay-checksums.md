@@ -76,3 +76,10 @@ The question is that of a flush barrier, so no packet has changed. A job without
 | Agents hold exits back until rounds find no replay | Four rounds, and a rank passes for caught up if the launcher's word is late |
 
 The simulator's launcher now leaves uncommitted requests behind, and a job that ends with 0 must have repeated them.
+
+## A stop that comes late
+
+If the receiver of a differing message is lost too, its own replay finds the difference. Output of the second run can be published before that, and the job then ends with code 1. Only a program that is not deterministic gets there.
+
+**Built, and not taken:** a launcher that holds all new output until every replay is abreast. A thread of a fit program may wait for a new file reply while it has a lock that its replaying thread needs, and that job would stand still for good.
+With a time limit the output passes after all. Three of the simulator's tests also failed with it, and were not traced. So the stop stays late, and is listed.

@@ -45,3 +45,8 @@ In the simulator one disk shrank or filled for good, and 0 to 2.5 s later, while
 one destroyed amid a power cut, paused or drained. All 360 jobs ended right.
 
 Two scripts in `power_cuts` had become weaker, since their jobs now pause before the first checkpoint. `room` has the cut and the loss of both holders again, after checkpoints were saved.
+
+## The log of a rank that is being fetched
+
+Roll calls settled it on the holders alone. If both were then destroyed, the earlier machine's checkpoint looked old, and the job waited for good (1 of 40 timings).
+The new machine now keeps that log from the holder's reply on, unless it has an earlier copy, and lends it. Roll calls before that reply are not covered; no run has shown those to matter.

@@ -7,6 +7,7 @@ use crate::io::frame::{HostFrame, JobFrame};
 use crate::io::host::{Storage, TransferError};
 use crate::marks::mark;
 use crate::membership::context::Context;
+use crate::replica::Original;
 use crate::types::determinant_log::Journal;
 use crate::types::ids::*;
 use crate::types::manifest::Manifest;
@@ -56,6 +57,25 @@ impl Restore {
         } else {
             None
         }
+    }
+
+    /// Roll calls settle the log while the checkpoint is fetched. So this machine keeps it from then on, for the earlier one's
+    /// checkpoint, which is of no use without it.
+    pub fn original(&self) -> Option<Original<'_>> {
+        let (Step::Fetching(_, stored_replica) | Step::Fetched(stored_replica)) = &self.step else { return None };
+        let (rank, epoch, (base, journal)) = (self.rank, self.epoch, &**stored_replica);
+        let (source, image, sealing) = (None, None, None);
+        base.image.map(|_| Original {
+            rank,
+            epoch,
+            journal,
+            base,
+            source,
+            is_due: false,
+            is_overdue: false,
+            image,
+            sealing,
+        })
     }
 
     /// Whether it waits for the archive.

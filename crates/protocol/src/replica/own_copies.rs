@@ -219,6 +219,10 @@ impl ReplicaStore {
         self.own_checkpoint(context, rank).is_some()
     }
 
+    pub fn has_earlier_copy(&self, rank: Rank, epoch: Epoch) -> bool {
+        self.own_copies.get(&rank).is_some_and(|copy| copy.epoch != Some(epoch))
+    }
+
     fn has_own_log(&self, rank: Rank) -> bool {
         self.own_copies.get(&rank).is_some_and(|copy| !copy.is_hint && copy.stored_replica.settled > 0)
     }

@@ -60,7 +60,9 @@ impl JobShard {
             }
         }
         let originals = self.local_ranks.values().map(|local_rank| local_rank.original(context));
-        self.keep.follow_originals(context, host, !self.room.goes_without, originals);
+        let restored = self.restores.values().filter_map(|restore| restore.original());
+        let restored = Vec::from_iter(restored.filter(|it| !self.keep.has_earlier_copy(it.rank, it.epoch)));
+        self.keep.follow_originals(context, host, !self.room.goes_without, originals.chain(restored));
     }
 
     /// It goes by each rank's own size where that is known, since one large rank says nothing of the others.
