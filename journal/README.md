@@ -39,7 +39,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [MPI_THREAD_MULTIPLE](threads.md)
 - [MPI-IO](mpi-io.md), and [the order of its collective calls](collective-file-order.md)
 - [The cycle counter](cycle-counter.md)
-- [Signal handlers](signal-handlers.md)
+- [Signal handlers](signal-handlers.md), and [the moments of signals](signal-moments.md)
 - [Tools that wrap MPI or the program](tools.md)
 - [Nothing changes a job's file unseen: the seccomp filter](seccomp-filter.md)
 - [Programs that poll, read clocks and use wildcards](polling.md)

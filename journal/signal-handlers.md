@@ -22,7 +22,7 @@ but the rank's one request to the launcher is outstanding, so a use of the job's
 **Wrong guess:** that a checkpoint should keep every deferred signal. A machine that shuts down sends `SIGTERM` to its rank just as that is captured for a move. The signal went along, its handler exited on the new machine,
 and the job ended: once in five runs of `shutdown-is-caught.py`, by our reading of the code. No image keeps a pending `SIGTERM` or `SIGHUP` now.
 
-**Not done.** The moment at which a signal came is not recorded. A replay in which the handler acts elsewhere stops as not deterministic.
+The moment at which a signal came was [recorded later](signal-moments.md).
 
 **Tests.** `tests/bugs/mpi/handlers.py`, with and without a second thread, and under a timer of 300 µs; `handler-amid-command.py` shows the stop.
 

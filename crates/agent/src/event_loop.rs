@@ -334,6 +334,10 @@ impl Agent {
             Request::Upload(order) => {
                 Response::Upload(self.archiving.answer(order, &self.machine, &self.host.services.blob_store))
             }
+            Request::Signals(job, signals) => {
+                self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.pass_on_signals(&signals));
+                Response::Done
+            }
             Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(log_entry) => {

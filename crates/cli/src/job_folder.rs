@@ -23,7 +23,7 @@ use holdfast_sandbox::{Grants, OWN_PREFIX, Policy, folder_of_jobs};
 use holdfast_wire::{Program, decode};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::io::Errno;
-use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
+use rustix::process::{Flock, FlockType, Signal, fcntl_getlk};
 use serde::{Deserialize, Serialize};
 
 use crate::console::say;
@@ -36,8 +36,9 @@ const HANDOVER_TIME: Duration = Duration::from_secs(15);
 const COURTESY: Duration = Duration::from_secs(1);
 /// How long the launcher of a cancelled job is given to finish with its files.
 const FINISHING_TIME: Duration = Duration::from_secs(6);
-/// Asks a launcher to make way for another.
+/// With the value below, asks a launcher to make way for another.
 pub const MAKE_WAY: Signal = Signal::USR1;
+pub const FOR_SUCCESSOR: usize = usize::from_le_bytes(*b"make way");
 /// Until a session heeds that signal, this process just exits at it.
 pub static MAKES_WAY_AT_ONCE: LazyLock<Arc<AtomicBool>> = LazyLock::new(|| Arc::new(true.into()));
 /// What is worth keeping of an ended job. The diary is not, and holds what the ranks have read and a script's environment.
@@ -251,7 +252,10 @@ impl JobFolder {
         let is_here = last.as_ref().is_none_or(|it| it.host == host_name() && it.boot_id == holdfast_files::boot_id());
         let mut patience = if fence { COURTESY } else { HANDOVER_TIME };
         match self.held_lock().map(|lock| lock.pid.filter(|_| is_here)) {
-            Some(Some(pid)) => _ = kill_process(pid, MAKE_WAY),
+            // SAFETY: the value is not used as a pointer.
+            Some(Some(pid)) => unsafe {
+                libc::sigqueue(pid.as_raw_pid(), MAKE_WAY.as_raw(), libc::sigval { sival_ptr: FOR_SUCCESSOR as _ });
+            },
             Some(None) if fence => patience = Duration::ZERO,
             Some(None) => {
                 let host = last.map_or("another computer".into(), |last| last.host);

@@ -18,22 +18,26 @@ use holdfast_protocol::{Lane, LogSnapshot, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::{Place, Program};
 use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGUSR2};
-use signal_hook::iterator::Signals;
+use signal_hook::iterator::SignalsInfo;
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
 use crate::archiving;
 use crate::auto_restart::is_failed_replay;
 use crate::confinement::Confinement;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
-use crate::job_folder::{JobFolder, MAKE_WAY, MAKES_WAY_AT_ONCE};
+use crate::job_folder::{FOR_SUCCESSOR, JobFolder, MAKE_WAY, MAKES_WAY_AT_ONCE};
 use crate::keeper;
 use crate::program::rank_command;
 use crate::progress::Progress;
+use crate::signal_relay::{self, PASSED_ON};
 use crate::spool::Spool;
 use crate::staging;
 
 /// How long a cancelled job's launcher waits for the pool to agree, and then for its last output to be read.
 const CANCEL_TIME: Duration = Duration::from_secs(5);
+
+type Signals = SignalsInfo<WithRawSiginfo>;
 
 /// What the user is told.
 #[derive(clap::Args)]
@@ -169,7 +173,9 @@ impl Launch {
     ) -> Result<(i32, bool)> {
         let Launch { contact, log_snapshot, mut task, policy, output, mut progress } = self;
         let rank_command = stage_task(&mut task, &policy, &log_snapshot.pool, contact.clone())?;
-        let keeper = spec(&task, &log_snapshot.pool).map(|spec| keeper::terms(&contact, spec.submitter));
+        let submitter = spec(&task, &log_snapshot.pool).map(|spec| spec.submitter);
+        let keeper = submitter.map(|submitter| keeper::terms(&contact, submitter));
+        let ranks = signal_relay::start(contact.clone(), submitter);
         let Contact { addresses, secret } = contact;
         let Output { mut stdout, stderr, folder, incomplete, .. } = output;
         if let Some(spool) = folder.is_none().then(|| spool_for_restart(&task)).flatten() {
@@ -203,7 +209,7 @@ impl Launch {
         let signals = Signals::new(signals_to_heed(owns_pool))?;
         MAKES_WAY_AT_ONCE.store(false, Relaxed);
         let (remote, stop_heeding) = (session.remote(), signals.handle());
-        let heeding = std::thread::spawn(move || heed(signals, remote, cancelling, owns_pool));
+        let heeding = std::thread::spawn(move || heed(signals, remote, &ranks, cancelling, owns_pool));
         let progress = std::thread::spawn(move || progress.follow(heard));
         let parting = session.run()?;
         progress.join().expect("a panic aborts");
@@ -322,11 +328,17 @@ pub fn exit_code(code: i32) -> ExitCode {
 
 /// A local pool ends with its terminal, by default or not at all as `nohup` has it. Any other job goes on.
 fn signals_to_heed(owns_pool: bool) -> Vec<i32> {
-    if owns_pool {
-        vec![SIGINT, SIGALRM, SIGTERM, SIGUSR2]
-    } else {
-        vec![SIGINT, SIGALRM, SIGTERM, SIGHUP, MAKE_WAY.as_raw()]
-    }
+    [[SIGINT, SIGTERM, if owns_pool { SIGUSR2 } else { SIGHUP }], PASSED_ON].concat()
+}
+
+/// Two of those may also be for the launcher itself: its own alarm, and its successor's request.
+fn is_for_ranks(details: &libc::siginfo_t) -> bool {
+    // SAFETY: a queued signal has a value.
+    let makes_way =
+        details.si_code == libc::SI_QUEUE && unsafe { details.si_value() }.sival_ptr as usize == FOR_SUCCESSOR;
+    PASSED_ON.contains(&details.si_signo)
+        && !makes_way
+        && (details.si_signo, details.si_code) != (SIGALRM, libc::SI_KERNEL)
 }
 
 /// Any other signal only ends the launcher. SIGTERM is what it gets when its computer shuts down.
@@ -343,9 +355,20 @@ fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'stat
 }
 
 /// Returns the signal that has stopped the session, if one has.
-fn heed(mut signals: Signals, session: Remote, cancelling: &[i32], owns_pool: bool) -> Option<i32> {
+fn heed(
+    mut signals: Signals,
+    session: Remote,
+    ranks: &Sender<i32>,
+    cancelling: &[i32],
+    owns_pool: bool,
+) -> Option<i32> {
     let mut stopping = None;
-    for signal in signals.forever().filter(|signal| *signal != SIGHUP) {
+    for details in signals.forever().filter(|details| details.si_signo != SIGHUP) {
+        let signal = details.si_signo;
+        if is_for_ranks(&details) {
+            ranks.send(signal).expect("the relay outlives its sender");
+            continue;
+        }
         if signal == SIGUSR2 {
             session.go_back();
             continue;

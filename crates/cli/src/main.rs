@@ -22,6 +22,7 @@ mod program;
 mod progress;
 mod remembered;
 mod report;
+mod signal_relay;
 mod spool;
 mod staging;
 mod tally;

@@ -23,6 +23,7 @@ mod procfs;
 mod scratch;
 pub mod stack;
 mod threads;
+pub mod unnoticed;
 
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, RawFd};
@@ -41,6 +42,7 @@ pub use crate::error::Error;
 use crate::error::{Context, Failure};
 pub use crate::inheritance::replace_stream;
 use crate::scratch::Scratch;
+pub use crate::threads::interrupted::is_waiting;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
 pub use crate::threads::requests::{request, serve_requests};
 pub use crate::threads::scheduling;
@@ -136,6 +138,7 @@ fn settle_in(attributes: &Attributes) -> Result<(), Failure> {
     // SAFETY: only the restorer lies there, and it has done its work.
     unsafe { syscall!(libc::SYS_munmap, RESERVED.start, RESERVED.end - RESERVED.start) }.to("unmap the restorer")?;
     buffer::forget_mappings();
+    unnoticed::note_processor();
     inheritance::renew_streams();
     attributes.restore()
 }

@@ -52,6 +52,15 @@ pub fn return_address() -> usize {
     address
 }
 
+/// Whether the caller runs on a second stack.
+#[inline]
+pub fn is_on_second() -> bool {
+    let here: usize;
+    // SAFETY: it only reads a register.
+    unsafe { asm!("mov {}, rsp", out(reg) here, options(nomem, nostack)) };
+    (START..START + 2 * TAKEN.len() * SLOT).contains(&here)
+}
+
 /// Gives the main thread its second stack, and every thread that is started from now on.
 pub fn use_second_stacks() {
     KEY.get_or_init(|| {
@@ -216,50 +225,6 @@ pub unsafe extern "C" fn switch() {
         ".cfi_endproc",
     )
 }
-
-/// As [`switch`], in the middle of the program's code: calls the function in `rax`, and keeps the flags and every register
-/// but `rax` and `rdx`, which have its result.
-///
-/// # Safety
-/// The function must take no arguments, and the caller must have stepped over the red zone.
-#[unsafe(naked)]
-pub unsafe extern "C" fn switch_unnoticed() {
-    naked_asm!(
-        "pushfq; push rbp; mov rbp, rsp; cld",
-        "mov rdx, [rip + holdfast_second_stack@GOTTPOFF]",
-        "cmp qword ptr fs:[rdx], 0",
-        "jz 2f",
-        "push [rbp + 16]; pop qword ptr fs:[rdx + 8]",
-        "2:",
-        "push qword ptr fs:[rdx]; mov qword ptr fs:[rdx], 0",
-        "cmp qword ptr [rsp], 0; cmovnz rsp, [rsp]",
-        "sub rsp, {room}; and rsp, -64",
-        ".irp name, rcx, rsi, rdi, r8, r9, r10, r11, rbx; push \\name; .endr",
-        "mov r11, rax",
-        // `xsave` leaves most of its header as it finds it.
-        "xor edx, edx; .irp n, 0, 1, 2, 3, 4, 5, 6, 7; mov [rsp + 64 + 512 + 8 * \\n], rdx; .endr",
-        "mov eax, {parts}; xsave64 [rsp + 64]",
-        "ldmxcsr [rip + {default}]",
-        "call r11",
-        "mov rsi, rax; mov rdi, rdx",
-        // The thread may have been restored meanwhile, on a processor with fewer registers.
-        "xor ecx, ecx; xgetbv; and [rsp + 64 + 512], eax",
-        "xor edx, edx; mov eax, {parts}; xrstor64 [rsp + 64]",
-        "mov rax, rsi; mov rdx, rdi",
-        ".irp name, rbx, r11, r10, r9, r8, rdi, rsi, rcx; pop \\name; .endr",
-        "lea rsp, [rbp - 8]",
-        "mov rbp, [rip + holdfast_second_stack@GOTTPOFF]; pop qword ptr fs:[rbp]",
-        "pop rbp; popfq",
-        "ret",
-        // x87, SSE, AVX and AVX-512.
-        parts = const 0xe7,
-        room = const 2688,
-        default = sym DEFAULT_MXCSR,
-    )
-}
-
-/// Rounds to the nearest, and traps nothing.
-static DEFAULT_MXCSR: u32 = 0x1f80;
 
 /// A result of an entry point.
 pub trait Returned {

@@ -1,20 +1,30 @@
-//! libc's ways to set a signal's handler. Each has the runtime stand between the kernel and the program's function.
+//! libc's ways to set a signal's handler or timer. Each has the runtime stand between the kernel and the program's function.
 
-use holdfast_rank::signals::set_handler;
+use holdfast_rank::signals::{added_flags, change_timer, set_handler};
 use libc::{c_int, sighandler_t};
 
 use crate::kernel::interpose;
 
 interpose! {
     fn sigaction(number: c_int, new: *const libc::sigaction, old: *mut libc::sigaction) -> c_int = |real| {
-        let (mut new, mut result) = (new.as_ref().copied(), 0);
+        let (mut new, mut result, added) = (new.as_ref().copied(), 0, added_flags(number));
         let former = set_handler(number, new.map_or(libc::SIG_DFL, |new| new.sa_sigaction), |handler| {
             new.iter_mut().for_each(|new| new.sa_sigaction = handler);
             result = real(number, new.as_ref().map_or(std::ptr::null(), std::ptr::from_ref), old);
             old.as_ref().filter(|_| result == 0).map_or(libc::SIG_DFL, |old| old.sa_sigaction)
         });
-        old.as_mut().filter(|_| result == 0).into_iter().for_each(|old| old.sa_sigaction = former);
+        if let Some(old) = old.as_mut().filter(|_| result == 0) {
+            (old.sa_sigaction, old.sa_flags) = (former, old.sa_flags & !added);
+        }
         result
+    };
+
+    fn alarm(seconds: u32) -> u32 = |real| change_timer(libc::SIGALRM, || real(seconds));
+
+    fn setitimer(which: c_int, new: usize, old: usize) -> c_int = |real| match which {
+        libc::ITIMER_REAL => change_timer(libc::SIGALRM, || real(which, new, old)),
+        libc::ITIMER_VIRTUAL => change_timer(libc::SIGVTALRM, || real(which, new, old)),
+        _ => real(which, new, old),
     };
 }
 

@@ -1,5 +1,7 @@
 //! Lets a signal end a wait that is made of many short sleeps, at the same point on a replay.
 
+use holdfast_rank::signals;
+pub(crate) use holdfast_rank::signals::mask;
 use libc::c_int;
 use std::time::Duration;
 
@@ -7,15 +9,6 @@ use crate::{Kind, kernel};
 
 /// The signals with which a system call would fail with `EINTR`. Their handlers run when this is dropped.
 pub(crate) struct Interruptions(u64);
-
-/// Changes this thread's mask of signals, and gives the old one.
-pub(crate) fn mask(how: c_int, signals: u64) -> u64 {
-    let mut old = 0u64;
-    let arguments = [how as usize, &raw const signals as usize, &raw mut old as usize, 8, 0, 0];
-    // SAFETY: both sets are eight bytes long.
-    unsafe { kernel::call(libc::SYS_rt_sigprocmask, arguments) }.ok();
-    old
-}
 
 /// A signal's handler, and its flags.
 pub(crate) fn action(signal: c_int) -> (usize, c_int) {
@@ -49,8 +42,9 @@ impl Interruptions {
             [came]
         });
         if is_replay && came != signal && c_int::from(signal) == libc::SIGALRM {
-            skip_alarm();
+            signals::skip_timer(libc::SIGALRM);
         }
+        (signal != 0).then(|| signals::let_through(signal.into()));
         // One that comes too early for a replay stays pending. Those that are pending twice are delivered once.
         for (signal, details) in [(came, details), (signal, [0; 16])].into_iter().filter(|it| it.0 != 0) {
             let (process, thread) = (rustix::process::getpid().as_raw_pid(), rustix::thread::gettid().as_raw_pid());
@@ -65,16 +59,5 @@ impl Interruptions {
 impl Drop for Interruptions {
     fn drop(&mut self) {
         mask(libc::SIG_UNBLOCK, self.0);
-    }
-}
-
-/// Moves the timer on as if it had just expired.
-fn skip_alarm() {
-    let mut timer = [[0i64; 2]; 2];
-    // SAFETY: that is an `itimerval`: the interval, and the time that is left.
-    unsafe {
-        kernel::call(libc::SYS_getitimer, [libc::ITIMER_REAL as usize, timer.as_mut_ptr() as usize, 0, 0, 0, 0]).ok();
-        let next = [timer[0]; 2];
-        kernel::call(libc::SYS_setitimer, [libc::ITIMER_REAL as usize, next.as_ptr() as usize, 0, 0, 0, 0]).ok();
     }
 }

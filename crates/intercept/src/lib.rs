@@ -30,6 +30,7 @@ mod replaced;
 mod script_tools;
 mod settings;
 mod singles;
+mod sleeps;
 mod staged;
 mod stand_in;
 mod startup;

@@ -57,13 +57,6 @@ unsafe fn clock_of(condition: *mut pthread_cond_t) -> clockid_t {
 type ClockWait = unsafe extern "C" fn(*mut pthread_cond_t, *mut pthread_mutex_t, clockid_t, *const timespec) -> c_int;
 
 interpose! {
-    fn clock_nanosleep(clock: clockid_t, flags: c_int, time: *const timespec, left: *mut timespec) -> c_int = |real| {
-        if flags & libc::TIMER_ABSTIME == 0 {
-            return real(clock, flags, time, left);
-        }
-        until(clock, time.as_ref(), |clock, end| real(clock, flags, end, left))
-    };
-
     fn pthread_cond_timedwait(cond: *mut pthread_cond_t, mutex: *mut pthread_mutex_t, end: *const timespec) -> c_int =
         |_| until(clock_of(cond), end.as_ref(), |clock, end| {
             hidden!("pthread_cond_clockwait", ClockWait)(cond, mutex, clock, end)

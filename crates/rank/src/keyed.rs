@@ -60,8 +60,12 @@ impl Runtime {
 
     pub fn leave_record(&mut self, key: u64, bytes: &[u8]) {
         if !self.has_more_to_replay() {
-            self.append(KEYED, &[&key.to_le_bytes(), bytes].concat());
+            self.append_keyed(key, bytes);
         }
+    }
+
+    pub fn append_keyed(&mut self, key: u64, bytes: &[u8]) {
+        self.append(KEYED, &[&key.to_le_bytes(), bytes].concat());
     }
 }
 
@@ -85,5 +89,5 @@ pub fn keyed_outcome(key: u64, live: impl FnOnce() -> Option<Vec<u8>>) -> Option
     let Keyed { passed, ahead, .. } = runtime.seek_keyed();
     let earlier = ahead.as_mut().and_then(|ahead| ahead.remove(&key)).or(passed.remove(&key));
     drop(runtime);
-    earlier.or_else(|| live().inspect(|bytes| visit().append(KEYED, &[&key.to_le_bytes(), &bytes[..]].concat())))
+    earlier.or_else(|| live().inspect(|bytes| visit().append_keyed(key, bytes)))
 }

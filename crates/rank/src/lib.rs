@@ -43,7 +43,7 @@ pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{
     NAME_CLOCK, entry_point, has_children, has_started_threads, limits, marked, open, parent_name, refuse_outputs,
-    replace_stream, request, revived_clock, scheduling, serve_requests, stack, supervision, thread_name,
+    replace_stream, request, revived_clock, scheduling, serve_requests, stack, supervision, thread_name, unnoticed,
 };
 pub use holdfast_image_format::retrying;
 pub use holdfast_protocol::Lane;
@@ -90,6 +90,7 @@ const PAGE: usize = 4096;
 /// Starts a message; `payload` is its first bytes, usually all. It waits only while the logs are full.
 #[inline]
 pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
+    signals::before_send();
     await_demanded_checkpoint();
     hooks::before_send();
     let mut runtime = enter();
@@ -175,11 +176,13 @@ pub fn wait_for(port: Port, posted: &dyn Fn(Port) -> bool) -> Port {
 /// Repeats a `wait` that gives none when another thread wants the runtime. The awaited rank may be waiting for that one's file.
 #[inline]
 fn among_visitors<T>(mut wait: impl FnMut(&mut runtime::Runtime) -> Option<T>) -> T {
+    signals::point();
     loop {
         bursts::make_way();
         if let Some(result) = wait(&mut enter()) {
             return result;
         }
+        signals::same_point();
         runtime::let_visitors_in();
     }
 }
@@ -255,6 +258,7 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
 /// and in a loop of empty polls for a quarter of the wait so far. Once the program has threads, scheduling may decide how
 /// many readings it makes.
 pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
+    signals::point();
     lock_order::before_reading(clock.kind == WALL_TIME.kind);
     if has_started_threads() && (recording() || unnumbered::is_named() && caller() == Caller::OtherThread) {
         // That tells the readings in a parallel region from those around it, also where all come through one function.
@@ -320,6 +324,7 @@ pub fn to_launcher(bytes: &[u8]) {
 
 /// Waits for the file service's replies, which replay. This is a safe point for the thread that uses MPI.
 pub fn from_launcher(into: &mut [u8]) {
+    signals::point();
     let barred = !recording();
     let mut runtime = visit();
     runtime.snapshots_barred = barred;

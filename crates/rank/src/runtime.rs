@@ -177,6 +177,7 @@ fn join() -> World {
     unnumbered::prepare();
     holdfast_image::scheduling::OWN_NICENESS.set(|| process_slot()?.own_niceness()).ok();
     runtime.notice_end_of_replay();
+    runtime.expect_signals();
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
     unsafe {
         *SHARED.runtime.get() = Some(runtime);
@@ -221,9 +222,15 @@ pub fn caller() -> Caller {
     }
     match this_thread() {
         thread if SHARED.busy.load(Relaxed) == thread => Caller::Runtime,
-        thread if turns::is_recorded().unwrap_or(SHARED.thread.load(Relaxed) == thread) => Caller::MpiThread,
+        thread if uses_mpi(thread) => Caller::MpiThread,
         _ => Caller::OtherThread,
     }
+}
+
+/// `thread` is the caller.
+#[inline]
+pub(crate) fn uses_mpi(thread: usize) -> bool {
+    turns::is_recorded().unwrap_or(SHARED.thread.load(Relaxed) == thread)
 }
 
 /// Whether the caller's outcomes are recorded.

@@ -91,6 +91,7 @@ impl Runtime {
                 }
                 Mail::Snapshot => self.snapshot_wanted = true,
                 Mail::SeekLull => self.lull = Some(Lull::seek()),
+                Mail::Signal(signal, stamp) => self.hold_launchers_signal(signal, stamp),
                 Mail::CarryOn => self.halted = false,
             }
         }
@@ -103,6 +104,7 @@ impl Runtime {
         }
         crate::demands::IS_CAPTURED.store(true, SeqCst);
         self.was_captured = true;
+        crate::signals::before_snapshot();
         self.record_repetitions();
         crate::unnumbered::unrecorded::expect_replay();
         installed::seen().defer(self, true);
@@ -143,6 +145,7 @@ impl Runtime {
         }
         installed::seen().defer(self, false);
         lock_order::set_captured(false);
+        self.resume_signals();
         crate::demands::IS_CAPTURED.store(false, SeqCst);
     }
 

@@ -259,7 +259,7 @@ impl Runtime {
                 if port.lane == Lane::Files {
                     // Again after each wait, since a restored process has another agent.
                     self.link.note(&Note::AwaitsReply(self.ports.sequel.clone()));
-                    crate::signals::deliver_overdue();
+                    crate::signals::deliver_overdue(self);
                 }
                 self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0);
                 continue;

@@ -110,6 +110,7 @@ impl Call {
     /// As [`Call::ordered`], where the program itself calls MPI, perhaps under a lock of its own.
     #[inline]
     pub fn communicating() -> Call {
+        signals::point();
         lock_order::before_turn();
         let call = Call::ordered();
         lock_order::note_call();
@@ -144,6 +145,7 @@ impl Drop for Call {
 /// Lets other threads have turns until `done` holds or a `wanted` port has a message, and gives that port. It records
 /// nothing if that is `usual` and no other thread came between.
 pub fn wait_among_threads(done: &dyn Fn() -> bool, usual: Option<Port>, wanted: &dyn Fn(Port) -> bool) -> Option<Port> {
+    signals::point();
     if let Some(owed) = owed_port() {
         return Some(owed);
     }
@@ -234,6 +236,7 @@ impl Thread {
         self.unlock();
         self.is_in_call.set(false);
         signals::deliver();
+        signals::same_point();
         self.is_in_call.set(true);
         self.released.set(released);
         self.lock();

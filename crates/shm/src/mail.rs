@@ -141,6 +141,13 @@ pub enum Mail {
     SeekLull,
     /// Go on after a snapshot.
     CarryOn,
+    /// The launcher has had this signal. A later one has a greater stamp.
+    Signal(i32, u64),
+}
+
+impl Mail {
+    /// With the stamp in its lower 48 bits, the value of a real signal that says the same as a [`Mail::Signal`].
+    pub const STAMPED: u64 = 0x4846 << 48;
 }
 
 /// From a rank to the agent.

@@ -6,6 +6,7 @@ mod listening;
 mod overhead;
 mod process;
 mod processes;
+mod signals;
 mod spilling;
 mod storage;
 mod supervised;

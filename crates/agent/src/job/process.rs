@@ -124,6 +124,8 @@ pub(super) struct Process {
     pub unfit: Option<String>,
     /// The last that the program has sent itself.
     pub own_signal: Option<i32>,
+    /// Of the launcher's signals that it has been told of.
+    pub signal_stamps: BTreeMap<i32, u64>,
 }
 
 fn has_no_writer(pipe: &OwnedFd) -> bool {

@@ -118,6 +118,7 @@ impl Job {
             abort: None,
             unfit: None,
             own_signal: None,
+            signal_stamps: Default::default(),
         };
         post_logs(&arena, &mut process, &logs);
         if !start.manifest.exited {

@@ -5,7 +5,7 @@
 
 mod attendance;
 mod frame;
-mod interrupted;
+pub(crate) mod interrupted;
 mod mask;
 pub mod names;
 mod own_state;

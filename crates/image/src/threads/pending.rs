@@ -54,10 +54,16 @@ impl Pending {
 pub fn send_again(signals: u64, tid: Option<i32>) {
     let pid = rustix::process::getpid().as_raw_pid();
     for signal in (1..FIRST_QUEUED).filter(|&signal| signals & bit(signal) != 0) {
-        // SAFETY: touches no memory.
+        // A timer's must not pass for one that the program has sent itself, whose moment is not recorded.
+        let mut details = [0; size_of::<libc::siginfo_t>() / 4];
+        (details[0], details[2]) = (signal, libc::SI_KERNEL);
+        let is_timers =
+            matches!(signal, libc::SIGALRM | libc::SIGVTALRM) && rustix::thread::gettid().as_raw_pid() == pid;
+        // SAFETY: the kernel only reads the details.
         let _ = unsafe {
             match tid {
                 Some(tid) => syscall!(libc::SYS_tgkill, pid, tid, signal),
+                None if is_timers => syscall!(libc::SYS_rt_sigqueueinfo, pid, signal, details.as_ptr()),
                 None => syscall!(libc::SYS_kill, pid, signal),
             }
         };

@@ -7,7 +7,7 @@ mod functions;
 mod sites;
 mod trampolines;
 
-use holdfast_rank::{entry_point, stack};
+use holdfast_rank::{entry_point, unnoticed};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
@@ -74,7 +74,7 @@ fn is_beneath_us(object: &Object) -> bool {
 /// What a trampoline calls. It changes only `rax` and `rdx`, as `rdtsc` does.
 #[unsafe(naked)]
 extern "C" fn in_place_of_rdtsc() {
-    std::arch::naked_asm!("lea rax, [rip + {}]", "jmp {}", sym read, sym stack::switch_unnoticed)
+    std::arch::naked_asm!("lea rax, [rip + {}]", "jmp {}", sym read, sym unnoticed::switch)
 }
 
 #[repr(C)]

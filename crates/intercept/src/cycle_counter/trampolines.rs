@@ -27,6 +27,7 @@ impl Trampolines {
     /// A site that cannot be moved goes on reading the machine's counter.
     pub fn install(object: &Object, sites: &[Site]) -> Option<Trampolines> {
         sites.first()?;
+        holdfast_rank::unnoticed::note_processor();
         let all = Trampolines::map_near(object.span(), sites.len() * SLOT)?;
         let slots = sites.iter().zip(all.0.clone().step_by(SLOT));
         let jumps = Vec::from_iter(slots.filter_map(|(site, slot)| {

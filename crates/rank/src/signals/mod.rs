@@ -6,9 +6,17 @@
 //! A fault cannot wait, and its handler runs *nested* in the library's call. If it then needs the runtime, it takes that
 //! over, and the call must never go on. `journal/signal-handlers.md` has the alternatives.
 
+mod moments;
+mod origin;
+mod reminder;
+
+pub use moments::{Sleep, change_timer, let_through, point};
+pub(crate) use moments::{before_send, before_snapshot, same_point};
+pub use origin::skip_timer;
+
 use std::cell::Cell;
 use std::ffi::{c_int, c_long};
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use libc::{siginfo_t, ucontext_t};
 
@@ -26,6 +34,8 @@ static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
 /// the loader may call `malloc`.
 static DEFERRING: AtomicUsize = AtomicUsize::new(0);
 static HAS_NESTED: AtomicBool = AtomicBool::new(false);
+/// The signals for which we, and not the program, have asked the kernel for details.
+static ADDED_DETAILS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
     /// One bit for each signal.
@@ -43,9 +53,63 @@ pub fn set_handler(signal: c_int, handler: usize, set: impl FnOnce(usize) -> usi
     let Some(slot) = HANDLERS.get(signal as usize) else { return set(handler) };
     // The small values are SIG_DFL, SIG_IGN and SIG_HOLD.
     let is_function = !matches!(handler, 0..=2 | libc::SIG_ERR) && handler != ours;
+    // A signal that is held has come under the old handler.
+    origin::may_be_recorded(signal).then(point);
     let former = if is_function { slot.swap(handler, Relaxed) } else { slot.load(Relaxed) };
+    (!is_function && origin::may_be_recorded(signal)).then(|| undisturbed(|| reminder::stop_sending(signal)));
+    let before = origin::may_be_recorded(signal).then(|| action(signal));
     let replaced = set(if is_function { ours } else { handler });
+    if before.is_some_and(|before| is_function || action(signal) != before) {
+        ask_for_details(signal);
+    }
     if replaced == ours { former } else { replaced }
+}
+
+/// The kernel's `struct sigaction`, which begins with the handler and the flags.
+type Action = [usize; 4];
+
+fn action(signal: c_int) -> Action {
+    let mut action = [0; 4];
+    // SAFETY: the action has the kernel's size.
+    unsafe { kernel(libc::SYS_rt_sigaction, [signal as usize, 0, action.as_mut_ptr() as usize, 8]) };
+    action
+}
+
+/// Makes the [`trampoline`] the handler, with the rest of this action.
+fn set_action(signal: c_int, [_, flags, restorer, mask]: Action) {
+    let action = [trampoline as *const () as usize, flags, restorer, mask];
+    // SAFETY: the action has the kernel's size.
+    unsafe { kernel(libc::SYS_rt_sigaction, [signal as usize, action.as_ptr() as usize, 0, 8]) };
+}
+
+fn has_handler(signal: c_int) -> bool {
+    action(signal)[0] == trampoline as *const () as usize
+}
+
+/// Only the details say where a signal comes from.
+fn ask_for_details(signal: c_int) {
+    let [handler, flags, restorer, mask] = action(signal);
+    ADDED_DETAILS.fetch_and(!bit(signal), Relaxed);
+    if has_handler(signal) && flags as c_int & libc::SA_SIGINFO == 0 {
+        ADDED_DETAILS.fetch_or(bit(signal), Relaxed);
+        set_action(signal, [handler, flags | libc::SA_SIGINFO as usize, restorer, mask]);
+    }
+}
+
+/// The flags of that signal's action which are not the program's.
+pub fn added_flags(signal: c_int) -> c_int {
+    if origin::may_be_recorded(signal) && ADDED_DETAILS.load(Relaxed) & bit(signal) != 0 { libc::SA_SIGINFO } else { 0 }
+}
+
+/// For a signal whose handler has not run after all. Gives its flags.
+fn undo_reset(signal: c_int) -> c_int {
+    let action = action(signal);
+    (action[1] as c_int & libc::SA_RESETHAND != 0).then(|| set_action(signal, action));
+    action[1] as c_int
+}
+
+fn bit(signal: c_int) -> u64 {
+    1 << (signal - 1)
 }
 
 /// Jumps to the handler that [`route`] gives, so that no frame of ours is in the way of an exception or a backtrace.
@@ -66,6 +130,15 @@ extern "C" fn trampoline() {
 extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut ucontext_t) -> usize {
     extern "C" fn nothing() {}
     restart_loaders_open(&mut interrupted.uc_mcontext.gregs);
+    if origin::may_be_recorded(signal) && runtime::under_agent() && action(signal)[1] as c_int & libc::SA_SIGINFO != 0 {
+        // SAFETY: the kernel has just given both.
+        if unsafe { !moments::admit(details.cast::<origin::Details>().read(), holdfast_image::is_waiting(interrupted)) }
+        {
+            undo_reset(signal);
+            return nothing as *const () as usize;
+        }
+    }
+    moments::note_handler();
     if !is_inside() || NESTED.get().is_some() {
         HANDLERS[signal as usize].load(Relaxed)
     } else if FAULTS.contains(&signal) || IS_OVERDUE.get() {
@@ -105,28 +178,33 @@ unsafe fn kernel(number: c_long, [a, b, c, d]: [usize; 4]) {
     let _ = unsafe { holdfast_image_format::syscall!(number, a, b, c, d) };
 }
 
-fn mask(how: c_int, signals: u64) {
-    // SAFETY: the set is eight bytes long.
-    unsafe { kernel(libc::SYS_rt_sigprocmask, [how as usize, &raw const signals as usize, 0, 8]) }
+/// Changes this thread's mask of signals, and gives the old one.
+pub fn mask(how: c_int, signals: u64) -> u64 {
+    let mut old = 0_u64;
+    // SAFETY: both sets are eight bytes long.
+    unsafe { kernel(libc::SYS_rt_sigprocmask, [how as usize, &raw const signals as usize, &raw mut old as usize, 8]) };
+    old
+}
+
+/// Runs `act` with all signals blocked.
+#[cold]
+fn undisturbed<T>(act: impl FnOnce() -> T) -> T {
+    let (before, result) = (mask(libc::SIG_BLOCK, !0), act());
+    mask(libc::SIG_SETMASK, before);
+    result
 }
 
 fn defer(signal: c_int, details: *mut siginfo_t, interrupted: &mut ucontext_t) {
-    let (bit, number) = (1 << (signal - 1), signal as usize);
+    let (bit, number) = (bit(signal), signal as usize);
     // The kernel puts the mask back from the context. Until then no other handler may come between these steps.
     mask(libc::SIG_BLOCK, !0);
     let process = rustix::process::getpid().as_raw_pid() as usize;
     let thread = rustix::thread::gettid().as_raw_pid() as usize;
-    // The kernel's `struct sigaction`, which begins with the handler and the flags.
-    let mut action = [0_usize; 4];
-    // SAFETY: the action has the kernel's size, and the details and the mask are those that the kernel has just given.
+    origin::may_be_recorded(signal).then(|| moments::admit_again(signal));
+    // SAFETY: the details and the mask are those that the kernel has just given.
     unsafe {
         libc::sigaddset(&raw mut interrupted.uc_sigmask, signal);
-        kernel(libc::SYS_rt_sigaction, [number, 0, action.as_mut_ptr() as usize, 8]);
-        if action[1] as c_int & libc::SA_RESETHAND != 0 {
-            action[0] = trampoline as *const () as usize;
-            kernel(libc::SYS_rt_sigaction, [number, action.as_ptr() as usize, 0, 8]);
-        }
-        let has_details = action[1] as c_int & libc::SA_SIGINFO != 0;
+        let has_details = undo_reset(signal) & libc::SA_SIGINFO != 0;
         let send = if has_details { libc::SYS_rt_tgsigqueueinfo } else { libc::SYS_tgkill };
         kernel(send, [process, thread, number, details as usize]);
     }
@@ -139,7 +217,7 @@ fn defer(signal: c_int, details: *mut siginfo_t, interrupted: &mut ucontext_t) {
 /// Whether a wait should let go of the runtime, so that a handler can run.
 #[inline]
 pub(crate) fn is_waiting() -> bool {
-    DEFERRING.load(Relaxed) != 0 && DEFERRED.get() != 0 && !is_in_file_call()
+    (DEFERRING.load(Relaxed) != 0 && DEFERRED.get() != 0 || moments::is_due()) && !is_in_file_call()
 }
 
 /// Runs the handlers of deferred signals, if the caller has just let go of the last of the library's locks.
@@ -174,7 +252,8 @@ pub fn endless_wait<T>(request: impl FnOnce() -> T) -> T {
 }
 
 /// While the launcher is awaited: runs nested the handlers that an [`endless_wait`] has kept waiting for too long.
-pub(crate) fn deliver_overdue() {
+pub(crate) fn deliver_overdue(runtime: &mut runtime::Runtime) {
+    while moments::is_due() && undisturbed(|| runtime.release_due_signal()) {}
     if IS_IN_ENDLESS_WAIT.get() && DEFERRED.get() != 0 && crate::machine_time() > DEFERRED_AT.get() + PATIENCE {
         IS_OVERDUE.set(true);
         unblock();

@@ -1,0 +1,36 @@
+//! Gives ranks the signals that their launcher passes on.
+
+use holdfast_shm::Mail;
+
+use super::Job;
+
+impl Job {
+    /// Each process hears once of each signal and stamp, as soon as it has joined.
+    pub(crate) fn pass_on_signals(&mut self, signals: &[(i32, u64)]) {
+        let Some(arena) = &self.arena else { return };
+        for process in self.processes.values_mut() {
+            let Some(pid) = process.running_as() else { continue };
+            for &(signal, stamp) in signals.iter().filter(|(signal, _)| (1..32).contains(signal)) {
+                if process.signal_stamps.insert(signal, stamp) == Some(stamp) {
+                    continue;
+                }
+                process.post(arena, &Mail::Signal(signal, stamp));
+                // Mail is read only in MPI. But the signal itself would kill a replay that has yet to set its handler.
+                if has_handler(pid, signal) {
+                    // SAFETY: the value is not used as a pointer.
+                    unsafe {
+                        libc::sigqueue(pid as i32, signal, libc::sigval { sival_ptr: (Mail::STAMPED | stamp) as _ })
+                    };
+                }
+            }
+        }
+    }
+}
+
+/// Whether the process catches the signal, and its first thread does not block it.
+fn has_handler(pid: u32, signal: i32) -> bool {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let set =
+        |name| status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?, 16).ok()).unwrap_or(0);
+    (set("SigCgt:\t") & !set("SigBlk:\t")) >> (signal - 1) & 1 == 1
+}

@@ -1,0 +1,55 @@
+//! Passes signals on to a job's ranks, as `mpiexec` does.
+//!
+//! A rank may be moving, or be lost before it has recorded a signal. So the machines are told again for as long as this launcher
+//! runs, and a rank knows by the stamp whether it has had that one.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::time::{Duration, SystemTime};
+
+use holdfast_protocol::MachineId;
+use holdfast_protocol::cluster::Pool;
+use holdfast_wire::{Request, request};
+use signal_hook::consts::{SIGALRM, SIGQUIT, SIGUSR1};
+
+use crate::contact::{Contact, Sight, TIMEOUT};
+
+pub const PASSED_ON: [i32; 3] = [SIGUSR1, SIGALRM, SIGQUIT];
+const TELL_AGAIN: Duration = Duration::from_secs(2);
+
+/// For the job of this submitter. The relay ends when the sender is dropped.
+pub fn start(contact: Contact, submitter: Option<MachineId>) -> Sender<i32> {
+    let (sender, signals) = channel();
+    std::thread::spawn(move || relay(&contact, submitter, &signals));
+    sender
+}
+
+fn relay(contact: &Contact, submitter: Option<MachineId>, signals: &Receiver<i32>) {
+    let (mut stamps, mut sight) = (BTreeMap::<i32, u64>::new(), None::<Sight>);
+    loop {
+        match signals.recv_timeout(TELL_AGAIN) {
+            Ok(signal) => {
+                // The time puts it above the stamps of the job's earlier launchers.
+                let (now, stamp) =
+                    (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), stamps.entry(signal).or_default());
+                *stamp = (*stamp + 1).max(now.as_millis() as u64);
+            }
+            Err(RecvTimeoutError::Timeout) if stamps.is_empty() => continue,
+            Err(RecvTimeoutError::Timeout) => {}
+            Err(RecvTimeoutError::Disconnected) => return,
+        }
+        if sight.as_mut().is_none_or(|sight| sight.refresh().is_err()) {
+            sight = contact.look().ok().or(sight);
+        }
+        sight.iter().for_each(|sight| tell(contact, &sight.pool, submitter, &stamps));
+    }
+}
+
+fn tell(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, stamps: &BTreeMap<i32, u64>) {
+    let Some((id, job)) = pool.jobs.iter().rfind(|(_, job)| Some(job.spec.submitter) == submitter) else { return };
+    for (_, member) in pool.members.live.iter().filter(|(machine, _)| !job.posts.hosted_by(**machine).is_empty()) {
+        let (address, secret) = (member.spec.address.clone(), contact.secret.clone());
+        let news = Request::Signals(*id, stamps.clone().into_iter().collect());
+        std::thread::spawn(move || request(&address, &secret, &news, TIMEOUT).ok());
+    }
+}

@@ -1,0 +1,134 @@
+//! Sleeps and pauses, which a signal ends in a replay just if it did at first.
+//!
+//! They stay on the program's stack, since a handler runs within them and may never return.
+
+use holdfast_rank::entry_point;
+use holdfast_rank::signals::Sleep;
+use holdfast_rank::stack::{self, EntryPoint};
+use libc::{CLOCK_REALTIME, EINTR, c_int, c_uint, clockid_t, sigset_t, timespec};
+
+use crate::clocks::{from_timespec, to_timespec};
+use crate::interruptions::mask;
+use crate::kernel::hidden;
+use crate::waits;
+
+/// Evaluates `$body` on the second stack, and gives its result as `$result`. It must be used in an `unsafe` block.
+macro_rules! aside {
+    ($result:ty, $body:expr) => {
+        std::mem::transmute::<EntryPoint, unsafe extern "C" fn(usize) -> $result>(entry_point!(|_none: usize| {
+            $body
+        }))(0)
+    };
+}
+
+/// As `hidden!`, without leaving the loader's traces on the program's stack.
+macro_rules! libcs {
+    ($name:expr, $type:ty) => {
+        aside!($type, {
+            // SAFETY: only its address is used.
+            unsafe { hidden!($name, $type) as usize }
+        })
+    };
+}
+
+type ClockSleep = unsafe extern "C" fn(clockid_t, c_int, *const timespec, *mut timespec) -> c_int;
+
+/// Repeats `wait`, which gives an error number, while only signals that are held end it. Also gives the nanoseconds after
+/// which a recorded signal came, or -1.
+fn until_handled(mut wait: impl FnMut() -> c_int) -> (c_int, i64) {
+    // SAFETY: each entry point has the type of its closure.
+    unsafe {
+        // The library sleeps too, and not as often in a replay.
+        if stack::is_on_second() || aside!(c_int, c_int::from(Sleep::begin())) == 0 {
+            return (wait(), -1);
+        }
+        let mut error = EINTR;
+        while error == EINTR && !Sleep::is_interrupted() {
+            error = wait();
+        }
+        (error, aside!(i64, Sleep::end().map_or(-1, |slept| slept as i64)))
+    }
+}
+
+fn with_errno(error: c_int) -> c_int {
+    crate::kernel::returned(if error == 0 { Ok(0) } else { Err(rustix::io::Errno::from_raw_os_error(error)) }) as c_int
+}
+
+static SLEEP_UNTIL: EntryPoint = entry_point!(|clock: clockid_t,
+                                               flags: c_int,
+                                               end: *const timespec,
+                                               left: *mut timespec| {
+    // SAFETY: the caller keeps the contract of `clock_nanosleep`.
+    unsafe {
+        waits::until(clock, end.as_ref(), |clock, end| hidden!("clock_nanosleep", ClockSleep)(clock, flags, end, left))
+    }
+});
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn clock_nanosleep(
+    clock: clockid_t,
+    flags: c_int,
+    time: *const timespec,
+    left: *mut timespec,
+) -> c_int {
+    // SAFETY: the caller keeps the contract, and the functions have those types.
+    unsafe {
+        if flags & libc::TIMER_ABSTIME != 0 {
+            return until_handled(|| {
+                std::mem::transmute::<EntryPoint, ClockSleep>(SLEEP_UNTIL)(clock, flags, time, left)
+            })
+            .0;
+        }
+        let Some(&whole) = time.as_ref() else { return libc::EFAULT };
+        let real = libcs!("clock_nanosleep", ClockSleep);
+        let mut rest = whole;
+        let (error, slept) = until_handled(|| real(clock, flags, &raw const rest, &raw mut rest));
+        if let Some(left) = left.as_mut().filter(|_| error == EINTR) {
+            *left = if slept < 0 { rest } else { to_timespec((from_timespec(whole) - slept).max(0)) };
+        }
+        error
+    }
+}
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn nanosleep(time: *const timespec, left: *mut timespec) -> c_int {
+    // SAFETY: the caller says so.
+    with_errno(unsafe { clock_nanosleep(CLOCK_REALTIME, 0, time, left) })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn usleep(microseconds: c_uint) -> c_int {
+    // SAFETY: the time is valid.
+    unsafe { nanosleep(&to_timespec(i64::from(microseconds) * 1000), std::ptr::null_mut()) }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn sleep(seconds: c_uint) -> c_uint {
+    let mut left = to_timespec(0);
+    // SAFETY: both times are valid.
+    unsafe { nanosleep(&timespec { tv_sec: seconds.into(), tv_nsec: 0 }, &raw mut left) };
+    left.tv_sec as c_uint
+}
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigsuspend(blocked: *const sigset_t) -> c_int {
+    type Suspend = unsafe extern "C" fn(*const sigset_t) -> c_int;
+    // SAFETY: the caller keeps the contract, and the function has that type. It always fails.
+    unsafe {
+        let real = libcs!("sigsuspend", Suspend);
+        with_errno(until_handled(|| -real(blocked) * *libc::__errno_location()).0)
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn pause() -> c_int {
+    let blocked = [mask(libc::SIG_BLOCK, 0); size_of::<sigset_t>() / 8];
+    // SAFETY: the kernel reads only the first word of the set.
+    unsafe { sigsuspend(blocked.as_ptr().cast()) }
+}

@@ -1,0 +1,367 @@
+//! A replay gets each signal where the first run did.
+//!
+//! A signal from a timer or from outside is *held* until the first thread's next [`point`], and handled there. Its record has the
+//! count of points. One that ends a wait in the kernel, or finds no point for long, is handled between two, and a replay
+//! does likewise. Until a replay is over, signals come only from records. `journal/signal-moments.md` has the limits.
+
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::*};
+use std::time::Duration;
+
+use rustix::time::ClockId;
+
+use super::origin::{self, Details, Origin};
+use super::{bit, is_inside, reminder, undisturbed};
+use crate::runtime::{self, Runtime, this_thread};
+
+/// A send counts as so many points, which puts a replay back in step whose threads have made it poll more or less often.
+const POINTS_A_SEND: u64 = 1 << 24;
+/// The processor time after which a signal is handled without a point.
+const PATIENCE: Duration = Duration::from_millis(250);
+/// A replay that has threads and sends nothing for so long may be waiting for a signal that another thread took at first.
+const REPLAYS_PATIENCE: Duration = Duration::from_secs(20);
+/// How often the thread is interrupted while a signal is due, and while one waits for the end of a replay.
+const SOON: Duration = Duration::from_millis(2);
+const LATER: Duration = Duration::from_millis(100);
+/// Among the keys of [`crate::keyed`].
+const FIRST_KEY: u64 = 13 << 60;
+const NEVER: u64 = u64::MAX;
+
+static THREAD: AtomicUsize = AtomicUsize::new(0);
+static POSITION: AtomicU64 = AtomicU64::new(0);
+/// One bit for each signal.
+static HELD: AtomicU64 = AtomicU64::new(0);
+/// Those that have been sent again, and whose handlers are to run.
+static RELEASED: AtomicU64 = AtomicU64::new(0);
+/// The key of the next record; and its position, if an earlier process has made it.
+static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
+static DUE_AT: AtomicU64 = AtomicU64::new(NEVER);
+/// When the current [`Sleep`] began, or 0; and whether a handler has run since.
+static ASLEEP_SINCE: AtomicU64 = AtomicU64::new(0);
+static HAS_HANDLED: AtomicBool = AtomicBool::new(false);
+/// How long that had lasted at a recorded signal.
+static SLEPT: AtomicU64 = AtomicU64::new(NEVER);
+static COMPUTED: Stopwatch = Stopwatch::new(ClockId::ThreadCPUTime);
+static STOOD: Stopwatch = Stopwatch::new(ClockId::Monotonic);
+
+/// What the thread was doing when a handler ran.
+const AT_POINT: u64 = 0;
+const ASLEEP: u64 = 1;
+const WAITING: u64 = 2;
+const COMPUTING: u64 = 3;
+
+struct Record {
+    position: u64,
+    doing: u64,
+    /// For how long, in nanoseconds.
+    time: u64,
+    details: Details,
+}
+
+impl Record {
+    fn encode(&self) -> Vec<u8> {
+        [self.position, self.doing, self.time].into_iter().chain(self.details.0).flat_map(u64::to_le_bytes).collect()
+    }
+
+    fn decode(bytes: &[u8]) -> Record {
+        let [position, doing, time, details @ ..]: [u64; 7] =
+            std::array::from_fn(|at| u64::from_le_bytes(bytes.as_chunks().0[at]));
+        Record { position, doing, time, details: Details(details) }
+    }
+}
+
+fn nanoseconds(clock: ClockId) -> u64 {
+    let now = rustix::time::clock_gettime(clock);
+    (now.tv_sec * 1_000_000_000 + now.tv_nsec) as u64
+}
+
+/// The time since it was first read at some position.
+struct Stopwatch {
+    clock: ClockId,
+    position: AtomicU64,
+    started: AtomicU64,
+}
+
+impl Stopwatch {
+    const fn new(clock: ClockId) -> Stopwatch {
+        Stopwatch { clock, position: AtomicU64::new(NEVER), started: AtomicU64::new(0) }
+    }
+
+    fn at(&self, position: u64) -> Duration {
+        let now = nanoseconds(self.clock);
+        if self.position.swap(position, Relaxed) != position {
+            self.started.store(now, Relaxed);
+        }
+        Duration::from_nanos(now.saturating_sub(self.started.load(Relaxed)))
+    }
+}
+
+#[inline]
+fn is_first_thread() -> bool {
+    THREAD.load(Relaxed) == this_thread() && runtime::under_agent()
+}
+
+/// A place that a replay passes as often as the first run did, and where handlers may run.
+#[inline]
+pub fn point() {
+    advance(0);
+}
+
+/// The [`point`] before a send.
+#[inline]
+pub(crate) fn before_send() {
+    advance(POINTS_A_SEND - 1);
+}
+
+#[inline]
+fn advance(rounding: u64) {
+    if is_first_thread() {
+        POSITION.store((POSITION.load(Relaxed) | rounding) + 1, Relaxed);
+        same_point();
+    }
+}
+
+/// For a wait that has let go of the runtime, which a replay need not do.
+#[inline]
+pub(crate) fn same_point() {
+    while is_due() && !runtime::is_held_here() && undisturbed(|| runtime::visit().release_due_signal()) {}
+}
+
+/// Whether [`same_point`] has work to do.
+#[inline]
+pub(super) fn is_due() -> bool {
+    let (due_at, position) = (DUE_AT.load(Relaxed), POSITION.load(Relaxed));
+    let is_recorded = due_at < position || due_at == position && !reminder::is_every(SOON);
+    (is_recorded || HELD.load(Relaxed) != 0 && !is_replay()) && is_first_thread()
+}
+
+fn is_replay() -> bool {
+    DUE_AT.load(Relaxed) != NEVER || runtime::process_slot().is_some_and(|it| it.keeps_to_turn.load(SeqCst))
+}
+
+fn first_held() -> Option<c_int> {
+    Some(HELD.load(Relaxed)).filter(|held| *held != 0).map(|held| held.trailing_zeros() as c_int + 1)
+}
+
+fn hold(details: Details) {
+    details.keep();
+    HELD.fetch_or(bit(details.signal()), Relaxed);
+}
+
+/// The thread may leave the library and wait without passing a point.
+fn remind_later(signal: c_int) {
+    if !reminder::is_every(SOON) {
+        reminder::set(Some((signal, LATER)));
+    }
+}
+
+/// Has the handler of the next such signal run as it comes, since the caller has recorded that.
+pub fn let_through(signal: c_int) {
+    HELD.fetch_and(!bit(signal), Relaxed);
+    admit_again(signal);
+}
+
+/// For a signal that has been admitted, and is sent once more.
+pub(super) fn admit_again(signal: c_int) {
+    RELEASED.fetch_or(bit(signal), Relaxed);
+}
+
+/// Runs `change`, which sets the timer that sends `signal`.
+pub fn change_timer<T>(signal: c_int, change: impl FnOnce() -> T) -> T {
+    point();
+    // A slow replay may have let it go off, where the first run did not.
+    if is_first_thread() && is_replay() && Details::kept(signal).origin() == Origin::Timer {
+        HELD.fetch_and(!bit(signal), Relaxed);
+    }
+    change()
+}
+
+/// Whether the handler of a signal that has just come is to run now.
+pub(super) fn admit(details: Details, is_waiting: bool) -> bool {
+    let (origin, signal) = (details.origin(), details.signal());
+    let is_released = origin != Origin::Reminder && RELEASED.fetch_and(!bit(signal), Relaxed) & bit(signal) != 0;
+    match origin {
+        _ if is_released => return true,
+        // One that has come amid a snapshot is sent again by the restored process itself.
+        Origin::Family if !reminder::is_suspended() => return true,
+        Origin::Launcher if !details.take_stamp() => return false,
+        Origin::Reminder => {}
+        _ if !is_first_thread() || !runtime::uses_mpi(this_thread()) => return true,
+        _ => hold(details),
+    }
+    // The kernel puts the mask back as the handler returns, and then delivers what is released here.
+    super::mask(libc::SIG_BLOCK, !0);
+    if !is_inside() {
+        runtime::visit().release_between_points(is_waiting);
+    } else if origin != Origin::Reminder {
+        remind_later(signal);
+    }
+    false
+}
+
+pub(super) fn note_handler() {
+    if is_first_thread() {
+        HAS_HANDLED.store(true, Relaxed);
+    }
+}
+
+/// Before a snapshot, which can keep no timer.
+pub(crate) fn before_snapshot() {
+    undisturbed(|| reminder::suspend(true));
+}
+
+/// One of the program's sleeps, which has a position to itself.
+pub struct Sleep;
+
+impl Sleep {
+    /// False for a thread whose signals are not recorded, which must then call nothing else of this type.
+    pub fn begin() -> bool {
+        if is_first_thread() {
+            HAS_HANDLED.store(false, Relaxed);
+            SLEPT.store(NEVER, Relaxed);
+            ASLEEP_SINCE.store(nanoseconds(ClockId::Monotonic), Relaxed);
+            point();
+        }
+        is_first_thread()
+    }
+
+    /// Whether a handler has run. A signal that is held ends no sleep.
+    pub fn is_interrupted() -> bool {
+        HAS_HANDLED.load(Relaxed)
+    }
+
+    /// After how many nanoseconds a recorded signal came, if one did.
+    pub fn end() -> Option<u64> {
+        let slept = SLEPT.load(Relaxed);
+        ASLEEP_SINCE.store(0, Relaxed);
+        point();
+        (slept != NEVER).then_some(slept)
+    }
+}
+
+impl Runtime {
+    /// On the first thread, as the process joins.
+    pub fn expect_signals(&mut self) {
+        THREAD.store(this_thread(), Relaxed);
+        // The rank's earlier programs have keys of their own.
+        NEXT_KEY.store(FIRST_KEY + (self.journal.index << 40 >> 4), Relaxed);
+        self.find_next_signal();
+    }
+
+    /// After a snapshot, also in a restored process.
+    pub fn resume_signals(&mut self) {
+        undisturbed(|| {
+            reminder::suspend(false);
+            [&COMPUTED, &STOOD].into_iter().for_each(|stopwatch| stopwatch.position.store(NEVER, Relaxed));
+            self.find_next_signal();
+            is_first_thread().then(|| reminder::set(first_held().map(|signal| (signal, LATER))));
+        });
+    }
+
+    /// The launcher has had this signal. The rank may hear so many times.
+    pub fn hold_launchers_signal(&mut self, signal: c_int, stamp: u64) {
+        let details = Details::of_launcher(signal, stamp);
+        match details.take_stamp() {
+            true if is_first_thread() => undisturbed(|| {
+                hold(details);
+                remind_later(signal);
+            }),
+            true => self.release(details),
+            false => {}
+        }
+    }
+
+    fn next_signal(&mut self) -> Option<Record> {
+        self.standing_record(NEXT_KEY.load(Relaxed)).map(Record::decode)
+    }
+
+    fn find_next_signal(&mut self) {
+        DUE_AT.store(self.next_signal().map_or(NEVER, |record| record.position), Relaxed);
+    }
+
+    /// At a point, with all signals blocked. False if none is left to be released there.
+    #[cold]
+    pub(super) fn release_due_signal(&mut self) -> bool {
+        let position = POSITION.load(Relaxed);
+        match (self.next_signal(), first_held()) {
+            (Some(record), _) if record.position < position || record.doing <= ASLEEP => self.replay_signal(&record),
+            (Some(record), _) => {
+                COMPUTED.at(position);
+                reminder::set(Some((record.details.signal(), SOON)));
+                return false;
+            }
+            (None, Some(signal)) => self.record_signal(signal, AT_POINT, 0),
+            (None, None) => return false,
+        }
+        true
+    }
+
+    fn release_between_points(&mut self, is_waiting: bool) {
+        let (position, since) = (POSITION.load(Relaxed), ASLEEP_SINCE.load(Relaxed));
+        let computed = COMPUTED.at(position);
+        if let Some(record) = self.next_signal().filter(|record| record.position <= position) {
+            let signal = record.details.signal();
+            let is_due = match record.doing {
+                // The kernel would merge it with the last.
+                _ if RELEASED.load(Relaxed) & bit(signal) != 0 => false,
+                WAITING => {
+                    is_waiting && (record.details.origin() != Origin::Timer || HELD.load(Relaxed) & bit(signal) != 0)
+                }
+                // Flags are mostly read just after one point or just before the next.
+                COMPUTING => is_waiting || computed >= Duration::from_nanos(record.time / 2),
+                _ => true,
+            };
+            return if is_due { self.replay_signal(&record) } else { reminder::set(Some((signal, SOON))) };
+        }
+        let Some(signal) = first_held() else { return reminder::set(None) };
+        let is_stuck =
+            || holdfast_image::has_started_threads() && STOOD.at(position / POINTS_A_SEND) > REPLAYS_PATIENCE;
+        match () {
+            _ if is_replay() && !(DUE_AT.load(Relaxed) == NEVER && is_stuck()) => reminder::set(Some((signal, LATER))),
+            _ if is_waiting && since != 0 => {
+                self.record_signal(signal, ASLEEP, nanoseconds(ClockId::Monotonic).saturating_sub(since));
+            }
+            _ if is_waiting => self.record_signal(signal, WAITING, 0),
+            _ if computed >= PATIENCE => self.record_signal(signal, COMPUTING, computed.as_nanos() as u64),
+            _ => reminder::set(Some((signal, SOON))),
+        }
+    }
+
+    fn record_signal(&mut self, signal: c_int, doing: u64, time: u64) {
+        let record = Record { position: POSITION.load(Relaxed), doing, time, details: Details::kept(signal) };
+        self.append_keyed(NEXT_KEY.fetch_add(1, Relaxed), &record.encode());
+        self.release_recorded(&record);
+    }
+
+    fn replay_signal(&mut self, record: &Record) {
+        let (details, signal) = (record.details, record.details.signal());
+        let held = (HELD.load(Relaxed) & bit(signal) != 0).then(|| Details::kept(signal));
+        match details.origin() {
+            Origin::Timer if held.is_none() => origin::skip_timer(signal),
+            Origin::Launcher => _ = details.take_stamp(),
+            _ => {}
+        }
+        NEXT_KEY.fetch_add(1, Relaxed);
+        self.find_next_signal();
+        self.release_recorded(record);
+        // The launcher may have had another since.
+        held.into_iter().filter(|held| held.origin() == Origin::Launcher && !held.has_value_of(details)).for_each(hold);
+    }
+
+    fn release_recorded(&mut self, record: &Record) {
+        SLEPT.store(record.time, Relaxed);
+        reminder::set(None);
+        self.release(record.details);
+        reminder::set(first_held().map(|signal| (signal, LATER)));
+    }
+
+    fn release(&mut self, details: Details) {
+        if details.origin() != Origin::Timer {
+            // If the rank dies of it, so will every replay.
+            self.link.note(&holdfast_shm::Note::Signals(details.signal()));
+        }
+        HELD.fetch_and(!bit(details.signal()), Relaxed);
+        super::has_handler(details.signal()).then(|| admit_again(details.signal()));
+        details.send_again();
+    }
+}

@@ -1,0 +1,98 @@
+//! Where a signal comes from, which decides whether its moment is recorded.
+
+use std::ffi::c_int;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use holdfast_shm::Mail;
+
+use super::{kernel, reminder};
+
+/// By signal: the details of the last that was held, and the stamp of the last that the launcher has passed on.
+static KEPT: [[AtomicU64; 4]; 65] = [const { [const { AtomicU64::new(0) }; _] }; _];
+static STAMPS: [AtomicU64; 65] = [const { AtomicU64::new(0) }; _];
+
+/// What timers and users send. `SIGTERM` and its like concern one machine, and must not follow a rank to the next.
+/// A profiler's `SIGPROF` is of no use at another moment.
+pub(super) fn may_be_recorded(signal: c_int) -> bool {
+    matches!(signal, libc::SIGALRM | libc::SIGVTALRM | libc::SIGUSR1 | libc::SIGUSR2 | libc::SIGQUIT)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Origin {
+    /// `alarm` or `setitimer`, which a replay has too.
+    Timer,
+    Launcher,
+    /// Another process, or a timer of `timer_create`.
+    Other,
+    /// The rank or its child, which send it again in a replay. Its handler runs at once.
+    Family,
+    /// It is none of the program's.
+    Reminder,
+}
+
+/// The beginning of a `siginfo_t`: the signal, the code, the sender's process and user, and a value.
+#[derive(Clone, Copy)]
+#[repr(transparent)]
+pub(super) struct Details(pub [u64; 4]);
+
+impl Details {
+    pub fn of_launcher(signal: c_int, stamp: u64) -> Details {
+        Details([signal as u64, (libc::SI_QUEUE as u32).into(), 0, Mail::STAMPED | stamp])
+    }
+
+    pub fn signal(self) -> c_int {
+        self.0[0] as c_int
+    }
+
+    pub fn origin(self) -> Origin {
+        let [_, code, sender, value] = self.0;
+        match code as c_int {
+            libc::SI_TIMER if value == reminder::VALUE => Origin::Reminder,
+            libc::SI_QUEUE if value >> 48 == Mail::STAMPED >> 48 => Origin::Launcher,
+            // Fortran's handler ends the rank, which a signal to one process must not do for good.
+            _ if self.signal() == libc::SIGQUIT => Origin::Family,
+            libc::SI_KERNEL => Origin::Timer,
+            libc::SI_TIMER => Origin::Other,
+            _ if sender as i32 == rustix::process::getpid().as_raw_pid() || holdfast_image::has_children() => {
+                Origin::Family
+            }
+            _ => Origin::Other,
+        }
+    }
+
+    /// For one of the launcher's. False if the rank has had it.
+    pub fn take_stamp(self) -> bool {
+        STAMPS[self.signal() as usize].fetch_max(self.0[3], Relaxed) < self.0[3]
+    }
+
+    pub fn has_value_of(self, other: Details) -> bool {
+        self.0[3] == other.0[3]
+    }
+
+    pub fn keep(self) {
+        KEPT[self.signal() as usize].iter().zip(self.0).for_each(|(kept, word)| kept.store(word, Relaxed));
+    }
+
+    pub fn kept(signal: c_int) -> Details {
+        Details(KEPT[signal as usize].each_ref().map(|word| word.load(Relaxed)))
+    }
+
+    /// To the process, so that any thread may wait for it. Only the first may give it the kernel's own codes.
+    pub fn send_again(self) {
+        let (whole, process) = ([self.0, [0; 4], [0; 4], [0; 4]], rustix::process::getpid().as_raw_pid() as usize);
+        // SAFETY: the details are as long as a `siginfo_t`.
+        unsafe { kernel(libc::SYS_rt_sigqueueinfo, [process, self.signal() as usize, whole.as_ptr() as usize, 0]) }
+    }
+}
+
+/// Moves the timer that sends `signal` on, as if it had just expired.
+pub fn skip_timer(signal: c_int) {
+    let which = if signal == libc::SIGVTALRM { libc::ITIMER_VIRTUAL } else { libc::ITIMER_REAL } as usize;
+    let mut timer = [[0i64; 2]; 2];
+    // SAFETY: that is an `itimerval`: the interval, and the time that is left.
+    unsafe {
+        kernel(libc::SYS_getitimer, [which, timer.as_mut_ptr() as usize, 0, 0]);
+        let next = [timer[0]; 2];
+        kernel(libc::SYS_setitimer, [which, next.as_ptr() as usize, 0, 0]);
+    }
+}
