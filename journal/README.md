@@ -38,6 +38,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [One-sided communication](one-sided.md)
 - [MPI_THREAD_MULTIPLE](threads.md)
 - [MPI-IO](mpi-io.md), and [the order of its collective calls](collective-file-order.md)
+- [The program's own environment](programs-environment.md)
+- [Where a replay differs](call-sites.md)
 - [The cycle counter](cycle-counter.md)
 - [Signal handlers](signal-handlers.md), and [the moments of signals](signal-moments.md)
 - [Tools that wrap MPI or the program](tools.md)

@@ -17,6 +17,9 @@ its split-off parts, by a jump table, or by a return. The clock is the machine's
 **Cost**, on a loaded EPYC, in three alternating runs. A reading takes 366 to 388 ns, where the instruction took 14. `dlopen` of OpenBLAS, with 35 MB of code, takes 43 to 57 ms, and took 5 to 6.
 So a program that never reads the counter pays about 1 ms for each MB of its code, once, and nothing as it runs. All 303 sites of Debian's GROMACS, FFTW's 2 and UCX's 15 are patched.
 
+**Wrong guess:** that GROMACS reads it too seldom for the cost to matter. On a small box of water with four ranks, `perf` found 2.7% of the time in the switch to our code alone, nearly all in `xsave`, `xrstor` and `xgetbv`.
+With plain moves that is 0.45%, and a reading takes 188 ns. All that may belong to the recording then sums to about 2.6% of that run's samples, with the search and all of the vDSO. Each is one run.
+
 ## Not recorded
 
 These read the machine's counter. If that changes a message or output, the replay stops as it always has.

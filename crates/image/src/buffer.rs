@@ -112,6 +112,7 @@ unsafe fn stream(to: u64, from: u64, length: u64) {
     // SAFETY: the caller's promise. The fence puts the streamed stores before whatever announces the image.
     unsafe {
         _mm_sfence();
-        libc::memcpy((to + streamed) as _, (from + streamed) as _, (length - streamed) as usize);
+        // A sanitizer's `memcpy` would refuse its own red zones and shadow.
+        std::arch::asm!("rep movsb", inout("rdi") to + streamed => _, inout("rsi") from + streamed => _, inout("rcx") length - streamed => _);
     }
 }

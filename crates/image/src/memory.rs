@@ -115,6 +115,14 @@ fn read_behind(memory: &OwnedFd, written: Span, room: &mut [u8]) -> Option<Span>
     }
 }
 
+fn is_swap_in_use() -> bool {
+    // SAFETY: the structure has only integers, and the kernel writes one.
+    unsafe {
+        let mut machine: libc::sysinfo = std::mem::zeroed();
+        syscall!(libc::SYS_sysinfo, &raw mut machine).is_err() || machine.freeswap != machine.totalswap
+    }
+}
+
 /// The first stretch of `addresses` that nothing excludes. The kernel may have joined excluded memory to other memory.
 fn first_included(addresses: Span, excluded: &[Range<usize>]) -> Option<Span> {
     let whole_pages =
@@ -140,7 +148,12 @@ impl Saver<'_, '_> {
             Contents::All => unsafe { self.draft.save(mapping.addresses.start, mapping.addresses) }?,
             Contents::AllUnlessZero => {
                 // With no descriptor, all that the process can still reach of the file is what it has mapped.
-                let length = self.save_gently(mapping.addresses.start, mapping.addresses, keep_zeros, true)?;
+                let length = match mapping.name {
+                    name if name == b"/dev/zero (deleted)" || name.starts_with(b"[anon_shmem:") => {
+                        self.save_touched(mapping.addresses)?
+                    }
+                    _ => self.save_gently(mapping.addresses.start, mapping.addresses, keep_zeros, true)?,
+                };
                 let size = &mut self.draft.sources[source as usize].size;
                 *size = (*size).max(mapping.offset + length);
             }
@@ -167,7 +180,9 @@ impl Saver<'_, '_> {
             Ok((Backing::Kernel, 0, Contents::Nothing))
         } else if name == b"[uprobes]" {
             refuse("a tracer's probes")
-        } else if self.stack.contains(&mapping.addresses.start) {
+        } else if self.stack.contains(&mapping.addresses.start)
+            || crate::stack::MAIN.contains(&(mapping.addresses.start as usize))
+        {
             Ok((Backing::Stack, 0, Contents::WrittenUnlessZero))
         } else if !mapping.shared && (mapping.inode == 0 || name == b"/dev/zero") {
             Ok((Backing::Anonymous, 0, Contents::WrittenUnlessZero))
@@ -232,6 +247,26 @@ impl Saver<'_, '_> {
             })
         })?;
         Ok(done - start + self.save_gently(in_file(done), Span::between(done, mapping.addresses.end()), false, true)?)
+    }
+
+    /// For anonymous shared memory, of which a read would allocate each page. Gives its length.
+    fn save_touched(&mut self, addresses: Span) -> Result<u64, Failure> {
+        const PAGES: u64 = 4096;
+        for mut start in (addresses.start..addresses.end()).step_by((PAGES * PAGE) as usize) {
+            let (mut resident, length) = ([1_u8; PAGES as usize], (addresses.end() - start).min(PAGES * PAGE));
+            // SAFETY: the kernel writes a byte for each page.
+            let _ = unsafe { syscall!(libc::SYS_mincore, start, length, resident.as_mut_ptr()) };
+            // A page that is swapped out looks untouched.
+            is_swap_in_use().then(|| resident.fill(1));
+            for alike in resident[..(length / PAGE) as usize].chunk_by(|a, b| a & 1 == b & 1) {
+                let pages = Span { start, length: alike.len() as u64 * PAGE };
+                if alike[0] & 1 == 1 {
+                    self.save_gently(start, pages, false, true)?;
+                }
+                start = pages.end();
+            }
+        }
+        Ok(addresses.length)
     }
 
     fn shared_nameless(&mut self, mapping: Mapping) -> Result<(Backing, u64, Contents), Failure> {

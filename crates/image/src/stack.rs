@@ -17,25 +17,28 @@ const START: usize = 0x1f00_0000_0000;
 const SLOT: usize = 128 << 20;
 const GAP: usize = 1 << 20;
 const SIGNAL_STACK: usize = 256 << 10;
-/// A reduction that the program has defined runs here too, so these are no smaller than usual.
+/// The program's callbacks run here too. So these are no smaller than usual, and grow as far as `ulimit -s` allows.
 const MAIN_STACK: usize = 64 << 20;
 const THREAD_STACK: usize = 8 << 20;
+/// The addresses for the main thread's calls, above all slots.
+pub(crate) const MAIN: std::ops::Range<usize> = START + SLOTS * SLOT..START + 2 * SLOTS * SLOT - GAP;
+const SLOTS: usize = 4096;
 
 /// Any further threads keep to their own stacks.
-static TAKEN: [AtomicBool; 4096] = [const { AtomicBool::new(false) }; 4096];
+static TAKEN: [AtomicBool; SLOTS] = [const { AtomicBool::new(false) }; _];
 static RELEASED: AtomicU64 = AtomicU64::new(0);
 /// Frees a thread's slot when it ends.
 static KEY: OnceLock<libc::pthread_key_t> = OnceLock::new();
 
 // The top of the calling thread's second stack; 0 while it is on that stack, or has none. `thread_local!` could not be
-// reached without a call, which would write to the program's stack. The word after it is the `return_address`.
+// reached without a call, which would write to the program's stack. Then come the `return_address` and `callers_frame`.
 global_asm!(
     ".pushsection .tbss,\"awT\",@nobits",
     ".globl holdfast_second_stack",
     ".hidden holdfast_second_stack",
     ".type holdfast_second_stack, @tls_object",
     ".balign 8",
-    "holdfast_second_stack: .zero 16",
+    "holdfast_second_stack: .zero 24",
     ".popsection",
 );
 
@@ -52,13 +55,21 @@ pub fn return_address() -> usize {
     address
 }
 
+/// How deep the program's stack was at that call.
+pub fn callers_frame() -> usize {
+    let address;
+    // SAFETY: the variable is this thread's own.
+    unsafe { asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov {0}, fs:[{0} + 16]", out(reg) address) }
+    address
+}
+
 /// Whether the caller runs on a second stack.
 #[inline]
 pub fn is_on_second() -> bool {
     let here: usize;
     // SAFETY: it only reads a register.
     unsafe { asm!("mov {}, rsp", out(reg) here, options(nomem, nostack)) };
-    (START..START + 2 * TAKEN.len() * SLOT).contains(&here)
+    (START..MAIN.end).contains(&here)
 }
 
 /// Gives the main thread its second stack, and every thread that is started from now on.
@@ -69,29 +80,29 @@ pub fn use_second_stacks() {
         unsafe { libc::pthread_key_create(&mut key, Some(release)) };
         key
     });
-    install(MAIN_STACK);
+    install(MAIN_STACK, Some(MAIN.end));
 }
 
 pub(crate) fn install_in_new_thread() {
-    install(THREAD_STACK);
+    install(THREAD_STACK, None);
 }
 
 /// Without the memory, the thread goes on with one stack.
-fn install(size: usize) {
+fn install(size: usize, top: Option<usize>) {
     let Some(key) = KEY.get() else { return };
     let Some(slot) = TAKEN.iter().position(|taken| !taken.swap(true, SeqCst)) else { return };
-    let (signals, top) = (START + slot * SLOT + GAP, START + (slot + 1) * SLOT);
+    let (signals, top) = (START + slot * SLOT + GAP, top.unwrap_or(START + (slot + 1) * SLOT));
     let flags = libc::MAP_PRIVATE | libc::MAP_ANONYMOUS | libc::MAP_FIXED_NOREPLACE | libc::MAP_NORESERVE;
     // SAFETY: the mappings replace nothing, and stay until `release` has stopped their use.
     unsafe {
-        let map = |start: usize, size: usize| {
+        let map = |start: usize, size: usize, flags: i32| {
             syscall!(libc::SYS_mmap, start, size, libc::PROT_READ | libc::PROT_WRITE, flags | libc::MAP_STACK, -1i64, 0)
         };
-        if map(signals, SIGNAL_STACK).is_err() {
+        if map(signals, SIGNAL_STACK, flags).is_err() {
             return TAKEN[slot].store(false, SeqCst);
         }
         libc::pthread_setspecific(*key, signals as *const c_void);
-        if map(top - size, size).is_ok() {
+        if map(top - size, size, flags | libc::MAP_GROWSDOWN).is_ok() {
             let stack = libc::stack_t { ss_sp: signals as _, ss_flags: 0, ss_size: SIGNAL_STACK };
             let _ = syscall!(libc::SYS_sigaltstack, &raw const stack, 0);
             set_top(top);
@@ -193,18 +204,23 @@ macro_rules! entry_point {
 pub unsafe extern "C" fn switch() {
     naked_asm!(
         // Debuggers, backtraces and cancellation find their way back to the first stack by these notes.
-        ".cfi_startproc",
+        ".cfi_startproc; .cfi_personality 0x1b, {unwound}",
         "push rbp; .cfi_def_cfa_offset 16; .cfi_offset rbp, -16",
         "mov rbp, rsp; .cfi_def_cfa_register rbp",
         "push rbx; .cfi_offset rbx, -24",
         "push r12; .cfi_offset r12, -32",
+        // Our timing arithmetic is inexact, which the program must neither trap nor find among its flags.
+        "push 0; push 0; stmxcsr [rsp]",
+        "test dword ptr [rsp], {untrapped}; jnz 5f",
+        "mov ebx, [rsp]; or ebx, {untrapped}; mov [rsp + 4], ebx; ldmxcsr [rsp + 4]",
+        "5:",
         "mov rbx, [rip + holdfast_second_stack@GOTTPOFF]",
         "mov r12, fs:[rbx]",
         "test r12, r12",
         "jz 2f",
         "mov qword ptr fs:[rbx], 0",
         "mov rsp, r12",
-        "push [rbp + 8]; pop qword ptr fs:[rbx + 8]",
+        "push [rbp + 8]; pop qword ptr fs:[rbx + 8]; mov fs:[rbx + 16], rbp",
         "2:",
         "test r10, r10",
         "jz 4f",
@@ -214,6 +230,11 @@ pub unsafe extern "C" fn switch() {
         "jnz 3b",
         "4:",
         "call r11",
+        // Nearly every program has long raised that flag itself.
+        "mov ecx, [rbp - 32]; and ecx, {inexact}; cmp ecx, {inexact}; je 6f",
+        "stmxcsr [rbp - 28]; and dword ptr [rbp - 28], ~{inexact}; or [rbp - 28], ecx; ldmxcsr [rbp - 28]",
+        "6:",
+        "mov qword ptr [rbp - 32], 0",
         "lea rsp, [rbp - 16]",
         "mov fs:[rbx], r12",
         // Compilers push scratch registers to align the stack, and variadic functions store them.
@@ -223,7 +244,24 @@ pub unsafe extern "C" fn switch() {
         "pop r12; pop rbx; pop rbp; .cfi_def_cfa rsp, 8",
         "ret",
         ".cfi_endproc",
+        unwound = sym unwound,
+        untrapped = const 0x1000,
+        inexact = const 0x1020,
     )
+}
+
+/// The personality of [`switch`]: gives the second stack back when a callback's exception passes.
+extern "C" fn unwound(_version: i32, actions: i32, _class: u64, _exception: usize, frame: *mut c_void) -> i32 {
+    const CLEANUP_PHASE: i32 = 2;
+    const CONTINUE_UNWIND: i32 = 8;
+    unsafe extern "C" {
+        fn _Unwind_GetGR(frame: *mut c_void, register: i32) -> usize;
+    }
+    if actions & CLEANUP_PHASE != 0 {
+        // SAFETY: the unwinder has given the frame, which keeps the top in `r12`.
+        set_top(unsafe { _Unwind_GetGR(frame, 12) });
+    }
+    CONTINUE_UNWIND
 }
 
 /// A result of an entry point.

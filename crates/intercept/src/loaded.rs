@@ -246,6 +246,35 @@ pub(crate) fn withdraw_functions(prefix: &[u8]) -> bool {
     })
 }
 
+/// As `addr2line` takes it, and with the function if that is exported. None for this library's own code.
+pub(crate) fn name_code(address: usize) -> Option<String> {
+    let mut name = None;
+    any_object(&mut |object, headers| {
+        let has = |address| {
+            headers.iter().any(|it| it.p_type == libc::PT_LOAD && addresses(object.dlpi_addr, it).contains(&address))
+        };
+        if has(address) && !has(name_code as *const () as usize) {
+            // SAFETY: the loader and the kernel give those names as C strings. The loader has none for the program.
+            let path = unsafe {
+                CStr::from_ptr(if *object.dlpi_name == 0 {
+                    libc::getauxval(libc::AT_EXECFN) as _
+                } else {
+                    object.dlpi_name
+                })
+            };
+            let (path, offset) = (path.to_string_lossy(), address as u64 - object.dlpi_addr);
+            let function = Symbols::of(object, headers).and_then(|symbols| {
+                let around =
+                    symbols.table.iter().find(|it| (it.st_value..it.st_value + it.st_size).contains(&offset))?;
+                Some(format!(" ({})", String::from_utf8_lossy(symbols.name(around))))
+            });
+            name = path.rsplit('/').next().map(|file| format!("{file}+{offset:#x}{}", function.unwrap_or_default()));
+        }
+        has(address)
+    });
+    name
+}
+
 /// The paths of the libraries that were loaded after this one, and pass the `test`.
 pub(crate) fn later_libraries(test: impl Fn(&[u8], &Symbols) -> bool) -> Vec<Vec<u8>> {
     let own = segment_around(own_folder as *const () as usize).expect("this library is loaded").start as u64;

@@ -245,7 +245,7 @@ pub(crate) fn install_for_writes() {
 
 fn redirect(table: &Table) -> Result<(), String> {
     // Before glibc 2.34, libpthread had copies of some.
-    for file in [c"libc.so.6", c"libpthread.so.0"] {
+    for file in [&b"libc.so.6"[..], b"libpthread.so.0"].into_iter().filter_map(crate::loaded::path_of) {
         // SAFETY: this finds a library that is loaded, and runs nothing.
         let library = unsafe { libc::dlopen(file.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD) };
         let mut jumps = Vec::new();

@@ -4,7 +4,7 @@
 //! as it is loaded, since programs read clocks and open files before `MPI_Init`. `files::joining` says how its place passes on.
 
 use holdfast_files::wire::script::Setting;
-use holdfast_rank::{Hooks, World, stack, valgrind};
+use holdfast_rank::{Hooks, World, sanitizers, stack, valgrind};
 use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
@@ -38,7 +38,8 @@ extern "C" fn holdfast_before_constructors(_: c_int, command_line: *const *const
     }
     // SAFETY: the process has one thread until libc's constructor has set this, to the same.
     unsafe {
-        if !environ.is_null() || valgrind::is_running() {
+        sanitizers::choose_layout(command_line, variables);
+        if !environ.is_null() || valgrind::is_running() || sanitizers::has_thread_sanitizer() {
             return;
         }
         environ = variables;
@@ -66,7 +67,9 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
     script_tools::leave_valgrind(command_line);
     preloading::put_wrappers_first(command_line);
     preloading::find_retrying_library();
-    if !valgrind::is_running() {
+    if sanitizers::has_thread_sanitizer() {
+        hide_copies_from_sanitizer();
+    } else if !valgrind::is_running() {
         stack::use_second_stacks();
         crate::cycle_counter::install();
     }
@@ -100,8 +103,27 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         shares_work: openmp::is_in_team,
         watch_locks: crate::thread_locks::install,
         is_in_file_call: files::is_entered,
+        name_code: loaded::name_code,
     });
     join_if_due();
+}
+
+/// ThreadSanitizer cannot see this library's locks, and would take its copies for races.
+fn hide_copies_from_sanitizer() {
+    let Some((_, imports)) =
+        loaded::paths().into_iter().zip(loaded::imports()).find(|(path, _)| path == loaded::own_path())
+    else {
+        return;
+    };
+    let Some(path) = loaded::path_of(b"libc.so.6") else { return };
+    let names = [c"memcpy", c"memmove", c"memset", c"memcmp", c"bcmp", c"strlen"];
+    // SAFETY: libc is loaded, and each import gets its function of that name.
+    unsafe {
+        let libc = libc::dlopen(path.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
+        for import in imports.iter().filter(|import| names.contains(&&*import.name)) {
+            import.rebind(libc::dlsym(libc, import.name.as_ptr()) as usize);
+        }
+    }
 }
 
 fn join_if_due() {

@@ -14,11 +14,16 @@ const START: usize = 0x2800_0000_0000;
 
 struct Pages {
     end: Cell<usize>,
+    may_grow: Cell<bool>,
 }
 
 // SAFETY: `alloc` returns fresh zeroed pages, and only `free_part` takes any back.
 unsafe impl Allocator for Pages {
     fn alloc(&self, size: usize) -> (*mut u8, usize, u32) {
+        if !self.may_grow.get() {
+            return (std::ptr::null_mut(), 0, 0);
+        }
+        (self.end.get() == START).then(crate::sanitizers::reclaim_addresses);
         let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED_NOREPLACE);
         // SAFETY: the mapping replaces nothing.
         let Ok(pages) = (unsafe { rustix::mm::mmap_anonymous(self.end.get() as _, size, access, flags) }) else {
@@ -65,7 +70,7 @@ unsafe impl Sync for Locked {}
 
 static HEAP: Locked = Locked {
     busy: AtomicUsize::new(0),
-    heap: UnsafeCell::new(Dlmalloc::new_with_allocator(Pages { end: Cell::new(START) })),
+    heap: UnsafeCell::new(Dlmalloc::new_with_allocator(Pages { end: Cell::new(START), may_grow: Cell::new(true) })),
 };
 
 /// While this lives, every thread that allocates or frees waits, its own included.
@@ -93,6 +98,34 @@ fn with_heap<T>(act: impl FnOnce(&mut Dlmalloc<Pages>) -> T) -> T {
     let _guard = lock();
     // SAFETY: `busy` is held.
     act(unsafe { &mut *HEAP.heap.get() })
+}
+
+/// Before a snapshot: gives the kernel back the pages of large free blocks, such as a reduction's scratch.
+pub(crate) fn discard_unused() {
+    with_heap(|heap| {
+        let size = (heap.allocator().end.get() - START).next_power_of_two();
+        heap.allocator().may_grow.set(false);
+        discard_blocks(heap, size);
+        heap.allocator().may_grow.set(true);
+    });
+}
+
+/// dlmalloc lists no free blocks, so they are taken, the largest first.
+fn discard_blocks(heap: &mut Dlmalloc<Pages>, size: usize) {
+    const SMALLEST: usize = 1 << 20;
+    if size < SMALLEST {
+        return;
+    }
+    let page = heap.allocator().page_size();
+    // SAFETY: the block is ours until it is freed, and has whole pages.
+    unsafe {
+        let block = heap.malloc(size, page);
+        discard_blocks(heap, if block.is_null() { size / 2 } else { size });
+        if !block.is_null() {
+            rustix::mm::madvise(block.cast(), size, rustix::mm::Advice::LinuxDontNeed).ok();
+            heap.free(block, size, page);
+        }
+    }
 }
 
 /// A global allocator in a fixed range of addresses, apart from the program's heap but part of its image.

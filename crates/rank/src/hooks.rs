@@ -37,6 +37,8 @@ pub struct Hooks {
     pub watch_locks: fn(),
     /// Whether the calling thread is in the middle of a file call. It runs in signal handlers.
     pub is_in_file_call: fn() -> bool,
+    /// The file and function that have this address, unless it is ours.
+    pub name_code: fn(usize) -> Option<String>,
 }
 
 static HOOKS: OnceLock<Hooks> = OnceLock::new();

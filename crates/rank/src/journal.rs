@@ -323,7 +323,8 @@ impl Runtime {
         let (rank, index) = (self.link.ticket.rank, self.journal.index);
         let message = format!(
             "rank {rank} is not deterministic: on replay, its clock read, poll or wildcard receive number {index} is \
-             not the one it first made"
+             not the one it first made. It is made from {}",
+            crate::call_sites::here()
         );
         self.abort(1, &message)
     }

@@ -4,6 +4,7 @@
 //! One thread calls them at a time, which a [`Call`] can see to. A snapshot may be taken in any that sends, waits or chooses.
 
 mod bursts;
+mod call_sites;
 mod deadlock;
 mod demands;
 mod direct;
@@ -23,6 +24,7 @@ mod polling;
 mod readings;
 mod rerun;
 mod runtime;
+pub mod sanitizers;
 mod sealing;
 pub mod signals;
 mod snapshot;
@@ -97,6 +99,7 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
     runtime.safe_point();
     if port.lane == Lane::Data {
         runtime.await_room();
+        runtime.may_be_repeating().then(|| runtime.note_call_site(port));
     }
     runtime.note_message();
     let envelope = runtime.mark(envelope);

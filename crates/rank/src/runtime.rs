@@ -43,6 +43,7 @@ pub(crate) struct Runtime {
     pub unnumbered: Unnumbered,
     pub file_order: FileOrder,
     pub keyed: Keyed,
+    pub call_sites: crate::call_sites::CallSites,
     pub marks: crate::marks::Marks,
     pub rerun: Option<Rerun>,
     pub busy_wait: BusyWait,
@@ -119,8 +120,9 @@ pub fn attach() -> World {
         hooks::run(|hooks| (hooks.before_attach)());
         let world = join();
         // Any snapshot tries again, and reports a failure.
-        // Valgrind knows code by its files.
-        (!crate::valgrind::is_running()).then(|| holdfast_image::detach_from_files(&enter().link.ticket.staged));
+        // These tools know code by its files.
+        (!crate::valgrind::is_running() && !crate::sanitizers::has_thread_sanitizer())
+            .then(|| holdfast_image::detach_from_files(&enter().link.ticket.staged));
         hooks::run(|hooks| (hooks.after_attach)(world));
         world
     });
@@ -393,6 +395,7 @@ impl Runtime {
             unnumbered: Unnumbered::default(),
             file_order: FileOrder::default(),
             keyed: Keyed::default(),
+            call_sites: Default::default(),
             marks: Default::default(),
             rerun: Rerun::from_environment(link.ticket.rank),
             busy_wait: BusyWait::default(),

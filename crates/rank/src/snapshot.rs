@@ -102,10 +102,14 @@ impl Runtime {
         if crate::valgrind::is_running() {
             return self.give_up_snapshot("it runs under Valgrind".into());
         }
+        if crate::sanitizers::has_thread_sanitizer() {
+            return self.give_up_snapshot("it is built with ThreadSanitizer".into());
+        }
         crate::demands::IS_CAPTURED.store(true, SeqCst);
         self.was_captured = true;
         crate::signals::before_snapshot();
         self.record_repetitions();
+        heap::discard_unused();
         crate::unnumbered::unrecorded::expect_replay();
         installed::seen().defer(self, true);
         hooks::run(|hooks| (hooks.before_snapshot)());
@@ -195,6 +199,7 @@ impl Runtime {
         self.elapsed.after_restore();
         self.file_order.after_restore();
         self.keyed.after_restore();
+        self.call_sites = Default::default();
         self.read_mail();
         if self.finalized {
             self.link.note(&Note::Finalized);

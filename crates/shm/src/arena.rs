@@ -1,5 +1,14 @@
 //! The mapping, its blocks, and the bell that wakes the agent.
 
+mod layout;
+
+pub use layout::SEGMENT_BLOCKS;
+use layout::{
+    BLOCK_LINKS_AT, BLOCKS_AT, CHECKSUMS_AT, PROCESS_SLOTS, PROCESS_SLOTS_AT, SEGMENTS_AT, SPAN, TAPE_LINKS_AT, TAPES,
+    TAPES_AT,
+};
+pub(crate) use layout::{BLOCKS, FIRST_ON_DISK, SEGMENTS};
+
 use rustix::fs::{MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use std::io;
@@ -17,29 +26,10 @@ use crate::tape::{TapeHeader, TapeId};
 /// Tapes grow and shrink by this many bytes.
 pub const BLOCK: usize = 16 << 10;
 
-const PROCESS_SLOTS: usize = 1 << 14;
-const TAPES: usize = 1 << 21;
-/// Memory and spill together: 1 TiB.
-pub(crate) const BLOCKS: usize = 1 << 26;
-/// Blocks from this one on lie in the spill file.
-pub(crate) const FIRST_ON_DISK: u32 = BLOCKS as u32 / 2;
-/// The spill file is written and freed in segments of this many blocks: 1 MiB.
-pub const SEGMENT_BLOCKS: u32 = 64;
-pub(crate) const SEGMENTS: usize = BLOCKS / 2 / SEGMENT_BLOCKS as usize;
 /// The most blocks that are touched before they are needed: 256 MiB.
 const WARM_AHEAD: u32 = 1 << 14;
 
 const CANARY: u32 = 0x4846_5354;
-
-const PROCESS_SLOTS_AT: usize = 4096;
-const TAPES_AT: usize = PROCESS_SLOTS_AT + PROCESS_SLOTS * size_of::<ProcessSlot>();
-const TAPE_LINKS_AT: usize = TAPES_AT + TAPES * size_of::<TapeHeader>();
-const BLOCK_LINKS_AT: usize = TAPE_LINKS_AT + TAPES * 4;
-const SEGMENTS_AT: usize = BLOCK_LINKS_AT + BLOCKS * 4;
-const CHECKSUMS_AT: usize = SEGMENTS_AT + SEGMENTS * 4;
-const BLOCKS_AT: usize = (CHECKSUMS_AT + BLOCKS / 2 * 4).next_multiple_of(2 << 20);
-const MEMORY_SPAN: usize = BLOCKS_AT + FIRST_ON_DISK as usize * BLOCK;
-const SPAN: usize = BLOCKS_AT + BLOCKS * BLOCK;
 
 /// Asks for a cache line.
 #[inline]
@@ -109,6 +99,8 @@ pub enum Spinning {
 /// One job's shared memory on one machine. Old blocks move to a spill file, which is mapped behind the memory.
 pub struct Arena {
     base: *mut u8,
+    /// How many blocks are mapped of the memory, and of the spill file.
+    mapped_blocks: u32,
     memory: OwnedFd,
     spill: OwnedFd,
     doorbell: OwnedFd,
@@ -140,9 +132,9 @@ impl Arena {
 
     /// A new arena with `budget` bytes of memory for tapes. Ranks wake the agent through the eventfd `doorbell`.
     pub fn create(budget: u64, spill: OwnedFd, doorbell: OwnedFd) -> io::Result<Arena> {
-        let blocks = (budget as usize / BLOCK).clamp(64, BLOCKS / 4);
+        let blocks = (budget.min(Self::budget_max()) as usize / BLOCK).max(64);
         let memory = rustix::fs::memfd_create("holdfast-log", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
-        rustix::fs::ftruncate(&memory, MEMORY_SPAN as u64)?;
+        rustix::fs::ftruncate(&memory, BLOCKS_AT as u64 + 2 * Self::budget_max())?;
         // A rank that cut it short would have the agent die of SIGBUS.
         rustix::fs::fcntl_add_seals(&memory, SealFlags::SHRINK | SealFlags::SEAL)?;
         let mut arena = Self::map(None, memory, spill, doorbell)?;
@@ -166,19 +158,29 @@ impl Arena {
         let access = ProtFlags::READ | ProtFlags::WRITE;
         let shared = MapFlags::SHARED | MapFlags::NORESERVE;
         let placed = if at.is_some() { MapFlags::FIXED_NOREPLACE } else { MapFlags::empty() };
+        let memory_span = (rustix::fs::fstat(&memory)?.st_size as usize).clamp(BLOCKS_AT, (BLOCKS_AT + SPAN) / 2);
+        let (span, mapped_blocks) = (2 * memory_span - BLOCKS_AT, ((memory_span - BLOCKS_AT) / BLOCK) as u32);
         // SAFETY: the first mapping replaces nothing, and the second only the tail of the first.
         let base = unsafe {
-            let base = rustix::mm::mmap(at.unwrap_or(0) as _, SPAN, access, shared | placed, &memory, 0)?;
+            let base = rustix::mm::mmap(at.unwrap_or(0) as _, span, access, shared | placed, &memory, 0)?;
             let fixed = shared | MapFlags::FIXED;
-            rustix::mm::mmap(base.add(MEMORY_SPAN), SPAN - MEMORY_SPAN, ProtFlags::READ, fixed, &spill, 0)?;
+            rustix::mm::mmap(base.add(memory_span), span - memory_span, ProtFlags::READ, fixed, &spill, 0)?;
             // Otherwise the kernel ranks each page by its use when a process ends, which takes 0.4 s a GiB. It also has
             // the spill file read ahead.
-            let _ = rustix::mm::madvise(base, SPAN, Advice::Sequential);
+            let _ = rustix::mm::madvise(base, span, Advice::Sequential);
             // A core dump would allocate every page of it.
-            let _ = rustix::mm::madvise(base, SPAN, Advice::LinuxDontDump);
+            let _ = rustix::mm::madvise(base, span, Advice::LinuxDontDump);
             base
         };
-        Ok(Arena { base: base.cast(), memory, spill, doorbell, copied: Mutex::default(), findings: None })
+        Ok(Arena {
+            base: base.cast(),
+            mapped_blocks,
+            memory,
+            spill,
+            doorbell,
+            copied: Mutex::default(),
+            findings: None,
+        })
     }
 
     /// The memory, spill file and doorbell.
@@ -265,8 +267,10 @@ impl Arena {
 
     #[inline]
     pub(crate) fn block(&self, block: u32) -> *mut u8 {
-        let block = if self.require((1..BLOCKS).contains(&(block as usize))) { block } else { 0 };
-        self.base.wrapping_add(BLOCKS_AT + block as usize * BLOCK)
+        let (half, within) = (block / FIRST_ON_DISK, block % FIRST_ON_DISK);
+        let is_mapped = self.require(block != 0 && half < 2 && within < self.mapped_blocks);
+        let index = if is_mapped { half * self.mapped_blocks + within } else { 0 };
+        self.base.wrapping_add(BLOCKS_AT + index as usize * BLOCK)
     }
 
     /// Only such a block can be written, or read without a check.
@@ -308,8 +312,8 @@ impl Arena {
             return (first, count);
         }
         let excess = header.excess.reuse(self.block_links(), most);
-        let excess = excess.or_else(|| header.released.take(self.block_links(), FIRST_ON_DISK, most));
-        // A machine's logs have less than 512 GiB in memory.
+        let excess = excess.or_else(|| header.released.take(self.block_links(), self.mapped_blocks, most));
+        // A machine's logs have less in memory than is mapped.
         self.require(excess.is_some());
         excess.unwrap_or((0, 1))
     }
@@ -488,6 +492,6 @@ impl Arena {
 impl Drop for Arena {
     fn drop(&mut self) {
         // SAFETY: every reference into the mapping borrows `self`.
-        let _ = unsafe { rustix::mm::munmap(self.base.cast(), SPAN) };
+        let _ = unsafe { rustix::mm::munmap(self.base.cast(), BLOCKS_AT + 2 * self.spill_max() as usize) };
     }
 }

@@ -195,6 +195,8 @@ pub enum Note {
     Signals(i32),
     /// The process is about to exit, and the job must end with it.
     Abort { code: i32, message: String },
+    /// A replay sends to that rank from this site, from this message on. A new site has a backtrace, and the likely cause of a difference.
+    CallSite { to: u32, sequence: u64, site: u32, description: Option<(String, String)> },
 }
 
 impl Cursor {

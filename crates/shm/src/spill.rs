@@ -162,7 +162,8 @@ pub fn load(pieces: &[Bytes]) {
 impl Arena {
     /// Claims the free segments within the first `limit` bytes of the spill file, lowest first, as they are taken.
     pub fn free_segments(self: &Arc<Self>, limit: u64) -> impl Iterator<Item = Segment> {
-        let segments = self.segments()[..SEGMENTS.min((limit / SEGMENT) as usize)].iter().zip(0..);
+        let segments =
+            self.segments()[..SEGMENTS.min((limit.min(self.spill_max()) / SEGMENT) as usize)].iter().zip(0..);
         let free = segments.filter(|(used, _)| used.load(Relaxed) == 0);
         let claimed = free.filter(|(used, _)| used.compare_exchange(0, CLAIMED, SeqCst, Relaxed).is_ok());
         claimed.map(|(_, number)| Segment { arena: self.clone(), number, blocks: Vec::new() })

@@ -38,7 +38,8 @@ static long await_alarm(int way) {
 int main(int count, char **words) {
     int rank, provided;
     sigset_t all, before;
-    signal(SIGALRM, count_call), signal(SIGUSR1, count_call), signal(SIGQUIT, count_call);
+    signal(SIGUSR1, count_call), signal(SIGQUIT, count_call), signal(SIGALRM, count_call);
+    for (ualarm(1000, 0); !calls;) {}
     MPI_Init_thread(0, 0, count > 2 ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE, &provided), MPI_Comm_rank(MPI_COMM_WORLD, &rank);
     sigfillset(&all), pthread_sigmask(SIG_BLOCK, &all, &before);
     if (count > 2) pthread_create(&(pthread_t){0}, NULL, idle, NULL);

@@ -115,6 +115,7 @@ impl Job {
                 Note::Compare(path) => self.installed.handle_question(rank, path),
                 Note::CannotRun(reason) => process.unfit = Some(reason),
                 Note::Signals(signal) => process.own_signal = Some(signal),
+                note @ Note::CallSite { .. } => process.call_sites.handle(note),
                 Note::Finalized => process.finalized = true,
                 Note::Abort { code, message } => process.abort = Some((code, message)),
             }

@@ -1,5 +1,6 @@
 //! One job on this machine: its shared memory, its processes and its parcels.
 
+mod call_sites;
 mod connections;
 mod installed;
 mod listening;
@@ -119,13 +120,17 @@ impl Job {
     }
 
     fn log_budget(&self) -> u64 {
-        self.runnable.as_ref().and_then(|runnable| runnable.program.log_budget).unwrap_or(self.services.log_budget)
+        self.runnable
+            .as_ref()
+            .and_then(|runnable| runnable.program.log_budget)
+            .unwrap_or(self.services.log_budget)
+            .min(Arena::budget_max())
     }
 
     /// A job that sets its own budget wants short logs. Otherwise they have room for minutes of a busy solver's messages.
     fn log_disk(&self) -> u64 {
         let own = self.runnable.as_ref().and_then(|it| it.program.log_disk.or(it.program.log_budget));
-        own.unwrap_or(LOG_DISK_TO_BUDGET * self.services.log_budget)
+        own.unwrap_or(LOG_DISK_TO_BUDGET * self.services.log_budget).min(Arena::budget_max())
     }
 
     fn make_arena(&mut self) -> io::Result<Arc<Arena>> {

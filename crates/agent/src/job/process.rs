@@ -119,6 +119,7 @@ pub(super) struct Process {
     /// It is not frozen until it has answered the request for a snapshot.
     pub runs_to_snapshot: bool,
     pub finalized: bool,
+    pub call_sites: super::call_sites::CallSites,
     pub abort: Option<(i32, String)>,
     /// What it has found wrong with this machine.
     pub unfit: Option<String>,

@@ -118,6 +118,7 @@ impl Job {
             abort: None,
             unfit: None,
             own_signal: None,
+            call_sites: Default::default(),
             signal_stamps: Default::default(),
         };
         post_logs(&arena, &mut process, &logs);

@@ -56,6 +56,13 @@ impl Tapes for Job {
         self.logs[&stream].end(made(&self.arena))
     }
 
+    fn call_sites(&mut self, stream: Stream, messages: std::ops::RangeInclusive<u64>) -> Option<String> {
+        let process = self.processes.get(&stream.from)?;
+        let (mut sites, mut unread) = (process.call_sites.clone(), process.notes.cursor);
+        std::iter::from_fn(|| unread.collect(made(&self.arena))).for_each(|note| sites.handle(note));
+        sites.describe(stream.to.0, messages)
+    }
+
     fn watch_log(&mut self, stream: Stream) {
         self.logs[&stream].head.tape.watch(made(&self.arena));
     }

@@ -121,6 +121,8 @@ pub(crate) struct Files {
     /// The program's path when it joined.
     program: Vec<u8>,
     reported: BTreeSet<String>,
+    /// Those that the rank has made, and that still have their names.
+    new_semaphores: BTreeSet<Vec<u8>>,
     /// What the next temporary name is made from.
     name_seed: u64,
     environment: Environment,
@@ -247,6 +249,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, caller_state: exec::Cal
         places,
         program: names::own_program(),
         reported: BTreeSet::new(),
+        new_semaphores: BTreeSet::new(),
         environment: environment.map_or_else(|| Environment::at_start(setting.is_some()), Environment),
         filters: Default::default(),
         libraries: Default::default(),
@@ -350,6 +353,7 @@ fn before_publishing() {
 /// Waits until writes to files that other ranks share have been made.
 pub(crate) fn settle() {
     if let Some(mut files) = enter() {
+        files.new_semaphores.pop_first().inspect(|_| files.report(SHARED_MEMORY_NOTICE.into()));
         files.client.settle();
     }
 }

@@ -67,6 +67,24 @@ impl NameOperation<'_> {
 }
 
 impl Files {
+    /// A new semaphore is private if it has lost its name by the next message, since no other rank can know of it sooner.
+    fn note_shared_memory(&mut self, path: &[u8], operation: NameOperation) {
+        // Another thread's timing would decide whether the name is still there.
+        let is_semaphore = path.starts_with(b"/dev/shm/sem.") && holdfast_rank::recording();
+        match operation {
+            // libc makes it under another name, and links it.
+            NameOperation::Open { flags, .. } if is_semaphore && flags & libc::O_EXCL != 0 => {}
+            NameOperation::Link { .. } if is_semaphore => {
+                self.new_semaphores.insert(path.into());
+                holdfast_rank::arm_before_send();
+            }
+            NameOperation::Remove { .. } if is_semaphore => _ = self.new_semaphores.remove(path),
+            // Without its name, which libc has drawn from a clock that is not recorded.
+            NameOperation::Open { .. } => self.report(SHARED_MEMORY_NOTICE.into()),
+            _ => {}
+        }
+    }
+
     pub(super) fn operate_on_name(&mut self, name: Name, operation: NameOperation) -> Result<Verdict> {
         self.follow_folders(name, &operation)?;
         let path = self.absolute(name)?;
@@ -108,10 +126,7 @@ impl Files {
             (Place::Descriptor(descriptor), NameOperation::Open { flags, .. }) if is_ours(descriptor) => {
                 return self.duplicate(descriptor, 0, flags & libc::O_CLOEXEC != 0).map(Verdict::Done);
             }
-            // Without its name, which libc has drawn from a clock that is not recorded.
-            (Place::Machine, NameOperation::Open { .. }) if places::is_shared_memory(&path) => {
-                self.report(SHARED_MEMORY_NOTICE.into());
-            }
+            (Place::Machine, operation) if places::is_shared_memory(&path) => self.note_shared_memory(&path, operation),
             (Place::Machine, NameOperation::ReadLink(into)) if identity::is_own_program(&path) => {
                 return Ok(Verdict::Done(put_link(&self.program, into)));
             }

@@ -60,7 +60,10 @@ impl ReplayCheck {
             let first = self.message_at(tapes, stream, start, end);
             if self.matched.advanced(tapes, stream, expected.at) != expected {
                 let last = self.message_at(tapes, stream, expected.at - 1, end);
-                return Err(describe(stream, start, first, last));
+                let messages =
+                    first.filter(|_| stream.lane == Lane::Data).map(|first| first.0..=last.unwrap_or(first).0);
+                let sites = messages.and_then(|messages| tapes.call_sites(stream, messages));
+                return Err(describe(stream, start, [first, last], sites));
             }
             self.matched = expected;
             self.expected.pop_front();
@@ -83,7 +86,12 @@ impl ReplayCheck {
     }
 }
 
-fn describe(stream: Stream, offset: Offset, first: Option<(u64, i32)>, last: Option<(u64, i32)>) -> ReplayFailure {
+fn describe(
+    stream: Stream,
+    offset: Offset,
+    [first, last]: [Option<(u64, i32)>; 2],
+    sites: Option<String>,
+) -> ReplayFailure {
     let to = stream.to;
     let what = match (first, last) {
         (Some((first, _)), Some((last, _))) if last > first => {
@@ -92,7 +100,8 @@ fn describe(stream: Stream, offset: Offset, first: Option<(u64, i32)>, last: Opt
         (Some((sequence, tag)), _) => format!("its message {sequence} to rank {to} (tag {tag})"),
         _ => format!("{} from byte {offset}", name_contents(stream)),
     };
-    not_deterministic(stream.from, &format!("{what} differs from the original"))
+    let sites = sites.map(|sites| format!(". It is sent from {sites}")).unwrap_or_default();
+    not_deterministic(stream.from, &format!("{what} differs from the original{sites}"))
 }
 
 pub(super) fn name_contents(stream: Stream) -> String {

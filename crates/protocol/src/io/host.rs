@@ -70,6 +70,10 @@ pub trait Tapes: Connections {
     fn load_log(&mut self, _stream: Stream, _start: Offset) -> Offset {
         Offset::MAX
     }
+    /// Where in its program a replay has sent these messages, if that is known.
+    fn call_sites(&mut self, _stream: Stream, _messages: std::ops::RangeInclusive<u64>) -> Option<String> {
+        None
+    }
     /// No receiver will need the earlier bytes again.
     fn trim_log(&mut self, stream: Stream, before: Offset);
     /// The writer is gone. If the log is shared, it becomes the receiver's inbox.

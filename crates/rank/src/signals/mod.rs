@@ -16,7 +16,7 @@ pub use origin::skip_timer;
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_long};
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use libc::{siginfo_t, ucontext_t};
 
@@ -34,6 +34,7 @@ static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
 /// the loader may call `malloc`.
 static DEFERRING: AtomicUsize = AtomicUsize::new(0);
 static HAS_NESTED: AtomicBool = AtomicBool::new(false);
+static LAST_UNRECORDED: AtomicI32 = AtomicI32::new(0);
 /// The signals for which we, and not the program, have asked the kernel for details.
 static ADDED_DETAILS: AtomicU64 = AtomicU64::new(0);
 
@@ -62,6 +63,7 @@ pub fn set_handler(signal: c_int, handler: usize, set: impl FnOnce(usize) -> usi
     if before.is_some_and(|before| is_function || action(signal) != before) {
         ask_for_details(signal);
     }
+    origin::may_be_recorded(signal).then(moments::after_change);
     if replaced == ours { former } else { replaced }
 }
 
@@ -137,6 +139,8 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
             undo_reset(signal);
             return nothing as *const () as usize;
         }
+    } else if !FAULTS.contains(&signal) {
+        LAST_UNRECORDED.store(signal, Relaxed);
     }
     moments::note_handler();
     if !is_inside() || NESTED.get().is_some() {
@@ -147,6 +151,11 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
         defer(signal, details, interrupted);
         nothing as *const () as usize
     }
+}
+
+/// The last signal that has been handled, of the kinds whose moment is never recorded.
+pub(crate) fn last_unrecorded() -> Option<c_int> {
+    Some(LAST_UNRECORDED.load(Relaxed)).filter(|signal| *signal != 0)
 }
 
 /// The loader's `openat` waits for the supervisor, and it would take an interruption for a missing library. So that call is

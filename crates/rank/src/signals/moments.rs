@@ -36,7 +36,8 @@ static RELEASED: AtomicU64 = AtomicU64::new(0);
 /// The key of the next record; and its position, if an earlier process has made it.
 static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
 static DUE_AT: AtomicU64 = AtomicU64::new(NEVER);
-/// When the current [`Sleep`] began, or 0; and whether a handler has run since.
+/// Where and when the last [`Sleep`] began, and whether a handler has run since.
+static ASLEEP_AT: AtomicU64 = AtomicU64::new(NEVER);
 static ASLEEP_SINCE: AtomicU64 = AtomicU64::new(0);
 static HAS_HANDLED: AtomicBool = AtomicBool::new(false);
 /// How long that had lasted at a recorded signal.
@@ -173,7 +174,17 @@ pub fn change_timer<T>(signal: c_int, change: impl FnOnce() -> T) -> T {
     if is_first_thread() && is_replay() && Details::kept(signal).origin() == Origin::Timer {
         HELD.fetch_and(!bit(signal), Relaxed);
     }
-    change()
+    let result = change();
+    after_change();
+    result
+}
+
+/// A signal that comes after the change of a timer or handler must not be replayed before it.
+pub(super) fn after_change() {
+    point();
+    if let Some(signal) = first_held().filter(|_| is_first_thread()) {
+        undisturbed(|| remind_later(signal));
+    }
 }
 
 /// Whether the handler of a signal that has just come is to run now.
@@ -219,6 +230,7 @@ impl Sleep {
         if is_first_thread() {
             HAS_HANDLED.store(false, Relaxed);
             SLEPT.store(NEVER, Relaxed);
+            ASLEEP_AT.store(POSITION.load(Relaxed) + 1, Relaxed);
             ASLEEP_SINCE.store(nanoseconds(ClockId::Monotonic), Relaxed);
             point();
         }
@@ -233,7 +245,6 @@ impl Sleep {
     /// After how many nanoseconds a recorded signal came, if one did.
     pub fn end() -> Option<u64> {
         let slept = SLEPT.load(Relaxed);
-        ASLEEP_SINCE.store(0, Relaxed);
         point();
         (slept != NEVER).then_some(slept)
     }
@@ -318,7 +329,7 @@ impl Runtime {
             || holdfast_image::has_started_threads() && STOOD.at(position / POINTS_A_SEND) > REPLAYS_PATIENCE;
         match () {
             _ if is_replay() && !(DUE_AT.load(Relaxed) == NEVER && is_stuck()) => reminder::set(Some((signal, LATER))),
-            _ if is_waiting && since != 0 => {
+            _ if is_waiting && ASLEEP_AT.load(Relaxed) == position => {
                 self.record_signal(signal, ASLEEP, nanoseconds(ClockId::Monotonic).saturating_sub(since));
             }
             _ if is_waiting => self.record_signal(signal, WAITING, 0),
