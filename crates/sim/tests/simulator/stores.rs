@@ -89,9 +89,11 @@ fn a_machine_that_has_just_booted_stands_in_for_lost_seats() {
 
 #[test]
 fn a_stand_in_that_reaches_a_slow_store_vouches_for_nobody_unheard() {
-    assert_mostly(&["a machine stands in for seats that are all lost"], |seed| {
-        let mut scenario = pool(seed, 4, Store::Site).with(At(3_000), Pause(Any(3), 4_400 + 10 * seed));
+    let scenario = |seed, machines, paused| {
+        let mut scenario = pool(seed, machines, Store::Site).with(At(3_000), Pause(Any(paused), 4_400 + 10 * seed));
         (scenario.flakiness, scenario.calm_at, scenario.jobs[0].min_machines) = (40, 25_000, 2);
         scenario.with(At(5_800), DestroySeats)
-    });
+    };
+    assert_mostly(&["a machine that is no member waits to stand in"], |seed| scenario(seed, 4, 3));
+    assert_mostly(&["a machine stands in for seats that are all lost"], |seed| scenario(seed, 7, 6));
 }
