@@ -28,3 +28,6 @@ That removes the variable before the program starts, redirects libc's wrappers, 
 **Rejected.** Keeping the MPI library, which a user may have dropped to run another MPI. Leaving such children's reads unpicked, which would hide their installed files.
 
 **Left.** A static child, such as BusyBox's shell, can still take an interrupted `stat` for a missing file. `/proc/self/environ` shows the added variable.
+
+**Static children.** Once the filter picked reads in every process, BusyBox's shell took a file for missing in 130 of 6,000 tests amid background jobs, with no fault. Reads from the lowest 4 GiB, where such programs lie, are now picked only after a restore,
+so what they read before one is not compared between machines. Their handler of `SIGCHLD` gets `SA_RESTART` (`static-child-amid-its-children.py`).

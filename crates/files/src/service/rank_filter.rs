@@ -1,5 +1,8 @@
 //! The seccomp filter over a rank and all that it starts. It picks whatever could change a job's file, or reach the rank, unseen.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
 use holdfast_image_format::supervision::{LOADER, LOOKS, POSITIONED, SIGNALS, mark};
 use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, c_long, seccomp_notif};
 
@@ -28,7 +31,7 @@ const ELF_HEADER: u32 = 64;
 const WRAPPER_BYTES: u64 = 32;
 
 /// It picks reads too, by which children come to depend on installed files.
-pub(super) fn filter() -> Steps {
+pub(super) fn filter(is_restored: bool) -> Steps {
     // What a ring does cannot be seen. Programs do without one, as they must in most containers.
     let refused = [
         load(NUMBER),
@@ -39,6 +42,9 @@ pub(super) fn filter() -> Steps {
     let others = I386_OTHERS.map(|(number, _)| case(number, &[NOTIFY])).concat();
     let i386 = [refused.clone(), system_calls::i386_changes(), others, vec![ALLOW]].concat();
     let mut steps = [load(ARCHITECTURE), case(I386, &i386), refused].concat();
+    if !is_restored {
+        steps.extend(allow_static_reads());
+    }
     let mut picked = system_calls::changes(true);
     let programs_signal = |at| [when(argument(at), BPF_JEQ, OWN_SIGNAL, &[ALLOW]), only_if(at, BPF_JGE, 1)].concat();
     picked.extend(SIGNALS.map(|(number, at)| (number, programs_signal(at))));
@@ -51,8 +57,19 @@ pub(super) fn filter() -> Steps {
     }
     steps.extend(case(libc::SYS_seccomp as u32, &only_if(0, BPF_JGE, JOIN)));
     steps.extend(case(libc::SYS_execve as u32, &[allow_first_exec(), vec![NOTIFY]].concat()));
+    let if_static = when(INSTRUCTION + UPPER, BPF_JEQ, 0, &only_if(0, BPF_JEQ, libc::SIGCHLD as u32));
+    steps.extend(case(libc::SYS_rt_sigaction as u32, &[if_static, vec![ALLOW]].concat()));
     steps.push(ALLOW);
     steps
+}
+
+/// A static program lies in the lowest 4 GiB. Nothing retries its calls, and a shell takes `EINTR` for a missing file.
+fn allow_static_reads() -> Steps {
+    let opens = [(libc::SYS_open, 1), (libc::SYS_openat, 2)];
+    let opens = opens.map(|(number, at)| case(number as u32, &only_if(at, BPF_JSET, system_calls::WRITING)));
+    let looks = LOOKS.map(|(number, _)| case(number as u32, &[ALLOW]));
+    [when(INSTRUCTION + UPPER, BPF_JEQ, 0, &[load(NUMBER), opens.concat(), looks.concat()].concat()), load(NUMBER)]
+        .concat()
 }
 
 /// The agent waits for that one, and would for good if the relay died meanwhile. It is known by the agent's own libc.
@@ -94,4 +111,12 @@ pub(super) fn as_native(call: &seccomp_notif) -> Option<(c_long, [u64; 6])> {
         I386_LLSEEK => Some((libc::SYS_lseek, [descriptor, upper << 32 | lower, origin, 0, 0, 0])),
         number => I386_OTHERS.iter().find(|it| it.0 == number).map(|it| (it.1, arguments)),
     }
+}
+
+/// Adds `SA_RESTART` to the kernel's `sigaction` at this address, so that a static shell's own children interrupt none of its calls.
+pub(super) fn make_restarting(thread: u32, action: u64) -> std::io::Result<()> {
+    let (memory, mut flags) = (File::options().read(true).write(true).open(format!("/proc/{thread}/mem"))?, [0; 8]);
+    let at = action.wrapping_add(size_of::<libc::sighandler_t>() as u64);
+    memory.read_exact_at(&mut flags, at)?;
+    memory.write_all_at(&(u64::from_ne_bytes(flags) | libc::SA_RESTART as u64).to_ne_bytes(), at)
 }

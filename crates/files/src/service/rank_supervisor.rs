@@ -55,7 +55,7 @@ impl RankSupervisor {
         }
         let ((socket, other), (report, result)) = (socket_pair()?, channel());
         let (number, policy, raw_calls) = (other.as_raw_fd(), policy.clone(), rank.repeats_since().map(RawCalls::new));
-        let mut filter = rank_filter::filter();
+        let mut filter = rank_filter::filter(raw_calls.is_some());
         filter.splice(..0, policy.system_v.iter().flat_map(|_| holdfast_sandbox::SystemV::filter()));
         relay::add(&socket)?;
         let supervisor = RankSupervisor { sockets: [socket, other], filter };
@@ -187,6 +187,10 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
         match rank_filter::as_native(&call) {
             Some((libc::SYS_execve, _)) => return self.maker.respond(&call, None),
+            Some((libc::SYS_rt_sigaction, [_, action, ..])) => {
+                self.as_raw(&call).is_none().then(|| rank_filter::make_restarting(call.pid, action));
+                return self.maker.respond(&call, None);
+            }
             Some((libc::SYS_seccomp, [request, value, ..])) => {
                 let result = self.serve_request(&call, request as u32, value);
                 return self.maker.respond(&call, Some(result));

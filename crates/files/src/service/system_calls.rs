@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::bpf::{ALLOW, ARCHITECTURE, NO_SUCH_CALL, NOTIFY, NUMBER, Steps, case, load, only_if};
 
 pub(super) const NATIVE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
-const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
+pub(super) const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
 
 pub(super) const I386: u32 = 0x4000_0003;
 /// Its `open` and `openat`, with the arguments that have their flags; and its other calls that are like those of [`CALLS`].
