@@ -169,6 +169,9 @@ So **where BBR is the default, links to peers within a millisecond use Reno** (`
 Changing over after the handshake, when the round trip is known, failed: the kernel goes on pacing a socket that has had BBR, and
 timer interrupts rose to as many as 8,900 a second on six cores, where Reno from the start has 2,300. So connections start with Reno, and go back.
 
+A millisecond was too little. On [135 real machines](real-step.md) the shortest round trips were 0.6 to 3.6 ms, and 21 of 22 links had gone back. A link is judged by its handshake, whose few samples
+are longer still, so the limit is now 20 ms. That is chosen to cover a region's zones, and was not tuned.
+
 Two small things came with it, worth 4 to 8% of 1 MiB together: an acknowledgement travels alone after 512 KiB, not 64, and a frame's memory is
 not zeroed before the log is copied there. Means in microseconds, in turn, on eight cores of a Xeon whose other cores were overloaded:
 

@@ -18,8 +18,9 @@ use rustix::io::Errno;
 use rustix::net::sockopt::{set_tcp_congestion, tcp_congestion};
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
-/// A longer round trip leaves the data centre. Such paths are what a site chooses BBR for.
-const NEAR: Duration = Duration::from_millis(1);
+/// A longer round trip leaves the region. Such paths are what a site chooses BBR for. Busy virtual machines of one site have
+/// been 3.6 ms apart at best, and a handshake gives only a few samples.
+const NEAR: Duration = Duration::from_millis(20);
 
 /// The default congestion control, if it is a kind of BBR.
 static PACED_DEFAULT: LazyLock<Option<String>> =
@@ -72,7 +73,7 @@ mod tests {
         avoid(&listener);
         let dialled = connect(listener.local_addr().unwrap()).unwrap();
         for end in [dialled.as_fd(), listener.accept().unwrap().0.as_fd()] {
-            restore_if_far(end, Duration::from_micros(50));
+            restore_if_far(end, Duration::from_millis(4));
             assert_eq!(tcp_congestion(end).unwrap(), if default.starts_with("bbr") { "reno" } else { &default });
             restore_if_far(end, Duration::from_millis(30));
             assert_eq!(tcp_congestion(end).unwrap(), default);
