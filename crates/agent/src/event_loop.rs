@@ -244,7 +244,7 @@ impl Agent {
                     None => self.host.transport.handle_event(event, instant, &mut incoming),
                 }
             }
-            let listens = self.wait_strategy.should_listen(&self.host, !incoming.is_empty());
+            let listens = self.wait_strategy.should_listen(&self.host, !incoming.is_empty(), instant);
             incoming.drain(..).for_each(|incoming| self.handle_incoming(incoming, now));
             while let Ok(news) = self.news.try_recv() {
                 if let News::Pulled(holdfast_net::Pulled { result: Err(holdfast_net::PullError::Failed(_)), .. }) =

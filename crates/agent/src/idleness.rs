@@ -15,9 +15,18 @@ pub(crate) fn idle_time() -> Millis {
 
 /// How long a process has run outside the kernel.
 pub(crate) fn user_time(pid: u32) -> Option<Millis> {
+    Some(TICK * stat_field::<u64>(pid, 14)?)
+}
+
+/// Whether a process's first thread runs, or waits for nothing but a core.
+pub(crate) fn is_runnable(pid: u32) -> bool {
+    stat_field(pid, 3) == Some('R')
+}
+
+fn stat_field<T: std::str::FromStr>(pid: u32, number: usize) -> Option<T> {
     let line = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     // The fields that count from 3 follow the name, which may have anything in it.
-    Some(TICK * line.rsplit_once(") ")?.1.split(' ').nth(11)?.parse::<u64>().ok()?)
+    line.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.parse().ok()
 }
 
 fn mean_idle(table: &str, is_ours: impl Fn(usize) -> bool) -> Millis {

@@ -8,6 +8,8 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
+use crate::backoff::Backoff;
+use crate::coalescing::Coalescing;
 use crate::host::RealHost;
 use crate::job::Job;
 
@@ -16,15 +18,17 @@ const WINDOW: Duration = Duration::from_micros(200);
 /// How long it dozes, whatever falls due meanwhile: a timer before the kernel's next tick costs 7 us to set, and as much
 /// to cancel.
 const DOZE: Duration = Duration::from_millis(5);
-/// The same on shared cores, where a rank that seems to be at work may only be blocked in a call of its own.
-const SHORT_DOZE: Duration = Duration::from_millis(1);
-const MOST_SKIPPED: u32 = 64;
 
 /// The event loop's wait.
 pub(crate) struct WaitStrategy {
     /// Hears only the doorbell, so that packets do not take a core from a rank that is about to give it up.
     dozing: Poll,
+    /// Gives up on staying awake while traffic is sparse, or the core is not as free as it seems, because other agents
+    /// share it and the awaited sender cannot run.
     backoff: Backoff,
+    coalescing: Coalescing,
+    /// Whether a rank has ended the last wait, in which messages were held.
+    was_roused: bool,
     /// Whether the last wait ended with something to do, and when that was last done.
     has_work: bool,
     worked_at: Instant,
@@ -47,6 +51,8 @@ impl WaitStrategy {
         Ok(WaitStrategy {
             dozing,
             backoff: Backoff::default(),
+            coalescing: Coalescing::default(),
+            was_roused: false,
             has_work: false,
             worked_at: Instant::now(),
             put_off: false,
@@ -58,6 +64,11 @@ impl WaitStrategy {
         let ranks_have_cores = host.ranks_have_cores();
         host.jobs.values().for_each(|job| job.set_spinning(ranks_have_cores));
         events.clear();
+        if let Some(check) = self.coalescing.due() {
+            let left = check.min(due).saturating_duration_since(Instant::now());
+            self.was_roused = rest(host, Attention::Dozing, poll, events, left)?;
+            return Ok(());
+        }
         let watch = if ranks_have_cores { self.stay_awake(poll, events, host, due)? } else { Watch::Nothing };
         let now = Instant::now();
         let left = due.saturating_duration_since(now);
@@ -68,12 +79,7 @@ impl WaitStrategy {
                 rest(host, Attention::Dozing, &mut self.dozing, events, DOZE)?;
                 poll.poll(events, Some(Duration::ZERO))?;
             }
-            // Ranks that share a core make an exchange's sends one after another. Each would be a packet of its own.
-            Watch::Nothing if self.has_work && host.jobs.values().any(Job::fills_shared_cores) => {
-                rest(host, Attention::Dozing, &mut self.dozing, events, SHORT_DOZE.min(left))?;
-                poll.poll(events, Some(Duration::ZERO))?;
-            }
-            Watch::Yielded | Watch::Nothing => rest(host, Attention::Asleep, poll, events, left)?,
+            Watch::Yielded | Watch::Nothing => _ = rest(host, Attention::Asleep, poll, events, left)?,
         }
         self.has_work = host.has_news() || events.iter().any(|event| event.token() != Token(0));
         Ok(())
@@ -81,8 +87,11 @@ impl WaitStrategy {
 
     /// Whether to read the ranks' notes in this turn of the loop. Packets come first, since they may be what the rank on
     /// this core waits for.
-    pub fn should_listen(&mut self, host: &RealHost, has_packets: bool) -> bool {
+    pub fn should_listen(&mut self, host: &RealHost, has_packets: bool, now: Instant) -> bool {
         let is_called = host.doorbells().filter(Doorbell::take_call).count() > 0;
+        if self.coalescing.holds(host, std::mem::take(&mut self.was_roused) || is_called, now) {
+            return false;
+        }
         self.put_off = !self.put_off && has_packets && !is_called && host.takes_turns();
         !self.put_off
     }
@@ -116,8 +125,8 @@ impl WaitStrategy {
     }
 }
 
-/// Sleeps or dozes, unless there is work that cannot wait.
-fn rest(host: &RealHost, how: Attention, poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<()> {
+/// Sleeps or dozes, unless there is work that cannot wait. True if a rank has ended that.
+fn rest(host: &RealHost, how: Attention, poll: &mut Poll, events: &mut Events, timeout: Duration) -> io::Result<bool> {
     let core = rustix::thread::sched_getcpu() as u32;
     let is_called = host.doorbells().filter(|bell| bell.rest(how, core)).count() > 0;
     // Other ranks' messages can leave in one packet with those that the rank on this core is about to write.
@@ -129,34 +138,9 @@ fn rest(host: &RealHost, how: Attention, poll: &mut Poll, events: &mut Events, t
         host.jobs.values().filter(|job| job.has_news()).filter_map(Job::doorbell).for_each(|bell| bell.leave_word());
     }
     let polled = poll.poll(events, Some(timeout));
+    let is_roused = host.doorbells().any(|bell| matches!(bell.attention(), Attention::Awake | Attention::Called));
     host.doorbells().for_each(|bell| bell.wake());
-    polled
-}
-
-/// Gives up on staying awake while that does not pay: traffic is sparse, or the core is not as free as it seems,
-/// because other agents share it and the awaited sender cannot run.
-#[derive(Default)]
-struct Backoff {
-    /// Waits to sleep through before the next try, and how many that was after the last.
-    skips: u32,
-    penalty: u32,
-}
-
-impl Backoff {
-    fn is_worth_trying(&mut self) -> bool {
-        let skips = self.skips;
-        self.skips = skips.saturating_sub(1);
-        skips == 0
-    }
-
-    fn paid(&mut self) {
-        self.penalty /= 2;
-    }
-
-    fn was_in_vain(&mut self) {
-        self.penalty = (2 * self.penalty + 1).min(MOST_SKIPPED);
-        self.skips = self.penalty;
-    }
+    polled.map(|()| is_roused)
 }
 
 /// With `prompt`, has this thread take a core as soon as it wakes, rather than when a rank's time slice ends. Kernels
@@ -174,20 +158,4 @@ pub(crate) fn set_prompt(prompt: bool) {
     };
     // SAFETY: the call only reads the attributes, whose size they state.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn tries(backoff: &mut Backoff, outcome: fn(&mut Backoff)) -> usize {
-        (0..1000).filter(|_| backoff.is_worth_trying().then(|| outcome(backoff)).is_some()).count()
-    }
-
-    #[test]
-    fn staying_awake_is_rare_while_it_fails_and_comes_back_when_it_pays() {
-        let mut backoff = Backoff::default();
-        assert!(tries(&mut backoff, Backoff::was_in_vain) < 25);
-        assert!(tries(&mut backoff, Backoff::paid) > 900);
-    }
 }

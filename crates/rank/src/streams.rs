@@ -271,7 +271,7 @@ impl Runtime {
             cursor.read(&self.link.arena, piece);
             end.offset = cursor.offset;
             if cursor.report_consumed(&self.link.arena) {
-                self.link.note(&Note::Consumed(port));
+                self.link.note_in_passing(&Note::Consumed(port));
             }
             into = rest;
         }

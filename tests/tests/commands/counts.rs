@@ -36,9 +36,20 @@ fn counts(pool: &Pool, machine: &str) -> Counts {
 /// Runs `counted.c`, and bounds the busiest machine's counts for each of the units that `watch` gives.
 #[track_caller]
 fn bound(options: &str, arguments: &str, limits: Counts, watch: impl FnOnce(&mut Pool, Job) -> f64) {
+    bound_program(("", "counted.c"), options, arguments, limits, watch);
+}
+
+#[track_caller]
+fn bound_program(
+    (agent_options, source): (&str, &str),
+    options: &str,
+    arguments: &str,
+    limits: Counts,
+    watch: impl FnOnce(&mut Pool, Job) -> f64,
+) {
     let lane = Lane::take();
-    let mut pool = pool(&lane, 4, "--slots 6 --metrics 127.0.0.1:7409");
-    let program = programs::compile("tests/programs/counted.c", &pool.site.path("work"));
+    let mut pool = pool(&lane, 4, &format!("--slots 6 --metrics 127.0.0.1:7409 {agent_options}"));
+    let program = programs::compile(&format!("tests/programs/{source}"), &pool.site.path("work"));
     let began = Instant::now();
     let mut before = Vec::from_iter(pool.machines().into_iter().map(|machine| (counts(&pool, &machine), machine)));
     let job = pool.holdfast("run", &format!("-n {RANKS} {options} {program} {arguments}"));
@@ -107,6 +118,15 @@ fn a_step_of_a_large_job() {
 #[test]
 fn a_timed_step_of_a_large_job() {
     bound_step(LARGE, "timed", [5.5, 24.0, 33.0, 0.02]);
+}
+
+/// A machine has two neighbours, and its ranks' twelve messages are spread over milliseconds.
+#[test]
+fn an_exchange_on_one_core() {
+    bound_program(("--cores 1", "staggered.c"), "--protect none", "200 6", [0.1, 4.0, 0.0, 0.05], |_, job| {
+        job.finish().succeeded();
+        200.0
+    });
 }
 
 #[test]

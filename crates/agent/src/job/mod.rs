@@ -12,6 +12,7 @@ mod spilling;
 mod storage;
 mod supervised;
 mod tapes;
+mod unsent;
 mod waiting;
 
 pub(crate) use process::ProcessToken;
@@ -233,7 +234,11 @@ impl Job {
 
     /// Whether there is news besides the ranks' notes, which they call the agent for when those are pressing.
     pub fn has_reports(&self) -> bool {
-        !self.reports.is_empty() || self.processes.values().any(|process| process.has_output)
+        !self.reports.is_empty() || self.has_output()
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.processes.values().any(|process| process.has_output)
     }
 
     /// Whether this core is that of a rank which waits for a message.
