@@ -64,6 +64,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Sending only what changed](delta-transfer.md)
 - [Large ranks with a core each, and the cloud's notice](large-ranks.md)
 - [The path of a message when nothing fails](message-path.md)
+- [One write for each neighbour and exchange](coalescing.md)
 - [The direct path between ranks](direct-path.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md), and [`mpiexec`](mpiexec.md)

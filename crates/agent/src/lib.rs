@@ -2,7 +2,6 @@
 //! all that could block is done by other threads, which report back through one queue.
 
 mod archiving;
-mod backoff;
 mod binding;
 mod child;
 mod cleanup_thread;

@@ -8,7 +8,6 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
-use crate::backoff::Backoff;
 use crate::coalescing::Coalescing;
 use crate::host::RealHost;
 use crate::job::Job;
@@ -18,13 +17,12 @@ const WINDOW: Duration = Duration::from_micros(200);
 /// How long it dozes, whatever falls due meanwhile: a timer before the kernel's next tick costs 7 us to set, and as much
 /// to cancel.
 const DOZE: Duration = Duration::from_millis(5);
+const MOST_SKIPPED: u32 = 64;
 
 /// The event loop's wait.
 pub(crate) struct WaitStrategy {
     /// Hears only the doorbell, so that packets do not take a core from a rank that is about to give it up.
     dozing: Poll,
-    /// Gives up on staying awake while traffic is sparse, or the core is not as free as it seems, because other agents
-    /// share it and the awaited sender cannot run.
     backoff: Backoff,
     coalescing: Coalescing,
     /// Whether a rank has ended the last wait, in which messages were held.
@@ -143,6 +141,32 @@ fn rest(host: &RealHost, how: Attention, poll: &mut Poll, events: &mut Events, t
     polled.map(|()| is_roused)
 }
 
+/// Gives up on staying awake while that does not pay: traffic is sparse, or the core is not as free as it seems,
+/// because other agents share it and the awaited sender cannot run.
+#[derive(Default)]
+struct Backoff {
+    /// Waits to sleep through before the next try, and how many that was after the last.
+    skips: u32,
+    penalty: u32,
+}
+
+impl Backoff {
+    fn is_worth_trying(&mut self) -> bool {
+        let skips = self.skips;
+        self.skips = skips.saturating_sub(1);
+        skips == 0
+    }
+
+    fn paid(&mut self) {
+        self.penalty /= 2;
+    }
+
+    fn was_in_vain(&mut self) {
+        self.penalty = (2 * self.penalty + 1).min(MOST_SKIPPED);
+        self.skips = self.penalty;
+    }
+}
+
 /// With `prompt`, has this thread take a core as soon as it wakes, rather than when a rank's time slice ends. Kernels
 /// before 6.12 ignore it.
 pub(crate) fn set_prompt(prompt: bool) {
@@ -158,4 +182,20 @@ pub(crate) fn set_prompt(prompt: bool) {
     };
     // SAFETY: the call only reads the attributes, whose size they state.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tries(backoff: &mut Backoff, outcome: fn(&mut Backoff)) -> usize {
+        (0..1000).filter(|_| backoff.is_worth_trying().then(|| outcome(backoff)).is_some()).count()
+    }
+
+    #[test]
+    fn staying_awake_is_rare_while_it_fails_and_comes_back_when_it_pays() {
+        let mut backoff = Backoff::default();
+        assert!(tries(&mut backoff, Backoff::was_in_vain) < 25);
+        assert!(tries(&mut backoff, Backoff::paid) > 900);
+    }
 }

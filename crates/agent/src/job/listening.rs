@@ -14,7 +14,7 @@ use crate::log::Log;
 /// One read empties a pipe of the usual size.
 const PIPE: usize = 64 << 10;
 
-pub(super) fn sent(from: Rank, port: Port) -> Stream {
+fn sent(from: Rank, port: Port) -> Stream {
     Stream { from, to: Rank(port.peer), lane: port.lane }
 }
 
