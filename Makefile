@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-mpiexec -p holdfast-restore -p holdfast-li
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball wheel image portability-check deploy-check test site-check promise-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
+.PHONY: dist install tarball wheel image portability-check deploy-check test site-check codes-check promise-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
 
 dist: build/ocean build/etcd | packages
 	cargo build --release $(SHIPPED)
@@ -97,6 +97,11 @@ build/site/debian:
 # A verdict for each promise of tests/PROMISES.md that recorded jobs put to the test, from a fresh seed.
 promise-check: dist
 	tests/bugs/histories/history.py $(CHECK)
+
+# Packaged codes on their own MPI, and through two losses. It needs micromamba and 9 GB. CHECK may name some of them.
+codes-check: dist
+	@scripts/install-packages.sh codes-packages.txt
+	/usr/bin/python3 -B tests/codes/check.py $(CHECK)
 
 # Faults from fresh seeds. tests/independent/README.md has the options for CHECK, such as a named pool.
 independent-check: random-check aimed-check archive-check

@@ -53,6 +53,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Mixed machines](mixed-machines.md)
 - [Programs built for Open MPI, and the MPI-5 ABI](other-interfaces.md)
 - [The binaries that people have](replaced-libraries.md)
+- [What stopped real codes](real-codes.md)
 - [One build for glibc 2.28 and later](installing.md)
 - [Uninitialised bytes, and a second stack](second-stack.md)
 - [Keeping a job's program, and forgetting ended jobs](kept-programs.md)

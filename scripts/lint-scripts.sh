@@ -10,5 +10,5 @@ scripts() {
 }
 
 scripts py | xargs -r "$linters/ruff" check --no-cache
-scripts py | sed '/^tests\//d' | xargs -r "$linters/mypy" --strict --cache-dir build/mypy
+scripts py | grep -P '^(?!tests/)|^tests/codes/[^/]*$' | xargs -r "$linters/mypy" --strict --cache-dir build/mypy
 scripts sh | xargs -r shellcheck --external-sources --source-path=SCRIPTDIR
