@@ -2,10 +2,11 @@
 //!
 //! The crates for this pick code by processor, which a checkpoint would carry to another, or read whole symbol tables.
 
+use rustix::fs::{Mode, OFlags};
+use rustix::io::pread;
 use std::ffi::{CStr, OsStr};
-use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use crate::loaded::{DT_NEEDED, DT_SONAME, DT_STRTAB, value_of};
@@ -33,7 +34,8 @@ impl LibraryFile {
     }
 
     fn read(path: PathBuf) -> Option<LibraryFile> {
-        let file = File::open(&path).ok()?;
+        // As the loader does, this reads the machine's file. The launcher must not hear of it, since the folders differ in a replay.
+        let file = holdfast_rank::marked::open(&path, OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok()?;
         let (entries, strings) = dynamic_section(&file)?;
         let texts = |tag| {
             Vec::from_iter(
@@ -50,7 +52,7 @@ impl LibraryFile {
 }
 
 /// Its tags and values, and where in the file its strings are.
-fn dynamic_section(file: &File) -> Option<(Vec<[u64; 2]>, u64)> {
+fn dynamic_section(file: &OwnedFd) -> Option<(Vec<[u64; 2]>, u64)> {
     let header = words::<8>(file, 0).filter(|header| header[0].to_le_bytes().starts_with(b"\x7fELF\x02"))?;
     // Each has its type, offset, address, physical address and size.
     let segments =
@@ -63,16 +65,16 @@ fn dynamic_section(file: &File) -> Option<(Vec<[u64; 2]>, u64)> {
     Some((entries, address.wrapping_sub(holder[2]).wrapping_add(holder[1])))
 }
 
-fn words<const COUNT: usize>(file: &File, offset: u64) -> Option<[u64; COUNT]> {
+fn words<const COUNT: usize>(file: &OwnedFd, offset: u64) -> Option<[u64; COUNT]> {
     let mut words = [[0; 8]; COUNT];
-    file.read_exact_at(words.as_flattened_mut(), offset).ok()?;
+    pread(file, words.as_flattened_mut(), offset).ok().filter(|read| *read == 8 * COUNT)?;
     Some(words.map(u64::from_le_bytes))
 }
 
-fn text(file: &File, offset: u64) -> Option<PathBuf> {
+fn text(file: &OwnedFd, offset: u64) -> Option<PathBuf> {
     [256, 1 << 16].into_iter().find_map(|room| {
         let mut bytes = vec![0; room];
-        file.read_at(&mut bytes, offset).ok()?;
+        pread(file, &mut bytes[..], offset).ok()?;
         Some(OsStr::from_bytes(CStr::from_bytes_until_nul(&bytes).ok()?.to_bytes()).into())
     })
 }
