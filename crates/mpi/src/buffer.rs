@@ -4,12 +4,12 @@ use std::ops::Range;
 use std::ptr;
 use std::rc::Rc;
 
-use crate::datatype::{Element, Layout, external};
+use crate::datatype::{Column, Element, Layout, external};
 
 /// Scattered data pass to and from the runtime in pieces of this size, which stay in cache.
-const STAGING_BYTES: usize = 32 << 10;
+const STAGING_BYTES: usize = 128 << 10;
 /// A run this long is worth a call of its own.
-const LONG_RUN_BYTES: usize = 2 << 10;
+const LONG_RUN_BYTES: usize = 64 << 10;
 
 /// `count` items of a layout in memory.
 #[derive(Clone)]
@@ -117,36 +117,44 @@ impl Buffer {
 
     /// Visits the packed form in order. Padding is given as zeros: it holds leftovers that a replay would not repeat.
     #[inline]
-    fn each_run(&self, mut visit: impl FnMut(&[u8])) {
+    fn each_column(&self, mut visit: impl FnMut(Column)) {
         if self.layout.padded {
-            return self.each_element(|element, bytes| {
-                let kept = if element == Element::Extended { Element::EXTENDED_VALUE_BYTES } else { bytes.len() };
-                visit(&bytes[..kept]);
-                visit(&[0; 16][kept..bytes.len()]);
-            });
+            return self.each_padded(&mut visit);
         }
-        self.layout.runs(0, self.count, self.layout.extent(), &mut |offset, length| {
-            // SAFETY: the layout names these bytes.
-            visit(unsafe { &*self.memory(offset, length) });
+        self.layout.columns(self.base as isize, self.count, self.layout.extent(), &mut |column| {
+            visit(column);
             true
+        });
+    }
+
+    #[cold]
+    fn each_padded(&self, visit: &mut dyn FnMut(Column)) {
+        self.each_element(|element, bytes| {
+            let kept = if element == Element::Extended { Element::EXTENDED_VALUE_BYTES } else { bytes.len() };
+            for run in [&bytes[..kept], &[0; 16][kept..bytes.len()]] {
+                visit(Column::run(run.as_ptr() as isize, run.len()));
+            }
         });
     }
 
     /// Visits the memory of the first `bytes` of the packed form, to fill it.
     #[inline]
-    fn each_gap(&self, mut bytes: usize, mut fill: impl FnMut(&mut [u8])) {
-        self.layout.runs(0, self.count, self.layout.extent(), &mut |offset, length| {
-            let length = length.min(bytes);
-            // SAFETY: the layout names these bytes, and each slice ends before the next is made.
-            fill(unsafe { &mut *self.memory(offset, length) });
-            bytes -= length;
-            bytes > 0
+    fn each_gap(&self, mut bytes: usize, mut fill: impl FnMut(Column)) {
+        let mut cut_run = None;
+        self.layout.columns(self.base as isize, self.count, self.layout.extent(), &mut |mut column| {
+            let whole = column.take(bytes);
+            bytes -= whole.bytes();
+            fill(whole);
+            cut_run = (column.count > 0).then_some(column.start);
+            bytes > 0 && cut_run.is_none()
         });
+        cut_run.into_iter().for_each(|start| fill(Column::run(start, bytes)));
     }
 
     /// `packed` must be exactly as long as the data.
     pub fn pack_into(&self, mut packed: &mut [u8]) {
-        self.each_run(|run| copy(run, packed.split_off_mut(..run.len()).expect("the caller made room")));
+        // SAFETY: the layout names these bytes.
+        self.each_column(|it| unsafe { it.pack(packed.split_off_mut(..it.bytes()).expect("the caller made room")) });
     }
 
     pub fn append_to(&self, packed: &mut Vec<u8>) {
@@ -166,7 +174,10 @@ impl Buffer {
 
     /// Fills as much of the buffer as `packed` covers, and ignores what does not fit.
     pub fn unpack(&self, mut packed: &[u8]) {
-        self.each_gap(packed.len(), |gap| copy(packed.split_off(..gap.len()).expect("gaps end with the data"), gap));
+        self.each_gap(packed.len(), |gap| {
+            // SAFETY: the layout names these bytes.
+            unsafe { gap.unpack(packed.split_off(..gap.bytes()).expect("gaps end with the data")) }
+        });
     }
 
     /// Copies as much as fits from another buffer, which is this very one or does not overlap it.
@@ -182,22 +193,26 @@ impl Buffer {
 
     /// Gives `prefix` and then the packed form to `write` in pieces, without ever holding all of it.
     pub fn stream_out(&self, prefix: &[u8], staging: &mut Vec<u8>, mut write: impl FnMut(&[u8])) {
-        staging.resize(STAGING_BYTES, 0);
-        let mut staged = 0;
-        let mut add = |run: &[u8]| {
-            let long = run.len() >= LONG_RUN_BYTES;
-            if staged > 0 && (long || staged + run.len() > STAGING_BYTES) {
-                write(&staging[..staged]);
-                staged = 0;
+        let staging = room(staging, (prefix.len() + self.bytes()).min(STAGING_BYTES).max(prefix.len()));
+        let mut staged = prefix.len();
+        staging[..staged].copy_from_slice(prefix);
+        self.each_column(|mut column| {
+            while column.count > 0 {
+                let is_long = column.length >= LONG_RUN_BYTES;
+                if staged > 0 && (is_long || staged + column.length > staging.len()) {
+                    write(&staging[..std::mem::take(&mut staged)]);
+                }
+                let part = column.take(if is_long { column.length } else { staging.len() - staged });
+                if is_long {
+                    // SAFETY: the layout names these bytes.
+                    write(unsafe { std::slice::from_raw_parts(part.start as *const u8, part.length) });
+                } else {
+                    // SAFETY: likewise.
+                    unsafe { part.pack(&mut staging[staged..]) };
+                    staged += part.bytes();
+                }
             }
-            if long {
-                return write(run);
-            }
-            copy(run, &mut staging[staged..][..run.len()]);
-            staged += run.len();
-        };
-        add(prefix);
-        self.each_run(add);
+        });
         if staged > 0 {
             write(&staging[..staged]);
         }
@@ -210,36 +225,39 @@ impl Buffer {
             // SAFETY: they are the start of the layout's one run.
             return read(unsafe { &mut *self.memory(self.layout.true_bounds.start, bytes) });
         }
-        staging.resize(STAGING_BYTES, 0);
+        let staging = room(staging, bytes.min(STAGING_BYTES));
         let (mut unread, mut staged) = (bytes, 0..0);
         self.each_gap(bytes, |mut gap| {
-            while gap.len() > staged.len() {
-                let (front, back) = gap.split_at_mut(staged.len());
-                front.copy_from_slice(&staging[staged.clone()]);
-                if back.len() >= LONG_RUN_BYTES {
-                    (unread, staged) = (unread - back.len(), 0..0);
-                    return read(back);
+            loop {
+                let part = gap.take(staged.len());
+                // SAFETY: the layout names these bytes.
+                unsafe { part.unpack(&staging[staged.clone()]) };
+                staged.start += part.bytes();
+                if gap.count == 0 {
+                    break;
                 }
-                staged = 0..unread.min(STAGING_BYTES);
-                unread -= staged.len();
-                read(&mut staging[staged.clone()]);
-                gap = back;
+                // Less than a run is left.
+                let left = staged.len();
+                let into = if gap.length >= LONG_RUN_BYTES {
+                    // SAFETY: the layout names these bytes, and the slice ends with this turn.
+                    let run = unsafe { std::slice::from_raw_parts_mut(gap.take(gap.length).start as _, gap.length) };
+                    run[..left].copy_from_slice(&staging[std::mem::take(&mut staged)]);
+                    &mut run[left..]
+                } else {
+                    staging.copy_within(staged.clone(), 0);
+                    staged = 0..staging.len().min(left + unread);
+                    &mut staging[left..staged.end]
+                };
+                unread -= into.len();
+                read(into);
             }
-            copy(&staging[staged.start..][..gap.len()], gap);
-            staged.start += gap.len();
         });
     }
 }
 
-/// The column of a halo is many runs of one number each, where a call to `memcpy` would cost more than the copy.
-#[inline(always)]
-fn copy(from: &[u8], to: &mut [u8]) {
-    match from.len() {
-        4 => to[..4].copy_from_slice(&from[..4]),
-        8 => to[..8].copy_from_slice(&from[..8]),
-        16 => to[..16].copy_from_slice(&from[..16]),
-        _ => to.copy_from_slice(from),
-    }
+fn room(staging: &mut Vec<u8>, bytes: usize) -> &mut [u8] {
+    staging.resize(staging.len().max(bytes), 0);
+    &mut staging[..bytes]
 }
 
 /// Memory of our own in the layout of one of the program's buffers, as its reduction functions expect.
@@ -297,6 +315,38 @@ mod tests {
         let buffer = over(&mut memory, 2, &Layout::basic(Element::Extended, 1));
         assert!(buffer.contiguous().is_none());
         assert_eq!(buffer.pack(), [[0xaa; 10].as_slice(), &[0; 6], &[0xaa; 10], &[0; 6]].concat());
+    }
+
+    #[test]
+    fn a_face_of_long_rows_is_one_piece() {
+        let row = Layout::of([Block::array(0, 2048, &Layout::basic(Element::Plain(1), 1))]);
+        let face = Layout::of([Block { offset: 0, count: 64, stride: 4096, of: row }]);
+        let (mut memory, mut pieces) = (vec![0; 64 * 4096], Vec::new());
+        over(&mut memory, 1, &face).stream_out(&[], &mut Vec::new(), |piece| pieces.push(piece.len()));
+        assert_eq!(pieces, [64 * 2048]);
+    }
+
+    #[test]
+    fn columns_of_every_length_move_their_own_bytes_and_no_others() {
+        for length in (1..70).chain([5000, LONG_RUN_BYTES - 1, LONG_RUN_BYTES, STAGING_BYTES + 1]) {
+            let (count, stride, byte) = (3 + STAGING_BYTES / length, length + 3, Layout::basic(Element::Plain(1), 1));
+            let (last, of) = ((count - 1) * stride + 1, Layout::of([Block::array(0, length, &byte)]));
+            let backwards = Block { offset: last as isize, count, stride: -(stride as isize), of };
+            let layout = Layout::of([Block::array(0, 1, &byte), backwards]);
+            let runs = (0..count).flat_map(|run| (last - run * stride..).take(length));
+            let places = Vec::from_iter([0].into_iter().chain(runs));
+            let (mut source, mut sent) = (Vec::from_iter((1..=251).cycle().take(count * stride)), Vec::new());
+            over(&mut source, 1, &layout).stream_out(b"to", &mut Vec::new(), |piece| sent.extend_from_slice(piece));
+            assert!(sent.iter().eq(b"to".iter().chain(places.iter().map(|place| &source[*place]))), "{length}");
+
+            let (mut unread, mut expected) = (&sent[2..sent.len() - 1], vec![0; source.len()]);
+            let mut filled = expected.clone();
+            places[..unread.len()].iter().for_each(|place| expected[*place] = source[*place]);
+            over(&mut filled, 1, &layout).stream_in(unread.len(), &mut Vec::new(), |gap| {
+                gap.copy_from_slice(unread.split_off(..gap.len()).unwrap());
+            });
+            assert!(unread.is_empty() && filled == expected, "{length}");
+        }
     }
 
     proptest! {

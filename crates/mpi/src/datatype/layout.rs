@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
+use super::Column;
 use crate::abi::is_for_open_mpi;
 
 /// A basic element, as far as moving it is concerned.
@@ -161,16 +162,36 @@ impl Layout {
 
     /// Visits the runs of bytes of `count` items in order, as offset and length, until `visit` returns false.
     pub fn runs(&self, at: isize, count: usize, stride: isize, visit: &mut impl FnMut(isize, usize) -> bool) -> bool {
-        if self.size == 0 || self.is_one_run(count, stride) {
-            return visit(at + self.true_bounds.start, count * self.size);
+        self.columns(at, count, stride, &mut |column| column.starts().all(|start| visit(start, column.length)))
+    }
+
+    /// As [`Layout::runs`], a column at a time.
+    #[inline(always)]
+    pub fn columns(&self, at: isize, count: usize, stride: isize, visit: &mut impl FnMut(Column) -> bool) -> bool {
+        if !self.dense {
+            return self.columns_of_blocks(at, count, stride, visit);
         }
-        let mut items = (0..count as isize).map(|index| at + index * stride);
-        match &self.shape {
-            Shape::Blocks(blocks) if !self.dense => items.all(|at| {
-                blocks.iter().all(|block| block.of.runs(at + block.offset, block.count, block.stride, visit))
-            }),
-            _ => items.all(|at| visit(at + self.true_bounds.start, self.size)),
+        let column = Column { start: at.wrapping_add(self.true_bounds.start), length: self.size, count, stride };
+        let is_one_run = self.size == 0 || stride == self.size as isize;
+        visit(if is_one_run { Column::run(column.start, column.bytes()) } else { column })
+    }
+
+    fn columns_of_blocks(
+        &self,
+        at: isize,
+        count: usize,
+        stride: isize,
+        visit: &mut impl FnMut(Column) -> bool,
+    ) -> bool {
+        let Shape::Blocks(blocks) = &self.shape else { unreachable!("a basic element is dense") };
+        for at in (0..count as isize).map(|index| at.wrapping_add(index * stride)) {
+            for block in blocks {
+                if !block.of.columns(at.wrapping_add(block.offset), block.count, block.stride, visit) {
+                    return false;
+                }
+            }
         }
+        true
     }
 
     /// Visits every element of one item in order, with its offset.

@@ -1,6 +1,7 @@
 //! Datatypes: a [`Layout`] that says where the bytes are, and the recipe by which the program built it.
 
 pub mod arrays;
+mod column;
 pub mod description;
 pub mod external;
 mod layout;
@@ -10,6 +11,7 @@ pub mod predefined;
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
 
+pub use column::Column;
 pub use layout::{Block, Element, Layout};
 pub use operand::{Family, Operand, Scalar};
 
