@@ -19,8 +19,10 @@ use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::types::ids::*;
 
-/// The most connections of one rank. Its other neighbours are served by the agent.
-const CONNECTIONS_MAX: usize = 12;
+/// The most connections of one rank: a 27-point stencil's 26, and its collectives' partners. The agent serves any others.
+const CONNECTIONS_MAX: usize = 64;
+/// The most of one job on a machine, whose agent keeps a descriptor for each.
+const MACHINE_CONNECTIONS_MAX: usize = 3072;
 /// The most that a machine offers in one tick, since each takes a thread to dial.
 const OFFERS_MAX: usize = 16;
 /// How often receivers acknowledge. Senders resend after two or three ticks.
@@ -98,7 +100,7 @@ impl Streams {
     }
 
     fn tend_connection(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
-        self.take_sent_directly(tapes, stream);
+        self.carry_held(tapes, stream);
         self.acknowledge(context, tapes, stream.reversed());
         let (now, offsets) = (context.now, self.written(tapes, stream) + self.delivered(stream.reversed()));
         let connection = self.direct.connections.get_mut(&stream).expect("the caller has seen it");
@@ -159,7 +161,8 @@ impl Streams {
                 flow.check.is_done() && flow.cached.is_empty() && self.written(tapes, stream) >= flow.next
             })
         });
-        let has_room = self.direct.connections.range(super::sent_by(stream.from)).count() < CONNECTIONS_MAX;
+        let has_room = self.direct.connections.len() < MACHINE_CONNECTIONS_MAX
+            && self.direct.connections.range(super::sent_by(stream.from)).count() < CONNECTIONS_MAX;
         let is_remote = context.job.locate(stream.to).is_some_and(|(_, machine)| machine != context.me);
         self.direct.is_worthwhile && self.started.contains(&stream.from) && is_remote && has_room && is_abreast
     }
@@ -179,6 +182,18 @@ impl Streams {
         }
     }
 
+    /// A rank may hold logged bytes back, unannounced, to merge them with its next. It may never come to send them.
+    fn carry_held(&mut self, tapes: &mut dyn Tapes, stream: Stream) {
+        let end = self.written(tapes, stream);
+        self.take_sent_directly(tapes, stream);
+        if let Some(Outbound { flow: Some(flow), cleared, .. }) = self.outbound.get(&stream)
+            && end > flow.sent_directly_below().max(*cleared)
+        {
+            mark("bytes that a rank holds back are carried");
+            self.written.push(stream);
+        }
+    }
+
     fn acknowledge(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         if let Some(inbound) = self.inbound.get_mut(&stream).filter(|inbound| inbound.open) {
             inbound.catch_up(context, tapes, stream);
@@ -189,7 +204,7 @@ impl Streams {
     fn disconnect(&mut self, context: &mut Context, tapes: &mut dyn Tapes, stream: Stream) {
         if self.direct.connections.remove(&stream).is_some() {
             tapes.disconnect(stream);
-            self.take_sent_directly(tapes, stream);
+            self.carry_held(tapes, stream);
             self.acknowledge(context, tapes, stream.reversed());
         }
     }

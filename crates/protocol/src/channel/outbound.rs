@@ -49,6 +49,10 @@ impl Flow {
         self.forget_before(self.acknowledged);
     }
 
+    pub fn sent_directly_below(&self) -> Offset {
+        self.sent_directly.back().map_or(self.acknowledged, |last| last.end)
+    }
+
     pub fn awaits_acknowledgement(&self) -> bool {
         !self.sent_directly.is_empty()
     }

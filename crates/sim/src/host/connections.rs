@@ -31,11 +31,21 @@ pub(crate) struct Connection {
     pub is_closed: bool,
     /// The count of dependencies before the last bytes that were left to the agent.
     covered: Option<u64>,
+    /// What waits to be merged with the next bytes. Nothing else makes a rank send it here, so the agent often must.
+    held: Option<Record>,
     sent: Vec<Range<Offset>>,
     arrived: BTreeMap<Offset, Record>,
     read: Offset,
     report_at: Option<Offset>,
     digests: Vec<Digest>,
+}
+
+/// What becomes of bytes that may go directly.
+#[derive(PartialEq)]
+pub(crate) enum Fate {
+    SocketIsFull,
+    Held,
+    Sent,
 }
 
 /// One job's connections on one node.
@@ -60,15 +70,24 @@ impl Direct {
             .is_some_and(|it| it.invitation == invitation && it.socket.is_none() && !it.is_closed)
     }
 
-    /// Sends `record` if it depends on nothing new, and the socket `has_room`. False if the agent must.
-    pub fn send(&mut self, record: impl FnOnce() -> Record, stream: Stream, has_room: impl FnOnce() -> bool) -> bool {
+    /// Sends or holds `record` if it depends on nothing new. False if the agent must be told of it.
+    pub fn send(&mut self, record: impl FnOnce() -> Record, stream: Stream, fate: impl FnOnce() -> Fate) -> bool {
         let Some(connection) = self.connections.get_mut(&stream).filter(|it| !it.is_closed) else { return false };
         let Some(socket) = connection.socket else { return false };
         let count = if self.bug == Some(Bug::NoDependencyCount) { 0 } else { self.dependencies };
-        if connection.covered.replace(count) != Some(count) || !has_room() {
+        let held = connection.held.take();
+        let fate = (connection.covered.replace(count) == Some(count)).then(fate);
+        if matches!(fate, None | Some(Fate::SocketIsFull)) {
             return false;
         }
-        let record = record();
+        let mut record = record();
+        if let Some(held) = held {
+            record = Record { bytes: [held.bytes, record.bytes].concat(), ..held };
+        }
+        if fate == Some(Fate::Held) {
+            connection.held = Some(record);
+            return true;
+        }
         connection.sent.push(record.start..record.start + record.bytes.len() as u64);
         self.outgoing.push((socket, record));
         true

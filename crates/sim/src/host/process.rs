@@ -4,7 +4,7 @@ use holdfast_protocol::io::host::Report;
 use holdfast_protocol::{Epoch, Lane, Offset, Rank, Stream};
 use std::collections::VecDeque;
 
-use super::connections::Record;
+use super::connections::{Fate, Record};
 use super::tapes::Memory;
 use crate::program::{EMPTY, Runtime, Toy, Yield};
 
@@ -214,7 +214,11 @@ impl Runtime for Live<'_> {
             direct.dependencies += u64::from(self.recorder.uncollected.is_some());
         }
         let record = || Record { stream, epoch: self.epoch, start: at, bytes: bytes.to_vec() };
-        let is_sent = direct.send(record, stream, || self.entropy.u32(..16) > 0);
+        let is_sent = direct.send(record, stream, || match self.entropy.u32(..16) {
+            0 => Fate::SocketIsFull,
+            1 => Fate::Held,
+            _ => Fate::Sent,
+        });
         self.memory.append(stream, at, bytes, !is_sent);
         if stream.lane == Lane::Files {
             let end = at + bytes.len() as u64;

@@ -118,6 +118,7 @@ fn every_promise_holds_while_ranks_send_directly() {
     let campaign = run_seeds(0..1_000, THREADS, Scenario::direct);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --direct\n{:#?}", campaign.failures);
     assert!(campaign.marks["a direct connection is fenced"] > 300);
+    assert!(campaign.marks["bytes that a rank holds back are carried"] > 300);
     assert_eq!(campaign.marks.get(DIVERGED), None);
 }
 
