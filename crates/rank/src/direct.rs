@@ -7,11 +7,14 @@ use holdfast_shm::{Arena, Note, Port, SharedConnection, descriptors};
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
+use rustix::time::ClockId;
 use std::io::{self, ErrorKind, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::sync::atomic::Ordering::Relaxed;
 
-use crate::link::inherited;
+use crate::link::{LEFT_WORD, UNHURRIED, inherited, seconds};
+use crate::merging::Merging;
 use crate::runtime::Runtime;
 use crate::sealing::{Opener, Sealer, cipher_features};
 
@@ -47,6 +50,7 @@ pub(crate) struct Direct {
     counted: Option<(Offset, u64)>,
     /// What the cipher has relied on so far.
     features: [u32; 3],
+    merging: Merging,
 }
 
 /// Which parts of a write may go directly.
@@ -67,18 +71,17 @@ fn take_descriptor() -> Option<OwnedFd> {
     rustix::io::fcntl_dupfd_cloexec(received.next()?, descriptors::FIRST_FREE).ok()
 }
 
+fn now() -> f64 {
+    seconds(ClockId::Monotonic)
+}
+
 impl Socket {
-    /// True if the socket has taken the whole record.
-    fn send(&mut self, offset: Offset, parts: [&[u8]; 2]) -> io::Result<bool> {
-        let send = |bytes: &[u8]| match rustix::net::send(&self.descriptor, bytes, SendFlags::NOSIGNAL) {
+    /// True if the socket has taken all that is sealed.
+    fn flush(&mut self) -> io::Result<bool> {
+        self.sealer.flush(|bytes| match rustix::net::send(&self.descriptor, bytes, SendFlags::NOSIGNAL) {
             Err(Errno::AGAIN | Errno::INTR) => Ok(0),
             sent => Ok(sent?),
-        };
-        if !self.sealer.flush(send)? {
-            return Ok(false);
-        }
-        self.sealer.seal(offset, parts)?;
-        self.sealer.flush(send)
+        })
     }
 
     fn receive(&mut self, offset: Offset) -> io::Result<()> {
@@ -99,6 +102,33 @@ impl Connection {
     fn close(&mut self, arena: &Arena) {
         self.shared.close(arena);
         self.socket = None;
+    }
+
+    /// Adds bytes to the next record. False if the agent must carry them.
+    fn add(&mut self, arena: &Arena, offset: Offset, parts: [&[u8]; 2]) -> bool {
+        let has_room = self.socket.as_ref().is_some_and(|it| it.sealer.has_room(parts[0].len() + parts[1].len()));
+        if !has_room && !self.send(arena) {
+            return false;
+        }
+        let Some(socket) = &mut self.socket else { return false };
+        match socket.flush() {
+            Ok(true) => socket.sealer.add(offset, parts),
+            Ok(false) => return false,
+            Err(_) => self.close(arena),
+        }
+        self.socket.is_some()
+    }
+
+    /// Sends what has been added. False if the agent must carry it.
+    fn send(&mut self, arena: &Arena) -> bool {
+        let Some(socket) = &mut self.socket else { return false };
+        let Some(sealed) = socket.sealer.seal().transpose() else { return true };
+        match sealed.and_then(|range| Ok(socket.flush()?.then_some(range))) {
+            Ok(Some(range)) => self.shared.note_sent(arena, &range),
+            Ok(None) => return false,
+            Err(_) => self.close(arena),
+        }
+        self.socket.is_some()
     }
 
     /// What has been received from `offset` on, without a gap.
@@ -134,18 +164,19 @@ impl Direct {
         connection.is_some_and(|index| self.connections[index].socket.is_some())
     }
 
-    /// Sends bytes that are in the sender log from `offset`, and not shown yet. False if the agent must carry them.
+    /// Sends or holds bytes that the sender log is about to show from `offset`. False if the agent must carry them.
     pub fn send(&mut self, arena: &Arena, index: usize, offset: Offset, parts: [&[u8]; 2]) -> bool {
-        let connection = &mut self.connections[index];
-        let Some(socket) = &mut connection.socket else { return false };
-        match socket.send(offset, parts) {
-            Ok(true) => {
-                connection.shared.note_sent(arena, &(offset..offset + (parts[0].len() + parts[1].len()) as u64))
-            }
-            Ok(false) => return false,
-            Err(_) => connection.close(arena),
+        let is_nonblocking = UNHURRIED.load(Relaxed) && !parts[0].is_empty();
+        if is_nonblocking {
+            LEFT_WORD.store(true, Relaxed);
         }
-        connection.socket.is_some()
+        let mut came_at = None;
+        self.merging.come_back(|| *came_at.insert(now()));
+        let holds = self.merging.holds(index, parts[0].len() + parts[1].len(), is_nonblocking);
+        let connection = &mut self.connections[index];
+        let is_taken = connection.add(arena, offset, parts) && (holds || connection.send(arena));
+        self.merging.leave(|| came_at.filter(|_| holds).unwrap_or_else(now));
+        is_taken
     }
 
     /// Whether the agent still looks at what is sent on the connection.
@@ -199,12 +230,31 @@ impl Runtime {
         }
     }
 
+    /// Sends all that is held back. Whatever may take long begins with this.
+    #[inline]
+    pub fn end_bursts(&mut self) {
+        if !self.direct.merging.is_idle() {
+            self.send_held();
+        }
+    }
+
+    fn send_held(&mut self) {
+        self.direct.merging.come_back(now);
+        while let Some(index) = self.direct.merging.end_burst() {
+            let connection = &mut self.direct.connections[index];
+            if !connection.send(&self.link.arena) {
+                self.link.note(&Note::Wrote(self.ports.sources.all[connection.source].port));
+            }
+        }
+    }
+
     /// Looks at the socket of `source`; and unless that is all that is awaited, at one other.
     #[inline]
     pub fn receive(&mut self, source: Option<usize>) {
         if self.direct.connections.is_empty() {
             return;
         }
+        self.end_bursts();
         source
             .and_then(|at| self.ports.sources.all[at].connection)
             .into_iter()
@@ -218,6 +268,7 @@ impl Runtime {
 
     /// Looks at the sockets of all `wanted` sources.
     pub fn receive_all(&mut self, wanted: &dyn Fn(Port) -> bool) {
+        self.end_bursts();
         for index in 0..self.direct.connections.len() {
             if wanted(self.ports.sources.all[self.direct.connections[index].source].port) {
                 self.receive_on(index);

@@ -19,6 +19,7 @@ mod link;
 mod lock_order;
 mod lull;
 mod marks;
+mod merging;
 mod poll_runs;
 mod polling;
 mod readings;
@@ -96,6 +97,9 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
     await_demanded_checkpoint();
     hooks::before_send();
     let mut runtime = enter();
+    if !link::UNHURRIED.load(Relaxed) {
+        runtime.end_bursts();
+    }
     runtime.safe_point();
     if port.lane == Lane::Data {
         runtime.await_room();
@@ -114,7 +118,7 @@ pub fn safe_point() {
 }
 
 /// Runs `sends`, after which more are likely and then a wait. What they send to other machines may stay here until
-/// some rank waits or calls [`hurry`], or for a few milliseconds.
+/// some rank waits or calls [`hurry`], or for a few milliseconds; rarely, until the agent's next tick (`merging.rs`).
 #[inline]
 pub fn unhurried<T>(sends: impl FnOnce() -> T) -> T {
     link::UNHURRIED.store(true, Relaxed);
@@ -128,7 +132,9 @@ pub fn unhurried<T>(sends: impl FnOnce() -> T) -> T {
 pub fn hurry() {
     if link::LEFT_WORD.load(Relaxed) {
         link::LEFT_WORD.store(false, Relaxed);
-        enter().hurry();
+        let mut runtime = visit();
+        runtime.end_bursts();
+        runtime.hurry();
     }
 }
 
@@ -141,6 +147,7 @@ pub fn send_more(port: Port, payload: &[u8]) {
 #[inline]
 pub fn next(port: Port) -> Envelope {
     let mut runtime = enter();
+    runtime.end_bursts();
     let envelope = runtime.next(port);
     if !std::mem::take(&mut runtime.poll_runs.is_counted) {
         runtime.note_message();

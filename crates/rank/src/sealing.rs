@@ -35,17 +35,35 @@ pub(crate) struct Sealer {
     /// The last record, and how much of it the socket has taken.
     record: Vec<u8>,
     sent: usize,
+    /// The stretch of the stream that the record has, until it is sealed.
+    unsealed: Option<Range<Offset>>,
 }
 
 impl Sealer {
     pub fn new(bytes: &[u8; 16]) -> Sealer {
-        Sealer { key: key(bytes), sealed: 0, record: Vec::new(), sent: 0 }
+        Sealer { key: key(bytes), sealed: 0, record: Vec::new(), sent: 0, unsealed: None }
     }
 
-    /// Makes a record of `parts`, which begin at `offset`. The last must have been [flushed](Self::flush).
-    pub fn seal(&mut self, offset: Offset, parts: [&[u8]; 2]) -> io::Result<()> {
-        let length = parts[0].len() + parts[1].len();
-        assert!(length <= RECORD_MAX && self.sent == self.record.len());
+    /// Whether so many more bytes fit in the record.
+    pub fn has_room(&self, bytes: usize) -> bool {
+        self.unsealed.is_none() || self.record.len() - HEADER + bytes <= RECORD_MAX
+    }
+
+    /// Adds `parts`, which begin at `offset`, to the record. The last one must have been [flushed](Self::flush).
+    /// Unsealed bytes before a gap are dropped: the agent carries them with the gap.
+    pub fn add(&mut self, offset: Offset, parts: [&[u8]; 2]) {
+        assert!(self.unsealed.is_some() || self.sent == self.record.len());
+        let start = self.unsealed.take().filter(|range| range.end == offset).map_or(offset, |range| range.start);
+        self.record.resize(HEADER + (offset - start) as usize, 0);
+        parts.into_iter().for_each(|part| self.record.extend_from_slice(part));
+        self.unsealed = Some(start..start + (self.record.len() - HEADER) as u64);
+    }
+
+    /// Ends the record, if anything has been added, and says what it has.
+    pub fn seal(&mut self) -> io::Result<Option<Range<Offset>>> {
+        let Some(range) = self.unsealed.take() else { return Ok(None) };
+        let (offset, length) = (range.start, self.record.len() - HEADER);
+        assert!(length <= RECORD_MAX);
         self.sealed += (length + TAG) as u64;
         if self.sealed > BYTES_A_KEY {
             return Err(ErrorKind::QuotaExceeded.into());
@@ -53,17 +71,19 @@ impl Sealer {
         let mut header = [0; HEADER];
         header[..8].copy_from_slice(&offset.to_le_bytes());
         header[8..].copy_from_slice(&(length as u32).to_le_bytes());
-        self.record.clear();
+        self.record[..HEADER].copy_from_slice(&header);
         self.sent = 0;
-        [&header[..], parts[0], parts[1]].into_iter().for_each(|part| self.record.extend_from_slice(part));
         let nonce = Nonce::assume_unique_for_key(header);
         let tag = self.key.seal_in_place_separate_tag(nonce, Aad::empty(), &mut self.record[HEADER..]);
         self.record.extend_from_slice(tag.expect("a record is short").as_ref());
-        Ok(())
+        Ok(Some(range))
     }
 
-    /// Offers `send` what is left of the last record. True once that is nothing.
+    /// Offers `send` what is left of the last sealed record. True once that is nothing.
     pub fn flush(&mut self, send: impl FnOnce(&[u8]) -> io::Result<usize>) -> io::Result<bool> {
+        if self.unsealed.is_some() {
+            return Ok(true);
+        }
         if self.sent < self.record.len() {
             self.sent += send(&self.record[self.sent..])?;
         }
@@ -141,7 +161,10 @@ mod tests {
     fn wire(records: &[(Offset, &[u8])]) -> Vec<u8> {
         let (mut sealer, mut wire) = (Sealer::new(&KEY), Vec::new());
         for (offset, bytes) in records {
-            sealer.seal(*offset, [&bytes[..1], &bytes[1..]]).unwrap();
+            sealer.add(0, [b"lost", &[]]);
+            sealer.add(*offset, [&bytes[..1], &bytes[1..2]]);
+            sealer.add(*offset + 2, [&[], &bytes[2..]]);
+            assert_eq!(sealer.seal().unwrap(), Some(*offset..*offset + bytes.len() as u64));
             while !sealer.flush(|rest| io::Write::write(&mut wire, &rest[..rest.len().min(5)])).unwrap() {}
         }
         wire

@@ -44,6 +44,7 @@ impl Runtime {
 
     #[cold]
     fn attend(&mut self) {
+        self.end_bursts();
         if std::mem::take(&mut self.loads_jobs_library) && !holdfast_image::has_started_threads() {
             // The next snapshot tries again, and reports a failure.
             let _ = detach_from_files(&self.link.ticket.staged);

@@ -172,7 +172,10 @@ fn start(request: Out<i32>) -> Result {
 
 #[call(Startall)]
 fn startall(count: i32, mut requests: Array<i32>) -> Result {
-    checked(&mut requests, count)?.iter().try_for_each(|&handle| request::start(handle))
+    let requests = checked(&mut requests, count)?;
+    let started = holdfast_rank::unhurried(|| requests.iter().try_for_each(|&handle| request::start(handle)));
+    holdfast_rank::hurry();
+    started
 }
 
 #[call(Cancel)]
