@@ -67,6 +67,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The path of a message when nothing fails](message-path.md)
 - [One write for each neighbour and exchange](coalescing.md)
 - [The direct path between ranks](direct-path.md)
+- [Merged sends](merged-sends.md)
+- [Packing by columns](packing.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md), and [`mpiexec`](mpiexec.md)
 - [Accounting for a job's wall time](accounting.md)

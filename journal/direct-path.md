@@ -26,7 +26,7 @@ overtakes direct bytes waits in the receiving agent. A connection that takes not
 sender, and so knows where to resume. The rank leaves a checksum of each record there too, so replays are checked as before.
 
 **Connections** are made by the agents, through their one port and with their handshake, and passed to the ranks. The lower rank's agent
-offers one after 16 frames within 2 s, busiest first, at most 12 to a rank, and closes it after 10 s of silence. Its two keys are random,
+offers one after 16 frames within 2 s, busiest first, at most 12 to a rank ([now 64](merged-sends.md#more-connections)), and closes it after 10 s of silence. Its two keys are random,
 and travel on the agents' link. Images exclude the sockets. A rank that sleeps has its agent watch them.
 
 The ranks' cipher is `ring`'s AES-GCM, since the agents' library calls `malloc`, which would disturb the program's heap on a replay. It picks

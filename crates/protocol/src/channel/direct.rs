@@ -7,7 +7,7 @@
 //! No determinant travels this way. A rank sends directly only bytes that depend on nothing more than the last which it
 //! left to its agent. Those have passed the gate with their piggyback, and the receiver cannot read on before it has them.
 //!
-//! This file decides which ranks are connected.
+//! This file decides which ranks are connected, and carries what they hold back (journal/merged-sends.md).
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
