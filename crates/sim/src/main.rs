@@ -28,6 +28,9 @@ struct Arguments {
     /// Gives the jobs of the usual, chatty and blackout runs a core for each rank, and frequent messages.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven"])]
     direct: bool,
+    /// Lets the programs see the order in which their waits end.
+    #[arg(long, global = true)]
+    ordered: bool,
 }
 
 #[derive(Subcommand)]
@@ -68,7 +71,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug, chatty, blackout, stores, uneven, direct } = Arguments::parse();
+    let Arguments { command, bug, chatty, blackout, stores, uneven, direct, ordered } = Arguments::parse();
     let draw = match () {
         _ if chatty => Scenario::chatty,
         _ if blackout => Scenario::blackout,
@@ -76,6 +79,11 @@ fn main() -> ExitCode {
         _ if uneven => Scenario::uneven,
         _ if direct => Scenario::direct,
         _ => Scenario::random,
+    };
+    let draw = |seed| {
+        let mut scenario = draw(seed);
+        scenario.jobs.iter_mut().for_each(|job| job.program.sees_order = ordered);
+        scenario
     };
     let began = Instant::now();
     let passed = match command {

@@ -65,6 +65,8 @@ pub enum Bug {
     NoDependencyCount,
     /// They do so only if those are another machine's.
     NoSecondHandCount,
+    /// A restored rank serves messages out of turn as soon as its journal has ended.
+    OutOfTurn,
 }
 
 /// What is sent in place of `packet`, and what its sender hears back at once.

@@ -28,6 +28,9 @@ pub struct Program {
     pub unrepeatable: Option<(Rank, Lane, u32)>,
     /// Now and then a rank waits for a child that must ask the launcher.
     pub has_children: bool,
+    /// It can tell on which source each wait has ended, as with a wildcard. Only then do its ranks need what real ones always
+    /// do: to keep to their turn in a replay, and to count their waits with their output.
+    pub sees_order: bool,
     /// Messages go only up the ring, so that ranks drift many rounds apart.
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.
@@ -58,7 +61,7 @@ pub(crate) trait Runtime {
     fn noise(&mut self) -> u64;
     /// The rank of a source that has a message, or [`EMPTY`] if not to `block`. Sources come with how far they are read.
     fn choose(&mut self, sources: &[(Stream, Offset)], block: bool) -> Option<u64>;
-    /// Waits for the first source, but may serve another meanwhile. The program cannot tell which.
+    /// Waits for the first source, but may serve another meanwhile. See [`Program::sees_order`].
     fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank>;
     fn read(&mut self, stream: Stream, at: Offset) -> &[u8];
     fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]);
@@ -97,7 +100,7 @@ enum Stage {
 /// One rank's memory.
 #[derive(Clone, Debug)]
 pub(crate) struct Toy {
-    program: Program,
+    pub program: Program,
     rank: Rank,
     round: u32,
     stage: Stage,
@@ -288,7 +291,9 @@ impl Toy {
             }
             chosen.map(|rank| Rank(rank as u32))
         } else {
-            runtime.wait_for(&sources)
+            let (from, is_seen) = (runtime.wait_for(&sources), self.program.sees_order);
+            from.filter(|_| is_seen).into_iter().for_each(|from| self.see(from.0.into()));
+            from
         };
         from.map_or((Stage::Choose, Some(Yield::Blocked)), |from| (Stage::Receive(from, Vec::new(), 0), None))
     }

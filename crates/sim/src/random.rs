@@ -323,6 +323,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         demand_rate: 0,
         unrepeatable: None,
         has_children: false,
+        sees_order: false,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

@@ -259,6 +259,7 @@ impl Scenario {
             demand_rate: 0,
             unrepeatable: None,
             has_children: false,
+            sees_order: false,
             pipeline: false,
             padding: 24,
         };

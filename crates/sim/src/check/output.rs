@@ -67,6 +67,9 @@ fn check_whole<'a>(job: JobId, program: Program, published: &Streams, process: i
 
 /// A program that makes no choices has only one output, so even what a restart takes back must have been a part of it.
 fn check_beginnings(job: JobId, program: Program, published: &Streams) -> Verdict {
+    if program.sees_order {
+        return Ok(());
+    }
     let no_outcomes = Vec::new();
     let expected = undisturbed(program, |_| &no_outcomes)?;
     let is_right = |stream, bytes| expected.get(stream).is_some_and(|all: &Vec<u8>| all.starts_with(bytes));
@@ -83,7 +86,8 @@ fn undisturbed<'a>(program: Program, outcomes: impl Fn(Rank) -> &'a Vec<u64>) ->
     while !ranks.is_empty() {
         let mut moved = false;
         ranks.retain_mut(|(toy, script)| {
-            let (before, pause) = (toy.progress, toy.run(&mut Plain { streams: &mut streams, script }));
+            let (before, pause) =
+                (toy.progress, toy.run(&mut Plain { streams: &mut streams, script, sees_order: program.sees_order }));
             moved |= pause != Yield::Blocked || toy.progress > before;
             pause != Yield::Finished
         });
@@ -97,6 +101,7 @@ fn undisturbed<'a>(program: Program, outcomes: impl Fn(Rank) -> &'a Vec<u64>) ->
 struct Plain<'a, 'b> {
     streams: &'a mut Streams,
     script: &'a mut &'b [u64],
+    sees_order: bool,
 }
 
 impl Runtime for Plain<'_, '_> {
@@ -113,7 +118,10 @@ impl Runtime for Plain<'_, '_> {
     }
 
     fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank> {
-        Some(sources[0].0.from)
+        if !self.sees_order {
+            return Some(sources[0].0.from);
+        }
+        self.script.split_off_first().map(|rank| Rank(*rank as u32))
     }
 
     fn read(&mut self, stream: Stream, at: Offset) -> &[u8] {

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 
 use super::connections::{Fate, Record};
 use super::tapes::Memory;
+use crate::planted::Bug;
 use crate::program::{EMPTY, Runtime, Toy, Yield};
 
 /// An outcome in a journal: its index, its kind and its value.
@@ -42,6 +43,8 @@ pub(crate) struct Recorder {
     /// None in an unprotected job.
     pub uncollected: Option<Vec<u8>>,
     pub polled: u64,
+    /// The last choice has named a source whose message is yet to be read.
+    awaits_message: bool,
     /// Where the first file request ends of those that no outcome or message has come between.
     sequel_from: Option<Offset>,
     /// How far the outcomes had come when they were last counted as a dependency.
@@ -88,14 +91,17 @@ pub(crate) struct Process {
 impl Process {
     /// Whether it has come to the end of the journal that it was started with, or never will.
     pub fn has_replayed(&self) -> bool {
-        self.recorder.replay.is_empty() || self.state == State::Exited
+        let Recorder { replay, usual_below, awaits_message, .. } = &self.recorder;
+        let has_waits_left = self.image.toy.program.sees_order && (self.image.index < *usual_below || *awaits_message);
+        replay.is_empty() && !has_waits_left || self.state == State::Exited
     }
 
     /// Lets the program run. `entropy` decides the outcomes that are not replayed.
     pub fn run(&mut self, memory: &mut Memory, entropy: &mut fastrand::Rng) -> Yield {
         let Image { toy, index, journal } = &mut self.image;
-        let pause =
-            toy.run(&mut Live { epoch: self.epoch, memory, entropy, recorder: &mut self.recorder, index, journal });
+        let (epoch, sees_order, recorder) = (self.epoch, toy.program.sees_order, &mut self.recorder);
+        let keeps_to_turn = sees_order && self.replays && memory.direct.bug != Some(Bug::OutOfTurn);
+        let pause = toy.run(&mut Live { epoch, sees_order, keeps_to_turn, memory, entropy, recorder, index, journal });
         toy.received.iter().for_each(|(stream, traffic)| memory.has_read(*stream, traffic.offset));
         pause
     }
@@ -109,6 +115,8 @@ enum Past {
 
 struct Live<'a> {
     epoch: Epoch,
+    sees_order: bool,
+    keeps_to_turn: bool,
     memory: &'a mut Memory,
     entropy: &'a mut fastrand::Rng,
     recorder: &'a mut Recorder,
@@ -170,7 +178,10 @@ impl Runtime for Live<'_> {
 
     fn choose(&mut self, sources: &[(Stream, Offset)], block: bool) -> Option<u64> {
         match self.past(CHOICE) {
-            Past::Chose(rank) => return Some(rank),
+            Past::Chose(rank) => {
+                self.recorder.awaits_message = true;
+                return Some(rank);
+            }
             Past::Usual => assert!(!block, "a wildcard receive has no record"),
             Past::Unknown => match self.ready(sources) {
                 Some(rank) => return Some(self.record(CHOICE, rank)),
@@ -184,10 +195,12 @@ impl Runtime for Live<'_> {
     }
 
     fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank> {
-        match self.past(CHOICE) {
+        let past = self.past(CHOICE);
+        self.recorder.awaits_message = !matches!(past, Past::Unknown);
+        match past {
             Past::Chose(rank) => return Some(Rank(rank as u32)),
             Past::Unknown if self.ready(&sources[..1]).is_none() => {
-                let other = self.ready(sources).filter(|_| self.entropy.u32(..8) == 0);
+                let other = self.ready(sources).filter(|_| self.entropy.u32(..8) == 0 && !self.keeps_to_turn);
                 return other.map(|rank| Rank(self.record(CHOICE, rank) as u32));
             }
             Past::Usual | Past::Unknown => {}
@@ -205,10 +218,16 @@ impl Runtime for Live<'_> {
             self.memory.reports.push(Report::AwaitsReply(stream.to, 0..0));
         }
         self.recorder.sequel_from.take_if(|_| stream.lane != Lane::Files);
-        self.memory.unread(stream, at)
+        let unread = self.memory.unread(stream, at);
+        self.recorder.awaits_message &= unread.is_empty();
+        unread
     }
 
     fn write(&mut self, stream: Stream, at: Offset, bytes: &[u8]) {
+        // Waits that ended as usual are counted no sooner than this, or than the next choice.
+        if self.sees_order && stream.to == Rank::LAUNCHER {
+            self.recorder.polled = *self.index;
+        }
         let (outcomes, direct) = ((*self.journal, self.recorder.polled), &mut self.memory.direct);
         if stream.lane != Lane::Stdout && self.recorder.counted.replace(outcomes) != Some(outcomes) {
             direct.dependencies += u64::from(self.recorder.uncollected.is_some());

@@ -1,6 +1,6 @@
 //! Scenarios drawn at random.
 
-use holdfast_sim::{DIVERGED, Fault, Outcome, Scenario, Target, Usage, When, run, run_seeds};
+use holdfast_sim::{Bug, DIVERGED, Fault, Outcome, Scenario, Target, Usage, When, run, run_seeds};
 use std::collections::BTreeSet;
 use std::path::Path;
 
@@ -183,6 +183,20 @@ fn a_rank_that_demands_a_checkpoint_goes_on_with_a_later_one() {
     });
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
     assert!(campaign.marks.contains_key("a rank demands a checkpoint while an earlier one is being saved"));
+}
+
+#[test]
+fn waits_that_nobody_has_counted_end_as_before_only_because_replays_keep_to_their_turn() {
+    let failures = |bug| {
+        let draw = |seed| {
+            let mut scenario = Scenario { bug, ..Scenario::random(seed) };
+            scenario.jobs.iter_mut().for_each(|job| job.program.sees_order = true);
+            scenario
+        };
+        run_seeds(0..300, THREADS, draw).failures
+    };
+    assert_eq!(failures(None), Default::default());
+    assert!(failures(Some(Bug::OutOfTurn)).values().any(|it| it.what.contains("not deterministic")));
 }
 
 #[test]
