@@ -15,6 +15,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Caching a machine's internal messages](message-cache.md)
 - [When a machine and both of its holders come back](rescue.md)
 - [Syncing determinants: the same promise at every size](syncing.md)
+- [Counting plain waits late, in every rank](late-waits.md)
 - [Outliving a zone](zones.md)
 - [Full disks](full-disks.md)
 - [Sender logs on disk, and senders that wait](log-on-disk.md)

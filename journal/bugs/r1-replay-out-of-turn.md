@@ -22,6 +22,8 @@ leaves its waits to be counted with its next choice. For those waits the second 
   That needed two repairs: [the end of a journal](r13-last-determinant.md), and [a launcher that is away](r14-silent-launcher.md).
 - *It ends.* A wait that first ended out of turn has a record, which closed the direct path and is stable wherever anything depends on it. So no rank needs an unrecorded one in order to catch up.
 
+Since then [every rank counts its waits late](../late-waits.md), which has ended most of the cost below.
+
 **Tests.** The scripts of R1 in `tests/bugs`. `replay/killed-together.py` kills two ranks at once, on one machine and on two, and checks every match; it failed without the fix.
 Its program was also run with kills at random moments. Without the fix the third run gave a wrong match.
 

@@ -285,14 +285,11 @@ impl Runtime {
 
     /// Passes a wait that has ended on the port that it named.
     ///
-    /// No determinant travels directly, so a rank with direct connections leaves these to be counted with its next
-    /// choice, or with what it next sends to the launcher. A replay ends them as before even so, since it serves nobody
-    /// out of turn while any rank may depend on them.
+    /// These are left to be counted with the rank's next choice, or with what it next sends to the launcher, so that no
+    /// message waits for them. A replay ends them as before even so, since it serves nobody out of turn while any rank
+    /// may depend on them (journal/late-waits.md).
     #[inline]
     pub fn waited_as_usual(&mut self) {
-        if self.ports.is_watchful() || self.direct.descriptors().next().is_none() {
-            return self.chose_as_usual();
-        }
         self.journal.index += 1;
         self.journal.waited = self.journal.index;
         self.link.process_slot().waits.publish(&self.link.arena, self.journal.index);

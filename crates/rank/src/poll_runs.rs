@@ -32,6 +32,8 @@ const LOOK_EVERY: f64 = 0.1;
 #[derive(Default)]
 pub(crate) struct PollRuns {
     pub is_open: bool,
+    /// It has begun beyond the end of a replay's journal. An earlier process may have gone on there with uncounted waits alone.
+    may_be_added: bool,
     /// From then on the count of polls may decide whether an operation is unfinished, which must not decide what takes an index.
     pub has_had_any: bool,
     pub sent: u64,
@@ -49,6 +51,7 @@ pub(crate) struct PollRuns {
 impl PollRuns {
     pub fn close(&mut self) {
         self.has_had_any |= std::mem::take(&mut self.is_open);
+        self.may_be_added = false;
     }
 }
 
@@ -65,7 +68,7 @@ impl Runtime {
             }
             None if self.journal.index >= self.link.ticket.polled => {
                 self.record(BEGINNING, &self.poll_runs.sent.to_le_bytes());
-                self.poll_runs.is_open = true;
+                (self.poll_runs.is_open, self.poll_runs.may_be_added) = (true, self.may_be_repeating());
                 true
             }
             _ => self.enter_recorded_run(),
@@ -74,6 +77,12 @@ impl Runtime {
             self.add_poll();
         }
         is_admitted
+    }
+
+    /// Whether a poll that is made afresh could take what an earlier process took only later.
+    pub fn must_find_none(&mut self) -> bool {
+        self.poll_runs.is_open
+            && (self.poll_runs.may_be_added && self.may_be_repeating() || self.has_reading_to_repeat())
     }
 
     fn add_poll(&mut self) {

@@ -379,7 +379,7 @@ impl Runtime {
         if !self.poll_runs.owed.is_empty() || !block && !self.admit_poll() {
             return self.owed_port();
         }
-        let must_find_none = self.poll_runs.is_open && self.has_reading_to_repeat();
+        let must_find_none = self.must_find_none();
         self.make_choice(if must_find_none { &|_| false } else { wanted }, block)
     }
 

@@ -9,7 +9,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from harness import CannotRun, Pool, main, wait_for  # noqa: E402
+from harness import CannotRun, Pool, main, wait_for
 
 ENDINGS = ["waitany", "wildcard", "test", "synchronous", "waitsome", "testany", "wait"]
 SYNCING = ["--sync-determinants"]
@@ -21,7 +21,7 @@ def strike(pool, job, size, machine, is_lost=False):
     if is_lost:
         pool.destroy(machine)
         pool.add()
-    elif not any([job.kill_rank(rank) for rank in ranks]) and job.running():
+    elif sum(map(job.kill_rank, ranks)) == 0 and job.running():
         raise CannotRun("a kill did not land")
     wait_for("the restores", lambda: len(job.events("restored")) >= before + len(ranks) or not job.running())
 

@@ -112,7 +112,7 @@ fn a_timed_step() {
 
 #[test]
 fn a_step_of_a_large_job() {
-    bound_step(LARGE, "", [5.5, 24.0, 27.0, 0.02]);
+    bound_step(LARGE, "", [0.4, 11.0, 27.0, 0.02]);
 }
 
 #[test]
