@@ -35,7 +35,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 
 **Inside a rank**
 
-- [The MPI library](mpi.md)
+- [The MPI library](mpi.md), and [its collectives](collectives.md)
 - [One-sided communication](one-sided.md)
 - [MPI_THREAD_MULTIPLE](threads.md)
 - [MPI-IO](mpi-io.md), and [the order of its collective calls](collective-file-order.md)

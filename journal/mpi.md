@@ -63,7 +63,7 @@ collective only ever waits for one named message, and the executor is a loop.
 Recursive doubling takes log p steps, but every rank sends across the network in most of them: with 16,000 ranks on
 1,000 machines, 160,000 messages between machines an allreduce. A binomial tree over aligned blocks of ranks sends about
 2,000, in 2 log p steps. We use the tree, and let its top four leaders tell each other directly, which saves three of the
-slowest hops. Those figures are arithmetic, not measurements. Large vectors are halved among neighbours first. All
+slowest hops. Those figures are arithmetic, not measurements. Small teams and long vectors [go otherwise](collectives.md). All
 variants bracket their operands alike, so the threshold between them cannot change a bit; `tests/programs/promised.c`
 checks that against the formula.
 

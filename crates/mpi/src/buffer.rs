@@ -1,10 +1,12 @@
 //! Typed memory: the program's buffers and our own temporary ones, read and written as packed bytes.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::ptr;
 use std::rc::Rc;
 
 use crate::datatype::{Column, Element, Layout, external};
+use crate::handles::Global;
 
 /// Scattered data pass to and from the runtime in pieces of this size, which stay in cache.
 const STAGING_BYTES: usize = 128 << 10;
@@ -262,15 +264,26 @@ fn room(staging: &mut Vec<u8>, bytes: usize) -> &mut [u8] {
 
 /// Memory of our own in the layout of one of the program's buffers, as its reduction functions expect.
 pub struct Scratch {
-    _storage: Vec<u128>,
+    storage: Vec<u128>,
     buffer: Buffer,
 }
+
+/// The storage of the latest scratches, so that most need neither the heap nor zeroing. Checkpoints hold it, hence the limits.
+static SPARES: Global<RefCell<Vec<Vec<u128>>>> = Global::new(RefCell::new(Vec::new()));
+const MOST_SPARES: usize = 6;
+const MOST_SPARE_BYTES: usize = 129 << 10;
 
 impl Scratch {
     pub fn new(count: usize, layout: Rc<Layout>) -> Scratch {
         Scratch::like(&Buffer { base: ptr::null_mut(), count, layout })
     }
 
+    /// Stands for memory that is already there.
+    pub fn borrowing(buffer: &Buffer) -> Scratch {
+        Scratch { storage: Vec::new(), buffer: buffer.clone() }
+    }
+
+    /// The items hold leftovers, and must be filled before they are read. Whatever lies between them is zero.
     pub fn like(model: &Buffer) -> Scratch {
         const WORD: isize = size_of::<u128>() as isize;
         let (layout, extent) = (&model.layout, model.layout.extent());
@@ -278,15 +291,29 @@ impl Scratch {
         // A function that assigns whole structures touches the padding after the last field too.
         let item_end = layout.true_bounds.end.max(layout.true_bounds.start + extent);
         let start = (layout.true_bounds.start + last.min(0)).div_euclid(WORD) * WORD;
-        let mut storage = vec![0; ((item_end + last.max(0) - start) / WORD + 1) as usize];
+        let words = ((item_end + last.max(0) - start) / WORD + 1) as usize;
+        let spare = (words * WORD as usize <= MOST_SPARE_BYTES).then(|| SPARES.borrow_mut().pop()).flatten();
+        let mut spare = spare.filter(|spare| spare.len() >= words);
+        if layout.padded || !layout.is_one_run(2, extent) {
+            spare.iter_mut().for_each(|spare| spare[..words].fill(0));
+        }
+        let mut storage = spare.unwrap_or_else(|| vec![0; words]);
         let base = storage.as_mut_ptr().cast::<u8>().wrapping_offset(-start);
-        Scratch { _storage: storage, buffer: Buffer { base, ..model.clone() } }
+        Scratch { storage, buffer: Buffer { base, ..model.clone() } }
     }
 
     pub fn copy_of(source: &Buffer) -> Scratch {
         let scratch = Scratch::like(source);
         scratch.copy_from(source);
         scratch
+    }
+}
+
+impl Drop for Scratch {
+    fn drop(&mut self) {
+        if (1..=MOST_SPARE_BYTES).contains(&size_of_val(&self.storage[..])) && SPARES.borrow().len() < MOST_SPARES {
+            SPARES.borrow_mut().push(std::mem::take(&mut self.storage));
+        }
     }
 }
 

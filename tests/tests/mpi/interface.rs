@@ -23,6 +23,18 @@ fn collectives_are_right_on_both_sides_of_every_change_of_algorithm() {
 }
 
 #[test]
+fn collectives_in_pieces_are_right_in_every_form_and_keep_their_bits_through_losses() {
+    let mut stage = Stage::new();
+    let program = build(&stage.pool.site, "mpicc.mpich", "tests/programs/bulk_collectives.c", "");
+    let repeated = format!("{program} 7 8");
+    let job = stage.lose_machines(8, &repeated);
+    fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
+    let (hashes, hash) = (stage.finish(job).stdout, stage.undisturbed(8, &repeated));
+    assert_eq!(hashes, hash.repeat(hashes.lines().count().max(1)));
+    assert_eq!(stage.undisturbed(67, &format!("{program} 1 2 3 5 6 12 17 24 67")).lines().count(), 1);
+}
+
+#[test]
 fn reduction_order_names_padding_and_error_classes_are_as_documented() {
     let lane = Lane::take();
     let site = Site::open(lane.cores());

@@ -5,6 +5,7 @@ use holdfast_mpi_bindings::collective;
 use super::arguments::{Address, Array, Count};
 use crate::abi;
 use crate::buffer::Buffer;
+use crate::collective::allgather::allgather;
 use crate::collective::exchange::{self, Neighbours};
 use crate::collective::{Algorithm, Blocks, Round, gather, spread};
 use crate::communicator::Comm;
@@ -187,7 +188,7 @@ fn scatter_any<C: Count>(all: Spec<C>, own: Own<C>, root: i32, comm: Comm) -> Re
 fn allgather_any<C: Count>(own: Own<C>, all: Spec<C>, comm: Comm) -> Result<impl Algorithm> {
     let blocks = all.blocks(comm.others().size())?;
     let own = own.resolve(Some(&blocks), &comm)?;
-    Ok(Round::next(&comm).plan(async move |round| gather::allgather(round, &own, &blocks).await))
+    Ok(Round::next(&comm).plan(async move |round| allgather(round, &own, &blocks).await))
 }
 
 fn alltoall_any<C: Count>(send: Spec<C>, receive: Spec<C>, comm: Comm) -> Result<impl Algorithm> {

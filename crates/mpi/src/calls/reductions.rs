@@ -112,11 +112,10 @@ fn reduce<C: Count>(terms: Terms, count: C, root: i32, comm: Comm) -> Result<imp
     let input = if role.contributes() { Some((input()?, terms.reduction()?)) } else { None };
     Ok(Round::next(&comm).plan(async move |round| match (role, &input, &output) {
         (Role::Member(root), Some((input, reduction)), output) => {
-            let total = algorithms::reduce(round.local(), root, input, reduction).await;
-            total.zip(output.as_ref()).into_iter().for_each(|(total, output)| output.copy_from(&total));
+            algorithms::reduce(round.local(), root, input, output.as_ref(), reduction).await;
         }
         (Role::Facing(root), Some((input, reduction)), _) => {
-            let total = algorithms::reduce(round.local(), 0, input, reduction).await;
+            let total = local_total(round, input, reduction).await;
             total.into_iter().for_each(|total| round.others().send(root, &total));
         }
         (Role::Root, _, Some(output)) => round.others().receive(0, output).await,
@@ -124,9 +123,16 @@ fn reduce<C: Count>(terms: Terms, count: C, root: i32, comm: Comm) -> Result<imp
     }))
 }
 
+/// The total of this rank's group, at its first rank.
+async fn local_total(round: &Round, input: &Buffer, reduction: &Reduction) -> Option<Scratch> {
+    let total = (round.local().me == 0).then(|| Scratch::like(input));
+    algorithms::reduce(round.local(), 0, input, total.as_deref(), reduction).await;
+    total
+}
+
 /// The total at the first rank: of its own group, or in an intercommunicator of the other.
 async fn total_at_first(round: &Round, input: &Buffer, reduction: &Reduction) -> Option<Scratch> {
-    let total = algorithms::reduce(round.local(), 0, input, reduction).await?;
+    let total = local_total(round, input, reduction).await?;
     if let Some(remote) = round.remote() {
         remote.send(0, &total);
         remote.receive(0, &total).await;
@@ -146,15 +152,24 @@ fn allreduce<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algori
     }))
 }
 
+fn shares(vector: &Buffer, counts: &[usize]) -> Blocks {
+    let ranges = counts.iter().scan(0, |end, count| Some(std::mem::replace(end, *end + count)..*end));
+    Blocks::Listed(ranges.map(|range| vector.part(range)).collect())
+}
+
 fn reduce_and_scatter(terms: Terms, counts: Vec<usize>, comm: Comm) -> Result<impl Algorithm> {
     let input = terms.input(counts.iter().sum::<usize>() as i64, &comm)?;
     let (output, reduction) = (terms.output(counts[comm.rank] as i64)?, terms.reduction()?);
     Ok(Round::next(&comm).plan(async move |round| {
+        if round.remote().is_none() && algorithms::is_worth_sharing(round.local(), &input) {
+            // In place, the result goes where other ranks' shares are.
+            let total = if terms.send.is_in_place() { Scratch::like(&output) } else { Scratch::borrowing(&output) };
+            let shares = shares(&input, &counts);
+            algorithms::combine_shares(round.local(), |rank| shares.get(rank), &total, &reduction).await;
+            return output.copy_from(&total);
+        }
         let total = total_at_first(round, &input, &reduction).await;
-        let blocks = total.as_ref().map(|total| {
-            let ranges = counts.iter().scan(0, |end, count| Some(std::mem::replace(end, *end + count)..*end));
-            Blocks::Listed(ranges.map(|range| total.part(range)).collect())
-        });
+        let blocks = total.as_ref().map(|total| shares(total, &counts));
         gather::scatter(round.local(), 0, blocks.as_ref(), Some(&output)).await;
     }))
 }

@@ -1,22 +1,25 @@
 //! All-to-all and neighbourhood exchanges.
 
-use super::gather::{bundle_bytes, unbundle};
+use std::iter::successors;
+
 use super::{Blocks, Team};
 use crate::abi::PROC_NULL;
 
-/// Equal blocks of up to this size, among more ranks than this, are relayed.
-const RELAYED_BYTES: usize = 512;
-const DIRECT_RANKS: usize = 16;
+/// Among more than so many ranks, equal blocks of up to so many bytes are relayed: in log p levels, or else in two. A relay sends
+/// and logs a block again, which for longer ones costs more than a stream to every rank does.
+const MANY_LEVELS: (usize, usize) = (16, 512);
+const TWO_LEVELS: (usize, usize) = (64, 16 << 10);
 
 /// Everything is sent before anything is received, so `outgoing` may be `incoming`. Empty blocks make no message,
 /// which keeps a sparse exchange from opening a channel between every pair.
 pub async fn alltoall(team: Team<'_>, outgoing: &Blocks, incoming: &Blocks) {
     let is_local = team.me < team.size;
-    if matches!(incoming, Blocks::Equal(block) if block.bytes() <= RELAYED_BYTES)
-        && is_local
-        && team.size > DIRECT_RANKS
-    {
-        return relay(team, outgoing, incoming).await;
+    if let (Blocks::Equal(block), true) = (incoming, is_local) {
+        let suits = |(ranks, bytes)| team.size > ranks && block.bytes() <= bytes;
+        if suits(MANY_LEVELS) || suits(TWO_LEVELS) {
+            let radix = if suits(MANY_LEVELS) { 2 } else { (team.size - 1).isqrt() + 1 };
+            return relay(team, radix, outgoing, incoming).await;
+        }
     }
     let start = if is_local { team.me } else { 0 };
     let others = (0..team.size).map(|distance| (start + distance) % team.size).filter(|&rank| rank != team.me);
@@ -37,19 +40,36 @@ pub async fn alltoall(team: Team<'_>, outgoing: &Blocks, incoming: &Blocks) {
     }
 }
 
-/// Bruck's algorithm: a block that has `d` ranks to go makes one hop for each bit of `d`. log p steps of p/2 blocks.
-async fn relay(team: Team<'_>, outgoing: &Blocks, incoming: &Blocks) {
+/// Bruck's algorithm: a block that has `d` ranks to go makes one hop for each digit of `d` that is not zero. On its way it rests
+/// in `incoming`, in the place of the block that comes from `d` ranks behind.
+async fn relay(team: Team<'_>, radix: usize, outgoing: &Blocks, incoming: &Blocks) {
     let ahead = |distance: usize| (team.me + distance) % team.size;
-    let mut held: Vec<Vec<u8>> = (0..team.size).map(|distance| outgoing.get(ahead(distance)).pack()).collect();
-    for hop in (0..team.size.next_power_of_two().ilog2()).map(|power| 1 << power) {
-        let moving = (0..team.size).filter(|distance| distance & hop != 0);
-        let leaving: Vec<u8> = moving.clone().flat_map(|distance| bundle_bytes(&held[distance])).collect();
-        team.send_bytes(ahead(hop), &leaving);
-        let arrived = team.receive_bytes(ahead(team.size - hop)).await;
-        moving.zip(unbundle(&arrived)).for_each(|(distance, block)| block.clone_into(&mut held[distance]));
+    let place = |distance: usize| incoming.get(ahead(team.size - distance));
+    let (in_place, mut packed) = (outgoing.get(0).is_same_as(&incoming.get(0)), Vec::new());
+    team.copy(&outgoing.get(team.me), &place(0));
+    for distance in (1..team.size.div_ceil(2)).filter(|_| in_place) {
+        packed.clear();
+        place(distance).append_to(&mut packed);
+        place(distance).copy_from(&place(team.size - distance));
+        place(team.size - distance).unpack(&packed);
     }
-    for (distance, block) in held.iter().enumerate() {
-        team.unpack(block, &incoming.get(ahead(team.size - distance)));
+    for unit in successors(Some(1), |unit| Some(unit * radix)).take_while(|&unit| unit < team.size) {
+        let hops = (unit..team.size.min(unit * radix)).step_by(unit);
+        let moving = |hop| (hop..team.size).step_by(unit * radix).flat_map(|first| first..team.size.min(first + unit));
+        for hop in hops.clone() {
+            packed.clear();
+            for distance in moving(hop) {
+                let is_at_rest = in_place || !distance.is_multiple_of(unit);
+                if is_at_rest { place(distance) } else { outgoing.get(ahead(distance)) }.append_to(&mut packed);
+            }
+            team.send_bytes(ahead(hop), &packed);
+        }
+        for hop in hops {
+            let (from, bytes) = (ahead(team.size - hop), place(0).bytes());
+            let arrived = team.receive_bytes(from).await;
+            team.agrees(from, arrived.len(), moving(hop).count() * bytes);
+            moving(hop).zip(arrived.chunks(bytes.max(1))).for_each(|(distance, block)| place(distance).unpack(block));
+        }
     }
 }
 

@@ -1,18 +1,16 @@
-//! Gather, scatter and allgather, with equal or varying blocks.
+//! Gather and scatter, with equal or varying blocks.
 //!
 //! A small team talks to the root directly, which copies least. A large one passes bundles along the [`Tree`], in
 //! log p steps, so that no rank has a channel to every other. A bundle is the blocks of consecutive ranks, each after
 //! its length, because only the root knows how long varying blocks are.
 
-use super::spread::{broadcast_bytes, swap};
+use super::spread::broadcast_bytes;
 use super::tree::Tree;
-use super::{Blocks, Round, Team};
+use super::{Blocks, Team};
 use crate::buffer::Buffer;
 
 /// The most ranks that talk to a root directly.
 const DIRECT_RANKS: usize = 16;
-/// The most ranks that all talk to each other in an allgather.
-const DIRECT_ALL_RANKS: usize = 8;
 const LENGTH_BYTES: usize = size_of::<u64>();
 
 pub fn bundle(blocks: impl IntoIterator<Item = Buffer>) -> Vec<u8> {
@@ -105,22 +103,5 @@ pub async fn scatter(team: Team<'_>, root: usize, blocks: Option<&Blocks>, mine:
         (Some(blocks), Some(mine)) => team.copy(&blocks.get(root), mine),
         (None, Some(mine)) => team.receive(root, mine).await,
         (_, None) => {}
-    }
-}
-
-pub async fn allgather(round: &Round, mine: &Buffer, blocks: &Blocks) {
-    let team = round.local();
-    if let Some(remote) = round.remote() {
-        let ours = collect(team, 0, bundle([mine.clone()])).await;
-        return unbundle_into(remote, &swap(team, remote, ours).await, blocks);
-    }
-    if team.size > DIRECT_ALL_RANKS {
-        return unbundle_into(team, &collect_everywhere(team, bundle([mine.clone()])).await, blocks);
-    }
-    let others = (1..team.size).map(|distance| (team.me + distance) % team.size);
-    others.clone().for_each(|rank| team.send(rank, mine));
-    team.copy(mine, &blocks.get(team.me));
-    for rank in others.rev() {
-        team.receive(rank, &blocks.get(rank)).await;
     }
 }

@@ -3,6 +3,7 @@
 //! Sends are eager, so an algorithm only ever waits for one named message. Which algorithm runs depends on the
 //! communicator's size and the call's arguments alone. Costs are given for `p` ranks and `n` bytes.
 
+pub mod allgather;
 pub mod exchange;
 pub mod gather;
 pub mod notify;
@@ -15,7 +16,7 @@ use std::cell::Cell;
 
 use crate::buffer::Buffer;
 use crate::communicator::Comm;
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, error};
 use crate::group::Members;
 use crate::header::{Context, Header, Pattern, Traffic};
 use crate::matching::{Receipt, truncation};
@@ -127,6 +128,16 @@ impl Team<'_> {
         Team { first, stride: self.stride * stride, size: self.size / stride, me: self.me / stride, ..self }
     }
 
+    /// The aligned block of `size` consecutive ranks that this rank is in. `size` divides the team's.
+    fn block(self, size: usize) -> Self {
+        Team { first: self.first + self.me / size * size * self.stride, size, me: self.me % size, ..self }
+    }
+
+    /// Every other rank, from the next one round to the one before, so that no rank is everybody's first.
+    fn others(self) -> impl DoubleEndedIterator<Item = usize> {
+        (1..self.size).map(move |distance| (self.me + distance) % self.size)
+    }
+
     pub fn peer(self, rank: usize) -> u32 {
         self.members.peer(self.first + rank * self.stride)
     }
@@ -152,7 +163,30 @@ impl Team<'_> {
     }
 
     pub async fn receive(self, from: usize, into: &Buffer) {
-        self.round.note(self.take(from, Some(into.clone())).await.error);
+        self.receive_up_to(from, into).await;
+    }
+
+    /// Says how many bytes were stored.
+    async fn receive_up_to(self, from: usize, into: &Buffer) -> usize {
+        let receipt = self.take(from, Some(into.clone())).await;
+        self.round.note(receipt.error);
+        receipt.header.map_or(0, |header| header.bytes)
+    }
+
+    /// For data that are combined or cut up by their length. False if too few came.
+    async fn receive_exactly(self, from: usize, into: &Buffer) -> bool {
+        self.agrees(from, self.receive_up_to(from, into).await, into.bytes())
+    }
+
+    fn agrees(self, from: usize, arrived: usize, expected: usize) -> bool {
+        if arrived != expected {
+            let peer = self.peer(from);
+            self.round.note(Some(error!(
+                Truncate,
+                "rank {peer} of the job sent {arrived} bytes where {expected} were due; pass matching counts and datatypes on all ranks"
+            )));
+        }
+        arrived == expected
     }
 
     pub async fn receive_bytes(self, from: usize) -> Vec<u8> {

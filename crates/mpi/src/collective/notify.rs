@@ -19,10 +19,15 @@ pub async fn notify(team: Team<'_>, values: impl Iterator<Item = (usize, usize)>
         pass_on(team, parent, &mut notes, |to| !below.contains(to));
         notes.extend(receive(team, parent).await);
     } else {
-        let leaders = tiers.summit().filter(|&leader| leader != team.me);
-        leaders.clone().for_each(|leader| pass_on(team, leader, &mut notes, |to| tiers.block(leader).contains(to)));
-        for leader in leaders {
-            notes.extend(receive(team, leader).await);
+        for exchange in tiers.exchanges() {
+            let needs = |leader, to: &usize| !exchange.merged().contains(to) || tiers.block(leader).contains(to);
+            exchange
+                .destinations()
+                .for_each(|leader| pass_on(team, leader, &mut notes.clone(), |to| needs(leader, to)));
+            notes.retain(|[to, ..]| needs(team.me, to));
+            for leader in exchange.sources().filter(|&leader| leader != team.me) {
+                notes.extend(receive(team, leader).await);
+            }
         }
     }
     tiers.descend(|child| pass_on(team, child, &mut notes, |to| tiers.block(child).contains(to)));

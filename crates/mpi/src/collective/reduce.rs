@@ -4,118 +4,192 @@
 //! rank order. So their bits depend on the number of ranks alone, and not on the root, the count or the algorithm.
 
 use std::iter::once;
-use std::mem::swap;
 
 use super::Team;
+use super::spread::broadcast;
 use super::tiers::Tiers;
 use super::tree::Tree;
 use crate::buffer::{Buffer, Scratch};
 use crate::reduction::Reduction;
 
-/// Above this size an allreduce is bound by copying rather than by latency.
+/// From this size on an allreduce is bound by copying rather than by latency.
 const LARGE_BYTES: usize = 32 << 10;
+/// The least share of a vector that is worth two hops.
+const SHARE_BYTES: usize = 8 << 10;
+/// Long vectors are sent and combined in pieces of this size, which stay in the cache.
+const PIECE_BYTES: usize = 128 << 10;
+/// How many pieces a rank sends before it waits for the first, so that a link with a long round trip stays busy.
+const PIECES_AHEAD: usize = 8;
+/// The most ranks that [`merge`] takes.
+const MOST_MERGED: usize = 16;
 
-/// The result, at the root. log p steps of n bytes.
-pub async fn reduce(team: Team<'_>, root: usize, input: &Buffer, reduction: &Reduction) -> Option<Scratch> {
+fn items_a_piece(data: &Buffer) -> usize {
+    PIECE_BYTES.checked_div(data.layout().size).unwrap_or(data.count()).max(1)
+}
+
+/// None beyond the end. Even an empty vector has a first piece.
+fn piece(data: &Buffer, index: usize) -> Option<Buffer> {
+    let items = items_a_piece(data);
+    let start = index * items;
+    (index == 0 || start < data.count()).then(|| data.part(start..data.count().min(start + items)))
+}
+
+/// Only the root has an `output`, which may be `input`. A pipeline of log p steps, in which each rank sends n bytes.
+pub async fn reduce(team: Team<'_>, root: usize, input: &Buffer, output: Option<&Buffer>, reduction: &Reduction) {
     let tree = Tree::new(team.me, team.size, root);
-    if let (Some(parent), None) = (tree.parent, tree.children().next()) {
-        team.send(parent, input);
-        return None;
-    }
-    let (mut partial, mut spare) = (Scratch::copy_of(input), None);
-    for child in tree.children() {
-        let arrived = spare.get_or_insert_with(|| Scratch::like(input));
-        team.receive(child.start, arrived).await;
-        if child.start > team.me {
-            swap(&mut partial, arrived);
+    for (index, own) in (0..).map_while(|index| piece(input, index)).enumerate() {
+        if let (Some(parent), None) = (tree.parent, tree.children().next()) {
+            team.send(parent, &own);
+            continue;
         }
-        reduction.combine(arrived, &partial);
+        let output = output.and_then(|output| piece(output, index));
+        let total = output.as_ref().map_or_else(|| Scratch::like(&own), Scratch::borrowing);
+        let mut partial = &own;
+        for child in tree.children() {
+            let pair = [team.me.min(child.start), team.me.max(child.start)];
+            merge(team, pair.into_iter(), partial, &total, reduction).await;
+            partial = &total;
+        }
+        match tree.parent {
+            Some(parent) => team.send(parent, partial),
+            None => total.copy_from(partial),
+        }
     }
-    let Some(parent) = tree.parent else { return Some(partial) };
-    team.send(parent, &partial);
-    None
 }
 
 /// `input` may be `output`.
 pub async fn allreduce(team: Team<'_>, input: &Buffer, output: &Buffer, reduction: &Reduction) {
-    if input.bytes() >= LARGE_BYTES && team.size.is_multiple_of(2) {
-        output.copy_from(input);
-        return allreduce_by_halves(team, output, reduction).await;
+    if input.bytes() >= LARGE_BYTES {
+        return Box::pin(allreduce_by_shares(team, input, output, reduction)).await;
     }
-    allreduce_by_tree(team, input, output, reduction).await;
+    allreduce_by_tiers(team, input, output, reduction).await;
 }
 
 /// About log p steps of n bytes if those are few, and twice as many otherwise. Some two messages a machine cross the network.
-async fn allreduce_by_tree(team: Team<'_>, input: &Buffer, output: &Buffer, reduction: &Reduction) {
+async fn allreduce_by_tiers(team: Team<'_>, input: &Buffer, output: &Buffer, reduction: &Reduction) {
     let tiers = Tiers::new(team.me, team.size, input.bytes());
-    let mut partial = None;
+    let mut partial = input;
     for children in tiers.children() {
-        let own = partial.unwrap_or_else(|| Scratch::copy_of(input));
-        partial = Some(merge(team, input, own, once(team.me).chain(children), reduction).await);
+        merge(team, once(team.me).chain(children), partial, output, reduction).await;
+        partial = output;
     }
     if let Some(parent) = tiers.parent() {
-        team.send(parent, partial.as_deref().unwrap_or(input));
+        team.send(parent, partial);
         team.receive(parent, output).await;
     } else {
-        let own = partial.unwrap_or_else(|| Scratch::copy_of(input));
-        tiers.summit().filter(|&leader| leader != team.me).for_each(|leader| team.send(leader, &own));
-        output.copy_from(&*merge(team, input, own, tiers.summit(), reduction).await);
+        for exchange in tiers.exchanges() {
+            exchange.destinations().for_each(|leader| team.send(leader, partial));
+            merge(team, exchange.sources(), partial, output, reduction).await;
+            partial = output;
+        }
+        output.copy_from(partial);
     }
     tiers.descend(|child| team.send(child, output));
 }
 
-/// Combines the parts of up to 16 `leaders` of equal blocks in pairs, and those in pairs. This rank is among them.
+/// Neighbours each combine a share of their vectors, reduce it with those who have that share elsewhere, and tell each other.
+/// They are pairs for as long as the ranks pair off evenly, and then all that are left. So each rank sends under 2n bytes,
+/// and most of them to the nearest ranks.
+async fn allreduce_by_shares(team: Team<'_>, input: &Buffer, output: &Buffer, reduction: &Reduction) {
+    let near = team.block(if team.size.is_multiple_of(2) { 2 } else { team.size });
+    if near.size > MOST_MERGED && input.bytes() > PIECE_BYTES {
+        reduce(team, 0, input, (team.me == 0).then_some(output), reduction).await;
+        return broadcast(team, 0, output).await;
+    }
+    // The last two send as many bytes by swapping all they have, in one hop.
+    if team.size == 1 || (team.size == 2 && input.bytes() <= PIECE_BYTES) || !is_worth_sharing(near, input) {
+        return allreduce_by_tiers(team, input, output, reduction).await;
+    }
+    let count = input.count();
+    let share = |data: &Buffer, rank: usize| data.part(count * rank / near.size..count * (rank + 1) / near.size);
+    let total = share(output, near.me);
+    let pieces = combine_shares(near, |rank| share(input, rank), &total, reduction).await;
+    Box::pin(allreduce_by_shares(team.strided(near.size), &total, &total, reduction)).await;
+    let gather = async |index| {
+        for rank in near.others().rev() {
+            if let Some(theirs) = piece(&share(output, rank), index) {
+                near.receive_exactly(rank, &theirs).await;
+            }
+        }
+    };
+    pipeline(near, pieces, |_| total.clone(), gather).await;
+}
+
+/// Whether a reduce-scatter is better done by [`combine_shares`] than by way of one rank.
+pub fn is_worth_sharing(team: Team, input: &Buffer) -> bool {
+    team.size <= MOST_MERGED && input.bytes() >= team.size * SHARE_BYTES
+}
+
+/// Each rank combines its `share` of all ranks' vectors into `total`, which may be that share. Gives the pieces of the longest.
+pub async fn combine_shares(
+    team: Team<'_>,
+    share: impl Fn(usize) -> Buffer,
+    total: &Buffer,
+    reduction: &Reduction,
+) -> usize {
+    let own = share(team.me);
+    let pieces = (0..team.size).map(|rank| share(rank).count().div_ceil(items_a_piece(&own))).fold(1, usize::max);
+    let combine = async |index| {
+        if let Some((own, total)) = piece(&own, index).zip(piece(total, index)) {
+            merge(team, 0..team.size, &own, &total, reduction).await;
+        }
+    };
+    pipeline(team, pieces, share, combine).await;
+    pieces
+}
+
+/// Sends every other rank the pieces of what is `outgoing` for it, and stays some pieces ahead of `receive`.
+async fn pipeline(team: Team<'_>, pieces: usize, outgoing: impl Fn(usize) -> Buffer, receive: impl AsyncFn(usize)) {
+    for index in 0..pieces + PIECES_AHEAD {
+        for rank in team.others().filter(|_| index < pieces) {
+            piece(&outgoing(rank), index).into_iter().for_each(|piece| team.send(rank, &piece));
+        }
+        if let Some(index) = index.checked_sub(PIECES_AHEAD) {
+            receive(index).await;
+        }
+    }
+}
+
+/// Combines the parts of `leaders` of equal blocks in pairs, and those in pairs, into `total`. This rank is among them with `own`,
+/// which is only read unless it is `total`.
 async fn merge(
     team: Team<'_>,
-    input: &Buffer,
-    own: Scratch,
     leaders: impl Iterator<Item = usize>,
+    own: &Buffer,
+    total: &Buffer,
     reduction: &Reduction,
-) -> Scratch {
-    let mut own = Some(own);
+) {
+    // The program's functions get copies, since they may write to their left operand, or between the fields of an item.
+    let (may_borrow, in_place) = (matches!(reduction, Reduction::Kernel { .. }), own.is_same_as(total));
     // Like the digits of a binary counter: the combination of 1, 2, 4, ... parts, where it awaits its neighbour.
-    let mut waiting: [Option<Scratch>; 5] = Default::default();
-    for leader in leaders {
-        let part = own.take_if(|_| leader == team.me).unwrap_or_else(|| Scratch::like(input));
-        if leader != team.me {
-            team.receive(leader, &part).await;
+    let mut waiting: [Option<Scratch>; MOST_MERGED.ilog2() as usize + 1] = Default::default();
+    let mut leaders = leaders.peekable();
+    while let Some(leader) = leaders.next() {
+        // Results replace right operands, so the last part's place gets the total.
+        let (is_own, is_last) = (leader == team.me, leaders.peek().is_none());
+        let part = match (may_borrow, is_last) {
+            (true, true) if is_own || !in_place => Scratch::borrowing(total),
+            (true, false) if is_own && (in_place || waiting[0].is_none()) => Scratch::borrowing(own),
+            _ => Scratch::like(own),
+        };
+        if is_own {
+            part.copy_from(own);
+        } else {
+            receive_operand(team, leader, &part, own).await;
         }
         let carries = waiting.iter_mut().map_while(Option::take).inspect(|left| reduction.combine(left, &part)).count();
         waiting[carries] = Some(part);
     }
-    let mut rest = waiting.into_iter().flatten();
-    let total = rest.next().expect("this rank's own part is among them");
-    rest.for_each(|left| reduction.combine(&left, &total));
-    total
+    let mut rest = waiting.iter().flatten();
+    let last = rest.next().expect("this rank's own part is among them");
+    rest.for_each(|left| reduction.combine(left, last));
+    total.copy_from(last);
 }
 
-/// Neighbours at distances 1, 2, 4, ... each take half of what is left to combine, for as long as the ranks pair off
-/// evenly; the tree does the rest. With p a power of two, each rank moves 2n bytes in 2 log p steps.
-async fn allreduce_by_halves(team: Team<'_>, data: &Buffer, reduction: &Reduction) {
-    let spare = Scratch::like(&data.part(0..data.count().div_ceil(2)));
-    let (mut kept, mut distance, mut given) = (data.clone(), 1, Vec::new());
-    while team.size.is_multiple_of(2 * distance) && 2 * kept.bytes() >= LARGE_BYTES {
-        let partner = team.me ^ distance;
-        let (low, high) = (kept.part(0..kept.count() / 2), kept.part(kept.count() / 2..kept.count()));
-        let (mine, theirs) = if team.me < partner { (low, high) } else { (high, low) };
-        let arrived = spare.part(0..mine.count());
-        team.send(partner, &theirs);
-        team.receive(partner, &arrived).await;
-        if partner < team.me {
-            reduction.combine(&arrived, &mine);
-        } else {
-            reduction.combine(&mine, &arrived);
-            mine.copy_from(&arrived);
-        }
-        given.push((partner, mine.clone(), theirs));
-        (kept, distance) = (mine, 2 * distance);
-    }
-    if distance < team.size {
-        allreduce_by_tree(team.strided(distance), &kept, &kept, reduction).await;
-    }
-    for (partner, mine, theirs) in given.iter().rev() {
-        team.send(*partner, mine);
-        team.receive(*partner, theirs).await;
+/// One that is too short is an error. `own` then stands in for it, since a replay would not repeat the leftovers in a [`Scratch`].
+async fn receive_operand(team: Team<'_>, from: usize, into: &Buffer, own: &Buffer) {
+    if !team.receive_exactly(from, into).await {
+        into.copy_from(own);
     }
 }
 
@@ -134,7 +208,7 @@ pub async fn scan(team: Team<'_>, input: &Buffer, reduction: &Reduction) -> Pref
         }
         if team.me >= distance {
             let arrived = Scratch::like(input);
-            team.receive(team.me - distance, &arrived).await;
+            receive_operand(team, team.me - distance, &arrived, input).await;
             reduction.combine(&arrived, &window);
             match &below {
                 Some(below) => reduction.combine(&arrived, below),

@@ -46,9 +46,52 @@ impl Tree {
     }
 }
 
+/// The tree for the pieces of a pipeline, where what a rank sends counts for more than the depth. Eight blocks merge at once,
+/// and their leaders pass a piece along in a line. It too enters each aligned block once.
+pub struct Chains {
+    pub parent: Option<usize>,
+    /// The farthest first.
+    pub children: Vec<usize>,
+}
+
+impl Chains {
+    const LINKS: usize = 8;
+
+    pub fn new(me: usize, size: usize, root: usize) -> Chains {
+        let leader = |rank: usize, width: usize| if rank / width == root / width { root } else { rank / width * width };
+        let (mut chains, mut width) = (Chains { parent: None, children: Vec::new() }, 1);
+        while width < size && chains.parent.is_none() {
+            let head = leader(me, width * Self::LINKS);
+            let line = (0..Self::LINKS).map(|link| leader(head ^ (link * width), width)).filter(|&rank| rank < size);
+            chains.parent = line.clone().take_while(|&rank| rank != me).last();
+            chains.children.extend(line.skip_while(|&rank| rank != me).nth(1));
+            width *= Self::LINKS;
+        }
+        chains.children.reverse();
+        chains
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn chains_reach_every_rank_and_enter_each_machine_once() {
+        for (size, root) in (1..140).flat_map(|size| (0..size).map(move |root| (size, root))) {
+            let (mut edges, mut reached) = (Vec::new(), vec![(None, root)]);
+            while let Some((parent, me)) = reached.pop() {
+                let chains = Chains::new(me, size, root);
+                assert_eq!(chains.parent, parent);
+                assert!(chains.children.len() <= if size <= 8 { 1 } else { 3 });
+                edges.extend(parent.map(|parent| (parent, me)));
+                reached.extend(chains.children.iter().map(|&child| (Some(me), child)));
+            }
+            for each in [1, 2, 4, 8, 16] {
+                assert_eq!(edges.iter().filter(|(from, to)| from / each != to / each).count(), size.div_ceil(each) - 1);
+            }
+        }
+    }
 
     #[test]
     fn every_rank_hears_once_and_each_machine_is_entered_once() {

@@ -1,4 +1,4 @@
-//! The loops of the predefined operations. Each works element by element, so vector width cannot change a bit.
+//! The loops of the predefined operations. Each works element by element, so vector width changes at most which of two NaNs survives.
 
 use std::cmp::Ordering;
 use std::ops::{BitAnd, BitOr, BitXor};
