@@ -22,6 +22,21 @@ for p ranks and n bytes:
 | Scratch of a long allreduce; reduce | n/2 to 3n; 2n | Under 1 MiB | Pieces of 128 KiB |
 | All-to-all of 16 KiB on 100 ranks: a rank's streams | 99 | 18 | Bruck's algorithm with radix √p |
 
+## Measured
+
+Single runs on a host with a load of over 100 on 32 cores, so they show little. The two builds also differ in changes elsewhere.
+
+| | Before | Now |
+| --- | --- | --- |
+| 2 x 4, ms: allreduce of 64 KiB; of 1 MiB | 5.0; 25.6 | 2.3; 13.6 |
+| Allgather of 64 KiB; broadcast of 1 MiB | 8.2; 8.6 | 3.2; 8.3 |
+| Barrier; allreduce of 8 B; allgather of 8 B | 1.0; 0.43; 0.58 | **2.6**; 0.44; **1.3** |
+| Processor seconds of a job of 100 ranks with five all-to-alls: of 1 KiB; of 16 KiB | 21.6; 15.6 | 8.8; 13.6 |
+| The same for 20,000 short allreduces among 8 unprotected ranks on one core | 3.5 | **4.3** |
+
+On a quiet host the short rows take under 0.1 ms, so here they measure waits for a core. Doubling has more of those, since every
+rank takes part in every step.
+
 ## Choices
 
 - **All ranks double only up to 8,** and the top four leaders up to 32. Above that the short allreduce and the barrier send what they did:
