@@ -128,3 +128,7 @@ fn panic(_: &core::panic::PanicInfo) -> ! {
     // SAFETY: it has no preconditions.
     unsafe { libc::abort() }
 }
+
+// `core` is built to unwind, and names this in whatever the optimiser leaves of it. Nothing here unwinds.
+#[cfg(panic = "abort")]
+core::arch::global_asm!(".globl rust_eh_personality", ".hidden rust_eh_personality", "rust_eh_personality: ud2");
