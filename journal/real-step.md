@@ -21,3 +21,7 @@ Each machine noted its processor times, its packets and the time of one `fdatasy
 - In a profile of one machine, first touches of memory took 5% of the core, which is more than the solver's sweep. Of 22 links, 21 had gone back to BBR.
 
 The agent's own time in protected runs is missing: the sampler counted its short-lived threads wrongly.
+
+## With late waits, held messages and Reno
+
+**The question.** The imitation understates what protection costs, so only real machines can say whether these three bring a quiet step to 1.03 times the unprotected one, and what a generation then costs.
