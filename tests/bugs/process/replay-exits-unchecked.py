@@ -20,7 +20,8 @@ def test(folder):
     slow.unlink()
     code, values = job.wait(), job.stdout.split()
     is_one_run = code == 0 and len(values) == 2 and values[0] == values[1]
-    return is_one_run or code == 1 and "is not deterministic" in job.stderr, f"exit code {code}, with the values {values}"
+    is_in_time = "IN_TIME" not in globals() or len(set(values)) == 1
+    return is_one_run or code == 1 and "is not deterministic" in job.stderr and is_in_time, f"exit code {code}, with the values {values}"
 
 
 main(test)
