@@ -3,7 +3,6 @@
 //! Whatever is built on these functions alone is deterministic, and so survives a restore without knowing of it.
 //! One thread calls them at a time, which a [`Call`] can see to. A snapshot may be taken in any that sends, waits or chooses.
 
-mod bulk;
 mod bursts;
 mod call_sites;
 mod deadlock;

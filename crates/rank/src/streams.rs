@@ -165,9 +165,6 @@ impl Runtime {
             Route::Whole(connection) => Some(connection),
         };
         let size = (payload.len() / PIECES).clamp(PIECE_SIZES.0, PIECE_SIZES.1);
-        if let Some(connection) = connection.filter(|_| payload.len() > size) {
-            return self.write_bulk(index, connection, [header, payload], size);
-        }
         loop {
             let (piece, rest) = payload.split_at(payload.len().min(size));
             self.write_piece(index, connection, [std::mem::take(&mut header), piece]);
@@ -181,15 +178,9 @@ impl Runtime {
     /// Appends to a log, and sends a duplicate on `connection` or else tells the log's reader.
     #[inline]
     fn write_piece(&mut self, log: usize, connection: Option<usize>, parts: [&[u8]; 2]) {
-        let (arena, end) = (&self.link.arena, &self.ports.logs.all[log]);
+        let (arena, end) = (&self.link.arena, &mut self.ports.logs.all[log]);
         // The receiver works on the bytes while they are logged.
         let sent_on = connection.filter(|connection| self.direct.send(arena, *connection, end.offset, parts));
-        self.log_piece(log, sent_on, parts);
-    }
-
-    #[inline]
-    pub fn log_piece(&mut self, log: usize, sent_on: Option<usize>, parts: [&[u8]; 2]) {
-        let (arena, end) = (&self.link.arena, &mut self.ports.logs.all[log]);
         let cursor = end.cursor.as_mut().expect("the log is open");
         parts.into_iter().for_each(|part| cursor.write(arena, part, Pressure::SlowDown));
         end.offset = cursor.offset;
