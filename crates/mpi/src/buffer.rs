@@ -147,7 +147,7 @@ impl Buffer {
             let whole = column.take(bytes);
             bytes -= whole.bytes();
             fill(whole);
-            cut_run = (column.count > 0).then_some(column.start);
+            cut_run = (column.count > 0).then(|| column.start_of(0));
             bytes > 0 && cut_run.is_none()
         });
         cut_run.into_iter().for_each(|start| fill(Column::run(start, bytes)));
@@ -207,7 +207,7 @@ impl Buffer {
                 let part = column.take(if is_long { column.length } else { staging.len() - staged });
                 if is_long {
                     // SAFETY: the layout names these bytes.
-                    write(unsafe { std::slice::from_raw_parts(part.start as *const u8, part.length) });
+                    write(unsafe { std::slice::from_raw_parts(part.start_of(0) as *const u8, part.length) });
                 } else {
                     // SAFETY: likewise.
                     unsafe { part.pack(&mut staging[staged..]) };
@@ -242,7 +242,8 @@ impl Buffer {
                 let left = staged.len();
                 let into = if gap.length >= LONG_RUN_BYTES {
                     // SAFETY: the layout names these bytes, and the slice ends with this turn.
-                    let run = unsafe { std::slice::from_raw_parts_mut(gap.take(gap.length).start as _, gap.length) };
+                    let run =
+                        unsafe { std::slice::from_raw_parts_mut(gap.take(gap.length).start_of(0) as _, gap.length) };
                     run[..left].copy_from_slice(&staging[std::mem::take(&mut staged)]);
                     &mut run[left..]
                 } else {
@@ -377,6 +378,23 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn short_blocks_move_their_own_bytes_and_no_others(units in prop::collection::vec(1..4usize, 2..9), unit in 1..40usize, cut in 0..99usize) {
+            let byte = Layout::basic(Element::Plain(1), 1);
+            let layout = Layout::of(units.iter().zip(0..).map(|(units, index)| Block::array(index * 4 * unit as isize, units * unit, &byte)));
+            let (count, mut places) = (2 + STAGING_BYTES / layout.size, Vec::new());
+            (0..count as isize).for_each(|item| layout.each_element(item * layout.extent(), &mut |at, _| places.push(at as usize)));
+            let (mut source, mut sent) = (Vec::from_iter((1..=251).cycle().take(count * layout.extent() as usize)), Vec::new());
+            over(&mut source, count, &layout).stream_out(&[], &mut Vec::new(), |piece| sent.extend_from_slice(piece));
+            prop_assert!(sent.iter().eq(places.iter().map(|place| &source[*place])));
+
+            let mut unread = &sent[..sent.len() - cut];
+            let [mut expected, mut streamed] = [0; 2].map(|_| vec![0; source.len()]);
+            places[..unread.len()].iter().for_each(|place| expected[*place] = source[*place]);
+            over(&mut streamed, count, &layout).stream_in(unread.len(), &mut Vec::new(), |gap| std::io::Read::read_exact(&mut unread, gap).unwrap());
+            prop_assert!(streamed == expected);
+        }
+
         #[test]
         fn streaming_equals_packing(lengths in prop::collection::vec(1..5000usize, 1..8), count in 1..12usize, cut in 0..9000usize) {
             let byte = Layout::basic(Element::Plain(1), 1);

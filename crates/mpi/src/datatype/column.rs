@@ -1,18 +1,24 @@
-//! Columns: runs of one length at one stride, which a tight loop packs or unpacks (journal/packing.md).
+//! Columns: runs of one length at one stride or at listed places, which a tight loop packs or unpacks (journal/packing.md).
 
 /// `count` runs of `length` bytes, the first at `start` and each `stride` bytes after the last.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Column {
+pub struct Column<'a> {
     pub start: isize,
     pub length: usize,
     pub count: usize,
     pub stride: isize,
+    /// If there are any, the stride is zero, and each run begins so far from `start`.
+    pub offsets: &'a [isize],
 }
 
-impl Column {
+/// Says which of a run and its packed form is copied to the other.
+trait Order: Fn(*mut u8, *mut u8) -> (*mut u8, *mut u8) {}
+impl<F: Fn(*mut u8, *mut u8) -> (*mut u8, *mut u8)> Order for F {}
+
+impl Column<'_> {
     #[inline]
-    pub fn run(start: isize, length: usize) -> Column {
-        Column { start, length, count: 1, stride: 0 }
+    pub fn run(start: isize, length: usize) -> Self {
+        Column { start, length, count: 1, stride: 0, offsets: &[] }
     }
 
     #[inline]
@@ -20,16 +26,18 @@ impl Column {
         self.count * self.length
     }
 
-    /// Where each run begins.
-    pub fn starts(self) -> impl Iterator<Item = isize> {
-        (0..self.count as isize).map(move |index| self.start.wrapping_add(index * self.stride))
+    /// Where a run begins.
+    #[inline]
+    pub fn start_of(self, run: usize) -> isize {
+        self.start.wrapping_add(self.offsets.get(run).copied().unwrap_or(run as isize * self.stride))
     }
 
     /// Splits off as many of the first runs as fit in `bytes`.
     #[inline]
-    pub fn take(&mut self, bytes: usize) -> Column {
-        let front = Column { count: if self.bytes() <= bytes { self.count } else { bytes / self.length }, ..*self };
+    pub fn take(&mut self, bytes: usize) -> Self {
+        let mut front = Column { count: if self.bytes() <= bytes { self.count } else { bytes / self.length }, ..*self };
         self.start = self.start.wrapping_add(self.stride.wrapping_mul(front.count as isize));
+        (front.offsets, self.offsets) = self.offsets.split_at_checked(front.count).unwrap_or_default();
         self.count -= front.count;
         front
     }
@@ -40,9 +48,8 @@ impl Column {
     /// `start` is an address, and the runs are valid for reads and apart from `packed`.
     #[inline(always)]
     pub unsafe fn pack(self, packed: &mut [u8]) {
-        let to = (packed[..self.bytes()].as_mut_ptr(), self.length as isize);
         // SAFETY: the slice has room for all runs.
-        unsafe { self.copy((self.start as *const u8, self.stride), to) }
+        unsafe { self.copy(packed[..self.bytes()].as_mut_ptr(), |run, packed| (run, packed)) }
     }
 
     /// Fills the runs from the start of `packed`.
@@ -51,43 +58,45 @@ impl Column {
     /// `start` is an address, and the runs are valid for writes and apart from `packed`.
     #[inline(always)]
     pub unsafe fn unpack(self, packed: &[u8]) {
-        let from = (packed[..self.bytes()].as_ptr(), self.length as isize);
-        // SAFETY: the slice has all runs.
-        unsafe { self.copy(from, (self.start as *mut u8, self.stride)) }
+        // SAFETY: the slice has all runs, and is only read.
+        unsafe { self.copy(packed[..self.bytes()].as_ptr().cast_mut(), |run, packed| (packed, run)) }
     }
 
     /// A call to `memcpy` would cost more than a short run's copy, so each class of lengths has a loop of its own.
     ///
     /// # Safety
-    /// Each side is an address and a stride at which all runs are valid, and the sides are apart.
+    /// The runs and their packed form are apart. `order` makes of each pair one that may be read and one that may be written.
     #[inline(always)]
-    unsafe fn copy(self, from: (*const u8, isize), to: (*mut u8, isize)) {
+    unsafe fn copy(self, packed: *mut u8, order: impl Order) {
         // SAFETY: each arm copies exactly `length` bytes of each run.
         unsafe {
             match self.length {
-                8 => self.each(from, to, |from, to| to.copy_from_nonoverlapping(from, 8)),
-                4 => self.each(from, to, |from, to| to.copy_from_nonoverlapping(from, 4)),
-                1 => self.each(from, to, |from, to| to.copy_from_nonoverlapping(from, 1)),
-                length @ 2..4 => self.each(from, to, |from, to| copy_ends::<2>(from, to, length)),
-                length @ 5..8 => self.each(from, to, |from, to| copy_ends::<4>(from, to, length)),
-                length @ 9..=16 => self.each(from, to, |from, to| copy_ends::<8>(from, to, length)),
-                length @ 17..=32 => self.each(from, to, |from, to| copy_ends::<16>(from, to, length)),
-                length @ 33..=64 => self.each(from, to, |from, to| copy_ends::<32>(from, to, length)),
+                8 => self.each(packed, order, |from, to| to.copy_from_nonoverlapping(from, 8)),
+                4 => self.each(packed, order, |from, to| to.copy_from_nonoverlapping(from, 4)),
+                1 => self.each(packed, order, |from, to| to.copy_from_nonoverlapping(from, 1)),
+                length @ 2..4 => self.each(packed, order, |from, to| copy_ends::<2>(from, to, length)),
+                length @ 5..8 => self.each(packed, order, |from, to| copy_ends::<4>(from, to, length)),
+                length @ 9..=16 => self.each(packed, order, |from, to| copy_ends::<8>(from, to, length)),
+                length @ 17..=32 => self.each(packed, order, |from, to| copy_ends::<16>(from, to, length)),
+                length @ 33..=64 => self.each(packed, order, |from, to| copy_ends::<32>(from, to, length)),
                 0 => {}
-                length => self.each(from, to, |from, to| to.copy_from_nonoverlapping(from, length)),
+                length => self.each(packed, order, |from, to| to.copy_from_nonoverlapping(from, length)),
             }
         }
     }
 
     #[inline(always)]
-    fn each(self, mut from: (*const u8, isize), mut to: (*mut u8, isize), copy: impl Fn(*const u8, *mut u8)) {
-        // The blocks of an indexed type or a structure are single runs, for which an unrolled loop is slow to start.
-        if self.count == 1 {
-            return copy(from.0, to.0);
-        }
-        for _ in 0..self.count {
-            copy(from.0, to.0);
-            (from.0, to.0) = (from.0.wrapping_offset(from.1), to.0.wrapping_offset(to.1));
+    fn each(self, mut packed: *mut u8, order: impl Order, copy: impl Fn(*const u8, *mut u8)) {
+        let mut copy_at = |offset: isize| {
+            let (from, to) = order(self.start.wrapping_add(offset) as *mut u8, packed);
+            copy(from, to);
+            packed = packed.wrapping_add(self.length);
+        };
+        match self.offsets {
+            // An unrolled loop is slow to start.
+            [] if self.count == 1 => copy_at(0),
+            [] => (0..self.count as isize).for_each(|index| copy_at(index * self.stride)),
+            offsets => offsets.iter().for_each(|offset| copy_at(*offset)),
         }
     }
 }

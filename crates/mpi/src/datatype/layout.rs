@@ -53,6 +53,27 @@ impl Block {
     }
 }
 
+/// Cuts blocks that are one run each into runs of one length, unless that makes far more of them.
+fn list_runs(blocks: &[Block]) -> Option<(usize, Rc<[isize]>)> {
+    /// So many listed runs are copied in the time that it takes to begin a block.
+    const RUNS_A_BLOCK: usize = 8;
+    let bytes = |block: &Block| block.count.saturating_mul(block.of.size);
+    let common_divisor = |mut a: usize, mut b: usize| {
+        while b > 0 {
+            (a, b) = (b, a % b);
+        }
+        a
+    };
+    let length = blocks.iter().map(bytes).reduce(common_divisor)?;
+    let runs = blocks.iter().map(|block| bytes(block) / length).fold(0, usize::saturating_add);
+    let offsets = blocks.iter().flat_map(|block| {
+        let start = block.offset.wrapping_add(block.of.true_bounds.start);
+        (0..bytes(block)).step_by(length).map(move |within| start.wrapping_add_unsigned(within))
+    });
+    let are_runs = blocks.iter().all(|block| block.of.is_one_run(block.count, block.stride));
+    (blocks.len() > 1 && are_runs && runs <= RUNS_A_BLOCK * blocks.len()).then(|| (length, offsets.collect()))
+}
+
 #[derive(Clone, Debug)]
 pub(super) enum Shape {
     /// One basic element to MPI, made of so many parts: two for a complex number.
@@ -76,6 +97,8 @@ pub struct Layout {
     alignment: usize,
     /// The data are one run of bytes, in order.
     dense: bool,
+    /// The data as runs of this length at these offsets, if the blocks are short runs.
+    listed: Option<(usize, Rc<[isize]>)>,
     /// Some of the data bytes are padding, which holds whatever was in memory.
     pub padded: bool,
 }
@@ -92,6 +115,7 @@ impl Layout {
             true_bounds: 0..size as isize,
             alignment: element.size(),
             dense: true,
+            listed: None,
             padded: element == Element::Extended,
         })
     }
@@ -121,6 +145,7 @@ impl Layout {
             alignment: blocks.iter().map(|block| block.of.alignment).max().unwrap_or(1),
             dense: blocks.iter().all(|block| block.of.is_one_run(block.count, block.stride))
                 && spans().zip(spans().skip(1)).all(|(this, next)| this.end == next.start),
+            listed: list_runs(&blocks),
             padded: blocks.iter().any(|block| block.of.padded),
             shape: Shape::Blocks(blocks),
         })
@@ -162,21 +187,32 @@ impl Layout {
 
     /// Visits the runs of bytes of `count` items in order, as offset and length, until `visit` returns false.
     pub fn runs(&self, at: isize, count: usize, stride: isize, visit: &mut impl FnMut(isize, usize) -> bool) -> bool {
-        self.columns(at, count, stride, &mut |column| column.starts().all(|start| visit(start, column.length)))
+        self.walk::<false>(at, count, stride, &mut |it| (0..it.count).all(|run| visit(it.start_of(run), it.length)))
     }
 
-    /// As [`Layout::runs`], a column at a time.
-    #[inline(always)]
+    /// As [`Layout::runs`], a column at a time. A run may come in parts.
+    #[inline]
     pub fn columns(&self, at: isize, count: usize, stride: isize, visit: &mut impl FnMut(Column) -> bool) -> bool {
-        if !self.dense {
-            return self.columns_of_blocks(at, count, stride, visit);
-        }
-        let column = Column { start: at.wrapping_add(self.true_bounds.start), length: self.size, count, stride };
-        let is_one_run = self.size == 0 || stride == self.size as isize;
-        visit(if is_one_run { Column::run(column.start, column.bytes()) } else { column })
+        self.walk::<true>(at, count, stride, visit)
     }
 
-    fn columns_of_blocks(
+    #[inline(always)]
+    fn walk<const LISTS: bool>(
+        &self,
+        at: isize,
+        count: usize,
+        stride: isize,
+        visit: &mut impl FnMut(Column) -> bool,
+    ) -> bool {
+        if !self.dense {
+            return self.walk_blocks::<LISTS>(at, count, stride, visit);
+        }
+        let item = Column::run(at.wrapping_add(self.true_bounds.start), self.size);
+        let is_one_run = self.size == 0 || stride == self.size as isize;
+        visit(if is_one_run { Column { length: count * self.size, ..item } } else { Column { count, stride, ..item } })
+    }
+
+    fn walk_blocks<const LISTS: bool>(
         &self,
         at: isize,
         count: usize,
@@ -184,14 +220,12 @@ impl Layout {
         visit: &mut impl FnMut(Column) -> bool,
     ) -> bool {
         let Shape::Blocks(blocks) = &self.shape else { unreachable!("a basic element is dense") };
-        for at in (0..count as isize).map(|index| at.wrapping_add(index * stride)) {
-            for block in blocks {
-                if !block.of.columns(at.wrapping_add(block.offset), block.count, block.stride, visit) {
-                    return false;
-                }
+        (0..count as isize).map(|index| at.wrapping_add(index * stride)).all(|start| match &self.listed {
+            Some((length, offsets)) if LISTS => {
+                visit(Column { count: offsets.len(), offsets, ..Column::run(start, *length) })
             }
-        }
-        true
+            _ => blocks.iter().all(|it| it.of.walk::<LISTS>(start.wrapping_add(it.offset), it.count, it.stride, visit)),
+        })
     }
 
     /// Visits every element of one item in order, with its offset.
@@ -277,6 +311,12 @@ mod tests {
                 let mut visit = |at, element: Element| by_elements.extend(at..at + element.size() as isize);
                 layout.each_element(index * layout.extent(), &mut visit);
             }
+            let mut by_columns = Vec::new();
+            layout.columns(0, count, layout.extent(), &mut |it| {
+                by_columns.extend((0..it.count).flat_map(|run| (it.start_of(run)..).take(it.length)));
+                true
+            });
+            prop_assert_eq!(&by_columns, &by_elements);
             prop_assert_eq!(by_runs.len(), count * layout.size);
             prop_assert_eq!(by_runs, by_elements);
         }
