@@ -56,6 +56,7 @@ int main(int argc, char **argv) {
         MPI_Isend(buffers[me][place], 1, faces[place], peer, place, MPI_COMM_WORLD, requests + started++);
       }
     if (!even && round % 250 == me) usleep(round % 3000 == me ? 120000 : 1000);
+    for (int left = round % 50 ? 0 : started, which; left; left--) MPI_Waitany(started, requests, &which, statuses);
     MPI_Waitall(started, requests, statuses);
     for (int peer = 0; peer < ranks; peer++) {
       uint64_t theirs = buffers[peer][0][index_of(1, run_in(round, 0))];

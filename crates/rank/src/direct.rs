@@ -5,6 +5,7 @@ use holdfast_protocol::types::checksum::segment_end;
 use holdfast_protocol::{Lane, Offset};
 use holdfast_shm::{Arena, Note, Port, SharedConnection, descriptors};
 use rustix::buffer::spare_capacity;
+use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::io::Errno;
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendFlags};
 use rustix::time::ClockId;
@@ -20,6 +21,8 @@ use crate::sealing::{Opener, Sealer, cipher_features};
 
 /// With new determinants, a payload of this size follows its envelope directly. A smaller one goes with it.
 const WORTH_SPLITTING: usize = 16 << 10;
+/// So many wanted sockets are simply read. One call finds which of any others have bytes.
+const READ_UNPOLLED: usize = 1;
 
 struct Socket {
     descriptor: OwnedFd,
@@ -129,6 +132,21 @@ impl Connection {
             Err(_) => self.close(arena),
         }
         self.socket.is_some()
+    }
+
+    /// Opens the record at `offset`, if it has been received or, with `reads_socket`, can be.
+    fn receive(&mut self, arena: &Arena, offset: Offset, reads_socket: bool) {
+        let Some(socket) = &mut self.socket else { return };
+        let mut advance =
+            || if reads_socket { socket.receive(offset) } else { socket.opener.advance(offset, |_| Ok(false)) };
+        if !self.shared.is_open(arena) || advance().is_err() {
+            self.close(arena);
+        }
+    }
+
+    /// Whether it has a socket, and no record is open.
+    fn is_silent(&self) -> bool {
+        self.socket.as_ref().is_some_and(|socket| socket.opener.record().1.is_empty())
     }
 
     /// What has been received from `offset` on, without a gap.
@@ -269,27 +287,36 @@ impl Runtime {
     /// Looks at the sockets of all `wanted` sources.
     pub fn receive_all(&mut self, wanted: &dyn Fn(Port) -> bool) {
         self.end_bursts();
-        for index in 0..self.direct.connections.len() {
-            if wanted(self.ports.sources.all[self.direct.connections[index].source].port) {
-                self.receive_on(index);
-            }
+        let connections = &mut self.direct.connections;
+        let (arena, sources, mut silent) = (&self.link.arena, &self.ports.sources.all, Vec::new());
+        let mut all = connections.iter_mut().filter(|it| it.socket.is_some() && wanted(sources[it.source].port));
+        all.by_ref().take(READ_UNPOLLED).for_each(|it| it.receive(arena, sources[it.source].offset, true));
+        for connection in all {
+            connection.receive(arena, sources[connection.source].offset, false);
+            silent.extend(connection.is_silent().then_some(connection));
+        }
+        if silent.is_empty() {
+            return;
+        }
+        let sockets = silent.iter().flat_map(|it| &it.socket);
+        let mut polled = Vec::from_iter(sockets.map(|it| PollFd::new(&it.descriptor, PollFlags::IN)));
+        let has_failed = rustix::event::poll(&mut polled, Some(&Timespec::default())).is_err();
+        let stirred = Vec::from_iter(polled.iter().map(|it| has_failed || !it.revents().is_empty()));
+        for (connection, _) in silent.into_iter().zip(stirred).filter(|(_, has_stirred)| *has_stirred) {
+            connection.receive(arena, sources[connection.source].offset, true);
         }
     }
 
     /// The `wanted` peers whose sockets had no unread record when they were last looked at.
     pub fn silent_peers(&self, wanted: &dyn Fn(Port) -> bool) -> Vec<u32> {
-        let is_silent = |it: &&Connection| it.socket.as_ref().is_some_and(|socket| socket.opener.record().1.is_empty());
-        let ports = self.direct.connections.iter().filter(is_silent).map(|it| self.ports.sources.all[it.source].port);
+        let ports =
+            self.direct.connections.iter().filter(|it| it.is_silent()).map(|it| self.ports.sources.all[it.source].port);
         ports.filter(|port| wanted(*port)).map(|port| port.peer).collect()
     }
 
     fn receive_on(&mut self, index: usize) {
-        let (arena, connection) = (&self.link.arena, &mut self.direct.connections[index]);
-        let offset = self.ports.sources.all[connection.source].offset;
-        let is_open = connection.shared.is_open(arena);
-        if connection.socket.as_mut().is_some_and(|socket| !is_open || socket.receive(offset).is_err()) {
-            connection.close(arena);
-        }
+        let connection = &mut self.direct.connections[index];
+        connection.receive(&self.link.arena, self.ports.sources.all[connection.source].offset, true);
     }
 
     /// Fills the start of `into` with what has been received directly from `source`, and says how much that is.
