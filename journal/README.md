@@ -69,6 +69,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [One write for each neighbour and exchange](coalescing.md)
 - [The direct path between ranks](direct-path.md)
 - [Merged sends](merged-sends.md)
+- [Bulk messages between machines](bulk-messages.md)
 - [Packing by columns](packing.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md), and [`mpiexec`](mpiexec.md)

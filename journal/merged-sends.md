@@ -26,10 +26,26 @@ Only bytes that could have gone directly are held, so the gate and the fence are
 | Announce held bytes, and let the agent doze on | An agent that is awake would send them all a second time, and one that sleeps must be woken, which costs more than the write. Not built. |
 | Stop holding for a while after any late wait | A rank that has lost its core for a moment looks like one that computes. The balance forgives that. Not built. |
 
+## Figures
+
+`bench/run matrix --layouts 2x2`, in µs, three runs each in turn, on four cores of a very busy host. "After" also [packs by columns](packing.md), which only the rows with faces use.
+
+| Test | Before | After | MPICH 4 |
+| --- | --- | --- | --- |
+| `rate:8` | 761, 968, 927 | 133, 204, 150 | 883, 688, 624 |
+| `halo:8` | 43, 82, 43 | 26, 46, 28 | 47, 43, 39 |
+| `solver:8` | 232, 272, 223 | 278, 231, 197 | 231, 207, 206 |
+| `latency:8` | 8.0, 11.6, 10.6 | 8.2, 8.7, 10.8 | 8.9, 8.8, 8.1 |
+| `overlap:512`, which holds nothing | 876, 975, 815 | 1,205, 986, 803 | 739, 698, 712 |
+
+That grid sends two faces to each neighbour. A larger one sends one, and gains only if the program exchanges several fields. A machine's ranks do not merge their sends with each other's.
+
 ## More connections
 
 The limit of 12 left more than half of a 27-point stencil's neighbours to the agent. It is now 64, and 3,072 for a job on one machine, since the agent keeps a descriptor
 for each and may be allowed only 4,096. A system test connects a rank to 13 others. The gain has not been timed, which takes 27 quiet cores.
+
+A poll read each wanted socket. It now reads the first, and asks about all others in one call. With two sockets that changes nothing: `halo_test:8` on 4 x 1 took 171, 232 and 180 µs before, and 214, 198 and 173 after.
 
 ## How it was tested
 
