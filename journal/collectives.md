@@ -24,18 +24,23 @@ for p ranks and n bytes:
 
 ## Measured
 
-Single runs on a host with a load of over 100 on 32 cores, so they show little. The two builds also differ in changes elsewhere.
+Runs in turn on a host with a load of over 100 on 32 cores. **They show no gain in time,** and need repeating on a quiet one.
+The two builds also differ in changes elsewhere.
 
 | | Before | Now |
 | --- | --- | --- |
-| 2 x 4, ms: allreduce of 64 KiB; of 1 MiB | 5.0; 25.6 | 2.3; 13.6 |
-| Allgather of 64 KiB; broadcast of 1 MiB | 8.2; 8.6 | 3.2; 8.3 |
-| Barrier; allreduce of 8 B; allgather of 8 B | 1.0; 0.43; 0.58 | **2.6**; 0.44; **1.3** |
+| 2 x 4, ms: barrier | 1.0, 1.8, 0.8 | 2.6, 1.0, 6.2 |
+| Allreduce of 8 B | 0.4, 0.3, 0.6 | 0.4, 0.4, 3.9 |
+| Allgather of 8 B | 0.6, 0.5, 1.4 | 1.3, 0.4, 2.1 |
+| Allreduce of 64 KiB | 5.0, 1.5, 7.4 | 2.3, 8.1, 14.3 |
+| Allgather of 64 KiB | 8.2, 24.2, 8.0 | 3.2, 5.0, 9.4 |
+| Broadcast of 1 MiB | 8.6, 8.3, 10.4 | 8.3, 12.7, 15.1 |
+| Allreduce of 1 MiB | 25.6, 19.2, 24.3 | 13.6, 19.8, 27.3 |
 | Processor seconds of a job of 100 ranks with five all-to-alls: of 1 KiB; of 16 KiB | 21.6; 15.6 | 8.8; 13.6 |
 | The same for 20,000 short allreduces among 8 unprotected ranks on one core | 3.5 | **4.3** |
 
 On a quiet host the short rows take under 0.1 ms, so here they measure waits for a core. Doubling has more of those, since every
-rank takes part in every step.
+rank takes part in every step. So has a broadcast's chain, which is 7 deep where the tree is 3.
 
 ## Choices
 
