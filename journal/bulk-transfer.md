@@ -139,3 +139,42 @@ faults that fit it.
 
 I first suspected that the disk's scheduler puts the idle class last, for up to 10 s a write. On a busy loop device under
 `mq-deadline`, no such write took over 13 ms.
+
+## The slowest machine sends each image once
+
+**The problem.** On [135 real machines](real-step.md) a generation lasted 24 s, and the mean machine idled for 40% of that. I suspected
+politeness, turns and the disk. The machines' samples refute all three:
+
+| Seconds before the commit | 24 to 16 | 14 | 12 | 10 | 8 | 6 | 4 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Machines that send over 15 MB/s | 130 to 135 | 125 | 94 | 64 | 21 | 5 | 1 |
+| The mean machine's idle time, % | 8 to 12 | 20 | 38 | 53 | 73 | 84 | 87 |
+
+Waiting for the disk took 1% at most. The median machine worked for 15 s, and the three slowest for 20.5, 22.0 and 23.9 s. **All others
+waited for those.** They first received at their neighbours' pace, sending only 20 MB/s, and then spent 6 to 8 s on sending alone.
+So the roofline is the slowest machine's work, and only taking work off it helps. It handles each image's bytes four times: twice out and twice in.
+
+**The rule.** The two holders pull even and odd ranks first. One that has a place free, and nothing to pull but from a machine that already
+serves it twice, takes the other half from the other holder (`blob_store/queue.rs`). Nobody needs to know who is slow. Among
+equal machines no place falls free before the end, so little changes. A fixed chain would have had the slow machine pass on its neighbours' images.
+
+The protocol only gives a hint. The bytes are checked against the publisher's checksum as before, and whatever fails at the other holder is pulled from the origin.
+
+Three imitated machines with 5 MB images, one of them at half speed; two generations of one run each, side by side, on cores that builds were using too:
+
+| | The slow machine sent, MB | The other two | Saved after, s |
+| --- | --- | --- | --- |
+| Before | 149, 161 | 161 and 126; 156 and 203 | 22.6, 27.5 |
+| With the rule, and whole packets | 104, 92 | 164 and 188; 151 and 190 | 19.0, 17.6 |
+
+The bytes are the rule's alone. The times mean little at that load: with 21 MB images a pair gave 56 and 53 s. By arithmetic the real generation would
+be 4 to 6 s shorter, which has not been measured.
+
+**It costs** the fast holders the sending and a read of their disks, and up to two futile connections for each image that arrives. What a holder passes on is
+served like a repair, so it does not give way to a replay there.
+
+**Whole packets were tried and not kept.** The runs above also had `TCP_CORK` on each transfer, since each write of 256 KiB ends in a short packet. Its gain was not
+measured by itself. With it, on a loaded host, the test of a drain within 10 s failed twice: at 10.4 s, beside 9.8 s for the old build.
+
+**Left undone.** The slow machine still receives two copies; relieving it of those changes the fold. Acknowledgements are a quarter to two fifths of
+a transfer's packets. Transfers keep BBR, since Reno showed no gain above and would fill the queues that heartbeats pass.

@@ -59,3 +59,15 @@ In turn with the baseline, on five machines of a host whose other cores were bus
 
 Three or four ranks often meet the same lull, and together overrun it on a slow network. Fewer at a time would cost less,
 and make a drain take longer.
+
+## Balancing on real machines
+
+On [135 real machines](real-step.md) the first balancing moved 73 ranks. The half that went to working machines, one or two to each, had mostly arrived
+within 2 s of the first. The rest went to three spares, about twelve to each, one a second, and steps of 2.5 s took 3.7, 8.2 and 5.8 s. So lulls did not hide them.
+The spares idled for a third of that time.
+
+**A spare was also busy at just the wrong moment.** After a commit it touches memory for its logs, which took its whole core for 5 s. Under `cartesian`, spares had
+their first ranks 3 s after the other machines.
+
+Two remedies were built, but not measured, and so not kept: to invite all of a machine's arrivals at once unless they are being drained, with narrow
+windows so that heartbeats get through; and to stop touching memory when a rank is on its way. By arithmetic twelve ranks would then take 3 s.

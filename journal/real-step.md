@@ -17,7 +17,8 @@ Each machine noted its processor times, its packets and the time of one `fdatasy
 - **The busiest machines set the unprotected step.** They idle for a fifth of it, where the mean machine idles for half. Of their work in `cartesian`, over half is messages.
 - **Syncs are many, not slow:** 1.3 ms at the median and 36 ms at the worst.
 - **The rest was checkpoints.** One generation took 21 s out of either program, and the moves of the balancing that follows it 8 to 9 s. Steps around them took 15 to 38 s.
-  During a generation the mean machine idles for 40% of the time, and during the moves for 74%. So both wait more than they work.
+  During a generation the mean machine idles for 40% of the time, and during the moves for 74%. The first is [a wait for the slowest machine](bulk-transfer.md#the-slowest-machine-sends-each-image-once),
+  and the second [for ranks that take turns at a spare](moves.md#balancing-on-real-machines).
 - In a profile of one machine, first touches of memory took 5% of the core, which is more than the solver's sweep. Of 22 links, 21 had gone back to BBR.
 
 The agent's own time in protected runs is missing: the sampler counted its short-lived threads wrongly.

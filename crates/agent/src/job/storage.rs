@@ -336,6 +336,10 @@ impl Storage for Job {
         self.services.blob_store.pull(&name(self.id, parcel), self.origin(from), Place::Disk, false);
     }
 
+    fn follow(&mut self, parcel: Parcel, holder: &MachineSpec) {
+        self.services.blob_store.follow(&name(self.id, parcel), &self.origin(holder));
+    }
+
     fn press(&mut self, parcel: Parcel) {
         self.services.blob_store.press(&name(self.id, parcel));
     }

@@ -11,11 +11,11 @@ mod pace;
 mod parcel;
 mod protocol;
 mod puller;
+mod queue;
 mod server;
 mod shelf;
 mod sink;
 
-use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -25,7 +25,6 @@ use std::time::Instant;
 
 use rustix::fs::MemfdFlags;
 
-use self::bases::Bases;
 use self::compression::NetworkCost;
 pub use self::delta::Base;
 pub use self::loan::{Lender, Loan};
@@ -36,6 +35,7 @@ use self::parcel::Parcel;
 pub use self::parcel::{Checksum, Source};
 use self::protocol::Order;
 use self::puller::{Remote, Supply};
+use self::queue::{Peer, Pull, State};
 use self::server::Turnstiles;
 use self::shelf::{Draft, NAME_MAX, Shelf};
 use self::sink::{Buffers, Sink};
@@ -43,11 +43,6 @@ use crate::channel::BulkStream;
 use crate::handshake::{Key, Kind};
 use crate::relay::Routes;
 use crate::worker::{self, lock};
-
-/// Pulls that are not urgent and run at once: in all, and from one origin, so that a dead one cannot hold up the rest.
-/// Pressed pulls are counted apart, since the others may be standing still.
-const PULLING_MAX: usize = 4;
-const PULLING_PER_ORIGIN_MAX: usize = 2;
 
 /// Publishes, pulls, stores and serves parcels. Only [`BlobStore::open`] blocks; the work is done by threads that exist
 /// while there is any.
@@ -90,38 +85,8 @@ struct Shared {
     report: Box<dyn Fn(Pulled) + Send + Sync>,
 }
 
-#[derive(Default)]
-struct State {
-    published: HashMap<String, Arc<Parcel>>,
-    /// The parcels that are durable, with their sizes.
-    stored: HashMap<String, u64>,
-    bases: Bases,
-    waiting: Vec<Arc<Pull>>,
-    running: Vec<Arc<Pull>>,
-    /// Names whose files are to go, and whether a thread is seeing to them.
-    doomed: Vec<String>,
-    sweeping: bool,
-}
-
 /// With the hashes of its pages, if it may serve as a base.
 type Copied = (Delivery, Vec<u64>);
-
-struct Pull {
-    name: String,
-    from: Origin,
-    into: Place,
-    urgent: bool,
-    asked: Instant,
-    /// The caller's, until the pull starts.
-    base: Mutex<Option<Base>>,
-    pressed: AtomicBool,
-    /// Set under the state's lock.
-    cancelled: AtomicBool,
-    /// Whether its file has taken the parcel's name. Set under the naming lock.
-    named: AtomicBool,
-    /// Whether it takes room on the disk. Set under the state's lock.
-    has_draft: AtomicBool,
-}
 
 impl BlobStore {
     /// Opens or makes the blob store in `folder`, which nothing else may put files in.
@@ -205,8 +170,8 @@ impl BlobStore {
     fn enqueue(&self, name: &str, from: Origin, into: Place, urgent: bool, base: Option<Base>) {
         assert_valid(name);
         let (name, asked, base) = (name.to_owned(), Instant::now(), Mutex::new(base));
-        let (pressed, cancelled, named, has_draft) = Default::default();
-        let pull = Pull { name, from, into, urgent, asked, base, pressed, cancelled, named, has_draft };
+        let (peer, pressed, cancelled, named, has_draft) = Default::default();
+        let pull = Pull { name, from, peer, into, urgent, asked, base, pressed, cancelled, named, has_draft };
         lock(&self.0.state).waiting.push(Arc::new(pull));
         self.0.start_pulls();
     }
@@ -229,6 +194,14 @@ impl BlobStore {
         pulls.for_each(|pull| pull.pressed.store(true, Ordering::Relaxed));
         drop(state);
         self.0.start_pulls();
+    }
+
+    /// Says that `peer` pulls `name` to its disk first. A pull of it that waits here then comes last, and turns to `peer`
+    /// if its origin is the only one that is still busy. Whatever goes wrong there, it goes back to its origin.
+    pub fn follow(&self, name: &str, peer: &Origin) {
+        let state = lock(&self.0.state);
+        let pulls = state.waiting.iter().filter(|pull| pull.name == name);
+        pulls.for_each(|pull| _ = pull.peer.set(Peer::new(peer.clone())));
     }
 
     /// Ends every pull of `name` without a report. One that had just finished is still reported.
@@ -289,32 +262,6 @@ fn assert_valid(name: &str) {
     assert!((1..=NAME_MAX).contains(&name.len()), "the parcel name {name:?} is empty or too long");
 }
 
-impl State {
-    fn cancel(&mut self, matches: impl Fn(&Pull) -> bool) {
-        self.waiting.retain(|pull| !matches(pull));
-        self.running.iter().filter(|pull| matches(pull)).for_each(|pull| pull.cancelled.store(true, Ordering::Relaxed));
-    }
-
-    /// Moves the first pull that may start to `running`.
-    fn next_pull(&mut self) -> Option<Arc<Pull>> {
-        let has_room = |pull: &Pull| {
-            let rivals = || self.running.iter().filter(|it| !it.urgent && (it.is_pressed() || !pull.is_pressed()));
-            rivals().count() < PULLING_MAX
-                && rivals().filter(|it| it.from == pull.from).count() < PULLING_PER_ORIGIN_MAX
-        };
-        let startable = self.waiting.iter().enumerate().filter(|(_, pull)| pull.urgent || has_room(pull));
-        let (index, _) = startable.min_by_key(|(_, pull)| !pull.is_pressed())?;
-        self.running.push(self.waiting.remove(index));
-        self.running.last().cloned()
-    }
-
-    /// Whether the file with this name is a stored parcel, or about to be one.
-    fn needs_file(&self, name: &str) -> bool {
-        self.stored.contains_key(name)
-            || self.running.iter().any(|pull| pull.name == name && pull.named.load(Ordering::Relaxed))
-    }
-}
-
 impl Shared {
     fn find(&self, name: &str) -> Result<Arc<Parcel>, PullError> {
         let published = lock(&self.state).published.get(name).cloned();
@@ -338,7 +285,7 @@ impl Shared {
     }
 
     fn fetch(&self, pull: &Pull, may_use_base: bool) -> Result<Copied, PullError> {
-        match &pull.from {
+        match pull.source() {
             Origin::Address(address) => {
                 let hasty = self.hasty.load(Ordering::Relaxed);
                 let order = Order { name: pull.name.clone(), urgent: pull.urgent, hasty, age: pull.asked.elapsed() };
@@ -434,6 +381,9 @@ impl Shared {
     fn finish(self: &Arc<Self>, pull: &Arc<Pull>, mut result: Result<Copied, PullError>) {
         let mut state = lock(&self.state);
         state.running.retain(|other| !Arc::ptr_eq(other, pull));
+        if state.requeues(pull, result.as_ref().map(|(delivery, _)| delivery.length)) {
+            return pull.has_draft.store(false, Ordering::Relaxed);
+        }
         let wanted = !pull.cancelled.load(Ordering::Relaxed);
         let mut reports = Vec::new();
         match &mut result {
@@ -480,15 +430,5 @@ impl Shared {
             // Enough for the next generation of what is stored, and nothing once the blob store is empty.
             self.shelf.trim_spares(stored_bytes + stored_bytes / 8);
         }
-    }
-}
-
-impl Pull {
-    fn is_pressed(&self) -> bool {
-        self.pressed.load(Ordering::Relaxed)
-    }
-
-    fn outcome(&self, result: Result<Delivery, PullError>) -> Pulled {
-        Pulled { name: self.name.clone(), into: self.into, result }
     }
 }

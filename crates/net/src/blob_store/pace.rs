@@ -15,7 +15,7 @@ const POLITE_FOR: Duration = Duration::from_secs(9);
 const REPAIR_POLITE_FOR: Duration = Duration::from_secs(4);
 const POLITE_RATE: f64 = 32e6;
 /// A parcel below this size is over in about a millisecond, which is not worth a thread of its own at each end.
-const TRIFLE: u64 = 1 << 20;
+pub(super) const TRIFLE: u64 = 1 << 20;
 /// Bytes in flight: what a round trip holds at `WINDOW_RATE`, and at least a few of the largest packets.
 const WINDOW_MIN: usize = 256 << 10;
 const WINDOW_RATE: f64 = 128e6;

@@ -291,6 +291,35 @@ fn a_busy_server_queues_pulls_past_their_patience_but_serves_urgent_ones_at_once
 }
 
 #[test]
+fn a_slow_owners_parcels_come_from_the_other_holder_unless_that_fails() {
+    let (owner, holder, peer, bytes) = (Machine::new(), Machine::new(), Machine::new(), noise(1, MB));
+    let ((slow, from_owner), (counter, from_peer)) = (owner.behind_proxy(), peer.behind_proxy());
+    let (other_way, from_damaged) = peer.behind_proxy();
+    let _files = ["first", "lacking", "damaged", "orphaned"].map(|name| owner.publish(name, &bytes));
+    let _long = ["long", "longer"].map(|name| owner.publish(name, &noise(2, 32 * MB)));
+    ["passed-on", "damaged"].iter().for_each(|name| peer.store(name, &bytes));
+    File::options().write(true).open(peer.path("damaged")).unwrap().write_all_at(b"scribble", 9).unwrap();
+    slow.faults().hold_at = Some(0);
+    slow.faults().throttle = Some((Duration::from_millis(10), 16_000));
+    for name in ["first", "long", "passed-on", "lacking", "damaged", "orphaned", "longer"] {
+        holder.blob_store.pull(name, from_owner.clone(), Place::Disk, false);
+    }
+    let dead = Origin::Address(dead_address());
+    for (name, peer) in
+        [("passed-on", &from_peer), ("lacking", &from_peer), ("damaged", &from_damaged), ("orphaned", &dead)]
+    {
+        holder.blob_store.follow(name, peer);
+    }
+    slow.faults().hold_at = None;
+    wait_until(|| counter.faults().connections >= 2 && other_way.faults().connections >= 1);
+    slow.faults().throttle = None;
+    (0..7).for_each(|_| drop(holder.next().result.unwrap()));
+    for name in ["passed-on", "lacking", "damaged", "orphaned"] {
+        assert!(holder.pull(name, Origin::Local, Place::Memory).unwrap() == bytes, "{name}");
+    }
+}
+
+#[test]
 fn a_cancelled_or_removed_pull_leaves_no_report_and_no_file() {
     let (owner, holder) = (Machine::new(), Machine::new());
     owner.publish("image", &noise(1, 8 * MB));

@@ -276,6 +276,8 @@ pub trait Storage {
     fn withdraw(&mut self, parcel: Parcel);
     /// Copies a parcel to disk, durably, and from then on serves it. Answered by [`Report::Stored`].
     fn store(&mut self, parcel: Parcel, from: &MachineSpec);
+    /// A hint that another holder stores this parcel sooner, and can pass it on if the machine that it is from is slow.
+    fn follow(&mut self, _parcel: Parcel, _holder: &MachineSpec) {}
     /// A hint that a copy is lacking until this parcel is stored, so that it should not `give_way`.
     fn press(&mut self, _parcel: Parcel) {}
     /// A hint that a deadline hangs on a parcel that is being stored, so that it should not wait for idle time either.

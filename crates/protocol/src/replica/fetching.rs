@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::{OwnCopy, ReplicaStore, StoredReplica};
+use crate::cluster::MachineSpec;
 use crate::io::host::Storage;
 use crate::marks::mark;
 use crate::membership::context::Context;
@@ -29,6 +30,13 @@ impl StoredReplica {
     }
 }
 
+/// The holders take turns, rank by rank, at being the first to pull an image from its `host`. None on this machine's turn.
+fn first_to_store<'a>(context: &'a Context, rank: Rank, host: MachineId) -> Option<&'a MachineSpec> {
+    let holders = BTreeSet::from_iter(context.post(rank).wanted_holders().filter(|holder| *holder != host));
+    let first = *holders.iter().nth((rank.0 as usize).checked_rem(holders.len())?)?;
+    context.members.spec(first).filter(|_| first != context.me && host != context.me)
+}
+
 impl ReplicaStore {
     pub fn handle_offer(
         &mut self,
@@ -49,6 +57,7 @@ impl ReplicaStore {
             self.reshaped |= stored_replica.keep_to_two_images();
             if stored_replica.offered.is_some() {
                 self.store(context, storage, parcel, from, false);
+                first_to_store(context, rank, from).into_iter().for_each(|holder| storage.follow(parcel, holder));
             }
         }
     }
