@@ -25,7 +25,7 @@ So it is enough that the successor has passed the wait by then, if anything that
 - **Disk recovery.** It asks whether the disks have every determinant that survivors depend on. An uncounted wait needs nothing from a disk, so fewer power cuts halt a job.
 - **Global rollbacks and restarts.** Every rank is restored, so all keep to their turns. Checkpoints and the launcher's records bind them as above.
 - **Threads.** Where threads share MPI, each turn is still counted at once. Otherwise one thread makes all waits, and another's output or file request counts them as its own would.
-  Writing this down showed one gap. A thread that polls until others are done may poll in a replay where it first did not poll at all. Beyond the journal's end, such polls now find nothing while the rank keeps to its turn.
+  Writing this down showed one gap. A thread that polls until others are done may poll in a replay where it first did not poll at all. Beyond the journal's end, such polls now find nothing while the rank keeps to its turn. No test shows that gap yet, and the runs below came before this change.
 - **Synchronous sends and windows.** They make serving out of turn frequent, but nothing above needs it to be rare. Each such service has a record, which is safe before any later byte leaves the machine.
 
 **Why it ends.** A wait that first ended out of turn has a record wherever anything depends on it. So no replay needs a fresh one to catch up.
@@ -35,7 +35,7 @@ So it is enough that the successor has passed the wait by then, if anything that
 ## Evidence
 
 - **The simulator** had never counted waits, but its program could not see their order, so it proved nothing here. With `--ordered` it does, and its ranks keep to their turn.
-  `--bug out-of-turn` breaks it within 300 seeds. I first made all programs so, which moved pinned seeds away from the faults that they are kept for.
+  None of 3,600 fresh seeds failed (2,000 usual, and 400 each of blackout, direct, uneven and chatty). `--bug out-of-turn` breaks it within 300 seeds. I first made all programs so, which moved pinned seeds away from the faults that they are kept for.
 - **Real processes.** `tests/bugs/replay/usual-order.py RUNS SEED` kills a machine's ranks together, once or again in their replay, or destroys the machine. It draws checkpoints, syncing and seven ways to wait,
   with one to three ranks a core. All of 113 runs were right.
 - **The gain,** in `counts::a_step_of_a_large_job`: 0.13 syncs and 7.4 socket writes a step, where the bounds were 5.5 and 24. With a clock reading in each step, which is what every program used to cost, they are 2.7 and 13.3.
