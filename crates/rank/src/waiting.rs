@@ -22,6 +22,8 @@ const BRIEF_SPIN: f64 = 400e-6;
 const LONG_SPIN: f64 = 2e-3;
 /// A wait this long is put to use.
 const WARM_AFTER: f64 = 25e-6;
+/// And for each such time, one more block is touched at a go.
+const WARM_MORE_AFTER: f64 = 400e-6;
 
 /// Asks the kernel, since libc's shortcuts lead to memory that a restore leaves behind.
 fn this_core() -> u32 {
@@ -129,7 +131,7 @@ impl Runtime {
         let (waited, freely) = (now - *spin.began.get_or_insert(now), arena.spinning() == Spinning::Freely);
         let agent_is_here = self.hosts_agent() && matches!(bell.attention(), Attention::Awake | Attention::Called);
         self.count_waiting(waited - std::mem::replace(&mut spin.counted, waited));
-        if !agent_is_here && waited > WARM_AFTER && arena.warm_ahead() {
+        if !agent_is_here && waited > WARM_AFTER && arena.warm_ahead(1 + (waited / WARM_MORE_AFTER).min(7.0) as u32) {
             spin.seen = None;
             return true;
         }

@@ -4,8 +4,8 @@ mod layout;
 
 pub use layout::SEGMENT_BLOCKS;
 use layout::{
-    BLOCK_LINKS_AT, BLOCKS_AT, CHECKSUMS_AT, PROCESS_SLOTS, PROCESS_SLOTS_AT, SEGMENTS_AT, SPAN, TAPE_LINKS_AT, TAPES,
-    TAPES_AT,
+    BLOCK_LINKS_AT, BLOCKS_AT, CHECKSUMS_AT, FREE_LISTS_AT, PROCESS_SLOTS, PROCESS_SLOTS_AT, SEGMENTS_AT, SPAN,
+    TAPE_LINKS_AT, TAPES, TAPES_AT,
 };
 pub(crate) use layout::{BLOCKS, FIRST_ON_DISK, SEGMENTS};
 
@@ -19,15 +19,14 @@ use std::time::Duration;
 
 use crate::damage::Findings;
 use crate::doorbell::{Doorbell, DoorbellState};
+use crate::free_lists::FREE_LISTS;
+use crate::fresh_pages::FreshPages;
 use crate::process_slot::{ProcessSlot, ProcessSlotId};
 use crate::supply::Supply;
 use crate::tape::{TapeHeader, TapeId};
 
 /// Tapes grow and shrink by this many bytes.
 pub const BLOCK: usize = 16 << 10;
-
-/// The most blocks that are touched before they are needed: 256 MiB.
-const WARM_AHEAD: u32 = 1 << 14;
 
 const CANARY: u32 = 0x4846_5354;
 
@@ -46,18 +45,19 @@ pub(crate) struct Line(pub AtomicU32);
 struct WideLine(AtomicU64);
 
 #[repr(C)]
-struct Header {
-    /// The blocks within the budget; and those beyond it, which have pages until they are released.
-    memory: Supply,
+pub(crate) struct Header {
+    /// Counts the blocks within the budget. Those that are free are on the tapes' own lists.
+    pub memory: Supply,
+    /// The blocks beyond the budget, which have pages until they are released.
     excess: Supply,
     released: Supply,
-    tapes: Supply,
+    pub tapes: Supply,
     doorbell: DoorbellState,
     round: Line,
     dependencies: WideLine,
-    /// Blocks of memory below this have been touched, or soon will be.
-    warmed: Line,
-    memory_blocks: AtomicU32,
+    pub fresh_pages: FreshPages,
+    pub next_to_steal_from: Line,
+    pub memory_blocks: AtomicU32,
     spinning: AtomicU32,
     /// Ranks take no block while so many are in use.
     allowance: AtomicU32,
@@ -71,7 +71,6 @@ struct Header {
     is_transferring: AtomicBool,
     /// A block of the spill file that a rank has found changed or unreadable, or zero.
     suspect: AtomicU32,
-    fresh_page_nanos: AtomicU64,
     /// Always [`CANARY`].
     canary: AtomicU32,
 }
@@ -213,7 +212,7 @@ impl Arena {
     }
 
     #[inline]
-    fn header(&self) -> &Header {
+    pub(crate) fn header(&self) -> &Header {
         &self.table(0, 1)[0]
     }
 
@@ -229,7 +228,7 @@ impl Arena {
     }
 
     #[inline]
-    fn block_links(&self) -> &[AtomicU32] {
+    pub(crate) fn block_links(&self) -> &[AtomicU32] {
         self.table(BLOCK_LINKS_AT, BLOCKS)
     }
 
@@ -249,8 +248,8 @@ impl Arena {
         self.table(CHECKSUMS_AT, BLOCKS / 2)
     }
 
-    pub(crate) fn fresh_page_nanos(&self) -> &AtomicU64 {
-        &self.header().fresh_page_nanos
+    pub(crate) fn free_lists(&self) -> &[Supply] {
+        self.table(FREE_LISTS_AT, FREE_LISTS)
     }
 
     pub(crate) fn suspect(&self) -> &AtomicU32 {
@@ -290,10 +289,9 @@ impl Arena {
         self.header().tapes.give_back(self.table(TAPE_LINKS_AT, TAPES), (tape.0, tape.0), 1);
     }
 
-    /// The first of a chain of up to `most` blocks, and its length.
-    pub(crate) fn take_blocks(&self, most: u32, pressure: Pressure) -> (u32, u32) {
+    /// The first of a chain of up to `most` blocks, and its length. The rest of a `run` is kept for the tape.
+    pub(crate) fn take_blocks(&self, tape: TapeId, most: u32, run: u32, pressure: Pressure) -> (u32, u32) {
         let header = self.header();
-        let memory_blocks = header.memory_blocks.load(Relaxed).min(FIRST_ON_DISK);
         while pressure == Pressure::SlowDown && self.blocks_in_memory() >= header.allowance.load(Relaxed) {
             self.doorbell().ring();
             std::thread::sleep(Duration::from_micros(500));
@@ -302,14 +300,8 @@ impl Arena {
         if pressure == Pressure::SlowDown && used / step != used.wrapping_add(most) / step {
             self.doorbell().ring();
         }
-        if let Some(chain) = header.memory.reuse(self.block_links(), most) {
+        if let Some(chain) = self.take_within_budget(tape, most, run) {
             return chain;
-        }
-        if let Some((first, count)) = header.memory.take_fresh(self.block_links(), memory_blocks, most) {
-            if first + count > header.warmed.0.load(Relaxed) {
-                self.enter_fresh(first, count, most > 1);
-            }
-            return (first, count);
         }
         let excess = header.excess.reuse(self.block_links(), most);
         let excess = excess.or_else(|| header.released.take(self.block_links(), self.mapped_blocks, most));
@@ -346,7 +338,7 @@ impl Arena {
     }
 
     /// Frees a chain of `count` blocks. They keep their order, and go in one step where writers would contend for each.
-    pub(crate) fn give_back_blocks(&self, mut first: u32, mut count: u32) {
+    pub(crate) fn give_back_blocks(&self, tape: TapeId, mut first: u32, mut count: u32) {
         let (header, links) = (self.header(), self.block_links());
         let budget = header.memory_blocks.load(Relaxed);
         let after = |block: u32| self.link(block).load(Relaxed);
@@ -358,7 +350,7 @@ impl Arena {
             let next = after(last);
             match first {
                 FIRST_ON_DISK.. => self.give_back_spilled(first),
-                _ if first < budget => header.memory.give_back(links, (first, last), run),
+                _ if first < budget => self.keep_for(tape, (first, last), run),
                 _ => header.excess.give_back(links, (first, last), run),
             }
             (first, count) = (next, count - run);
@@ -370,26 +362,8 @@ impl Arena {
         let blocks = self.header().memory_blocks.load(Relaxed).min((bytes / BLOCK as u64) as u32);
         for block in (1..blocks.saturating_sub(64)).step_by(64) {
             self.populate(block, 64);
+            self.header().fresh_pages.warmed.fetch_max(block + 64, Relaxed);
         }
-    }
-
-    /// Has consecutive blocks of memory backed by pages, which in one call costs less than a fault for each.
-    pub(crate) fn populate(&self, first: u32, count: u32) {
-        let (start, length) = (self.block(first).cast(), count as usize * BLOCK);
-        // SAFETY: the blocks are mapped, and the advice changes no byte.
-        let _ = unsafe { rustix::mm::madvise(start, length, Advice::LinuxPopulateWrite) };
-    }
-
-    /// Touches one block of those that a growing log will take next, if any is left. Fresh pages cost several times
-    /// the copy into them, and a rank that waits has the time.
-    pub fn warm_ahead(&self) -> bool {
-        let header = self.header();
-        let fresh = header.memory.fresh.load(Relaxed);
-        let limit = header.memory_blocks.load(Relaxed).min(fresh + (fresh / 2).min(WARM_AHEAD));
-        let next = |warmed: u32| Some(warmed.max(fresh) + 1).filter(|next| *next <= limit);
-        let Ok(warmed) = header.warmed.0.fetch_update(Relaxed, Relaxed, next) else { return false };
-        self.populate(warmed.max(fresh), 1);
-        true
     }
 
     /// A block may be taken from one supply and given back to another, so only the sum of their counts means anything.

@@ -9,6 +9,7 @@ mod copying;
 mod damage;
 mod demands;
 mod doorbell;
+mod free_lists;
 mod fresh_pages;
 mod installed;
 mod mail;

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use crate::arena::{Arena, BLOCK, FIRST_ON_DISK, SEGMENT_BLOCKS, SEGMENTS};
-use crate::tape::Cursor;
+use crate::tape::{Cursor, TapeId};
 
 /// The size of a [`Segment`] in bytes.
 pub const SEGMENT: u64 = SEGMENT_BLOCKS as u64 * BLOCK as u64;
@@ -37,6 +37,7 @@ pub struct Segment {
 pub struct Extent {
     /// Their bytes.
     pub range: Range<Offset>,
+    tape: TapeId,
     first: u32,
     last: u32,
     place: u32,
@@ -63,7 +64,7 @@ impl Segment {
             self.blocks.push(after.block);
         }
         let (first, range) = (*self.blocks.get(place)?, start..start + count * BLOCK as u64);
-        Some(Extent { range, first, last: after.block, place: place as u32 })
+        Some(Extent { range, tape: after.tape, first, last: after.block, place: place as u32 })
     }
 
     /// What to do on another thread. Blocks that are trimmed meanwhile may be copied wrongly, and are not put to use.
@@ -117,7 +118,7 @@ impl Extent {
 
     /// Frees the blocks of memory, which have been replaced.
     pub fn free(self, arena: &Arena) {
-        arena.give_back_blocks(self.first, self.blocks());
+        arena.give_back_blocks(self.tape, self.first, self.blocks());
     }
 }
 

@@ -6,9 +6,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::arena::{Arena, FIRST_ON_DISK, Pressure};
+use crate::tape::TapeId;
 
 /// The most blocks that are kept: 4 MiB.
 const MOST: usize = 256;
+/// Inboxes share their blocks, and so a free list.
+const INBOXES: TapeId = TapeId(0);
 
 /// Trimmed blocks, which count as used until they are [released](Stash::release).
 #[derive(Default)]
@@ -21,16 +24,16 @@ impl Stash {
             self.0.push(first);
             (first, count) = (arena.link(first).load(Relaxed), count - 1);
         }
-        arena.give_back_blocks(first, count);
+        arena.give_back_blocks(INBOXES, first, count);
     }
 
     /// As [`Arena::take_blocks`].
     pub(crate) fn take(&mut self, arena: &Arena, most: u32) -> (u32, u32) {
-        self.0.pop().map_or_else(|| arena.take_blocks(most, Pressure::Spill), |block| (block, 1))
+        self.0.pop().map_or_else(|| arena.take_blocks(INBOXES, most, most, Pressure::Spill), |block| (block, 1))
     }
 
     /// Frees them all.
     pub fn release(&mut self, arena: &Arena) {
-        self.0.drain(..).for_each(|block| arena.give_back_blocks(block, 1));
+        self.0.drain(..).for_each(|block| arena.give_back_blocks(INBOXES, block, 1));
     }
 }

@@ -28,9 +28,9 @@ impl Supply {
         Some((first, count))
     }
 
-    /// As [`Self::reuse`], for consecutive numbers below `limit` that have never been taken.
-    pub fn take_fresh(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
-        let after = |fresh: u32| (fresh < limit).then(|| limit.min(fresh + most));
+    /// As [`Self::reuse`], for consecutive numbers below `limit` that have never been taken. `most` is given the first.
+    pub fn take_fresh(&self, links: &[AtomicU32], limit: u32, most: impl Fn(u32) -> u32) -> Option<(u32, u32)> {
+        let after = |fresh: u32| (fresh < limit).then(|| limit.min(fresh + most(fresh)));
         let first = self.fresh.fetch_update(Relaxed, Relaxed, after).ok()?;
         let end = after(first)?;
         (first + 1..end).for_each(|number| links[number as usize - 1].store(number, Relaxed));
@@ -39,7 +39,7 @@ impl Supply {
     }
 
     pub fn take(&self, links: &[AtomicU32], limit: u32, most: u32) -> Option<(u32, u32)> {
-        self.reuse(links, most).or_else(|| self.take_fresh(links, limit, most))
+        self.reuse(links, most).or_else(|| self.take_fresh(links, limit, |_| most))
     }
 
     /// Gives back `count` numbers, which `links` already chains from `first` to `last`.

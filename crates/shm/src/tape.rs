@@ -67,7 +67,7 @@ impl Cursor {
         header.writer.inbox.store(0, Relaxed);
         header.reader.consumed.store(offset, Relaxed);
         header.reader.report_at.store(Offset::MAX, Relaxed);
-        Cursor { tape, offset, block: arena.take_blocks(1, Pressure::Spill).0 }
+        Cursor { tape, offset, block: arena.take_blocks(tape, 1, 1, Pressure::Spill).0 }
     }
 
     #[inline]
@@ -100,7 +100,7 @@ impl Cursor {
     /// Writes at the tape's end, which this cursor must be. Readers see nothing until [`Cursor::publish`].
     #[inline]
     pub fn write(&mut self, arena: &Arena, bytes: &[u8], pressure: Pressure) {
-        self.write_with(arena, bytes, |most| arena.take_blocks(most, pressure));
+        self.write_with(arena, bytes, |at, most| arena.take_blocks(at.tape, most, at.run(most), pressure));
     }
 
     /// As [`Cursor::write`], for the agent, on a tape that begins at `head` and need not keep what has been read.
@@ -109,11 +109,11 @@ impl Cursor {
             let (first, count) = head.leave(arena, self.tape.consumed(arena));
             stash.put(arena, first, count);
         }
-        self.write_with(arena, bytes, |most| stash.take(arena, most));
+        self.write_with(arena, bytes, |_, most| stash.take(arena, most));
     }
 
     #[inline]
-    fn write_with(&mut self, arena: &Arena, mut bytes: &[u8], mut take_blocks: impl FnMut(u32) -> (u32, u32)) {
+    fn write_with(&mut self, arena: &Arena, mut bytes: &[u8], mut take_blocks: impl FnMut(&Self, u32) -> (u32, u32)) {
         // Blocks that are already chained beyond this one.
         let mut taken = 0;
         let is_long = bytes.len() >= LONG;
@@ -126,7 +126,7 @@ impl Cursor {
             if self.within_block() == 0 {
                 let link = arena.link(self.block);
                 if taken == 0 {
-                    let (first, count) = take_blocks(1 + (rest.len() / BLOCK) as u32);
+                    let (first, count) = take_blocks(self, 1 + (rest.len() / BLOCK) as u32);
                     link.store(first, Relaxed);
                     taken = count;
                 }
@@ -247,7 +247,7 @@ impl Cursor {
     /// Moves this cursor, the tape's head, to `offset`, and frees the blocks that it leaves.
     pub fn trim(&mut self, arena: &Arena, offset: Offset) {
         let (first, count) = self.leave(arena, offset);
-        arena.give_back_blocks(first, count);
+        arena.give_back_blocks(self.tape, first, count);
     }
 
     /// Moves to `offset`. Returns the first of the blocks that this leaves, and how many they are.
@@ -259,7 +259,7 @@ impl Cursor {
     /// Frees the tape whose head this is. Its writer and reader must be done with it.
     pub fn free(mut self, arena: &Arena) {
         self.trim(arena, self.tape.end(arena));
-        arena.give_back_blocks(self.block, 1);
+        arena.give_back_blocks(self.tape, self.block, 1);
         arena.give_back_tape(self.tape);
     }
 }
@@ -349,19 +349,19 @@ impl ProcessSlotId {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use rustix::fs::{MemfdFlags, memfd_create};
 
-    fn small_arena() -> Arena {
+    pub fn arena_of(budget: u64) -> Arena {
         let spill = memfd_create("spill", MemfdFlags::CLOEXEC).unwrap();
         let doorbell = rustix::event::eventfd(0, rustix::event::EventfdFlags::CLOEXEC).unwrap();
-        Arena::create(1 << 20, spill, doorbell).unwrap()
+        Arena::create(budget, spill, doorbell).unwrap()
     }
 
     #[test]
     fn a_tape_beyond_its_budget_drops_nothing_and_gives_all_back() {
-        let arena = small_arena();
+        let arena = arena_of(1 << 20);
         let bytes: Vec<u8> = (0..3u32 << 20).map(|index| (index % 251) as u8).collect();
         let head = Cursor::new_tape(&arena, 12_345);
         let (mut writer, mut reader) = (head, head);
@@ -380,7 +380,7 @@ mod tests {
 
     #[test]
     fn an_inbox_is_written_over_only_where_it_has_been_read_and_keeps_to_a_few_blocks() {
-        let (arena, mut stash) = (small_arena(), Stash::default());
+        let (arena, mut stash) = (arena_of(1 << 20), Stash::default());
         let [mut head, mut tail, mut reader] = [Cursor::new_tape(&arena, 7); 3];
         let (mut log, mut blocks) = (Cursor::new_tape(&arena, 0), std::collections::BTreeSet::new());
         for turn in 0..40 {
@@ -402,7 +402,7 @@ mod tests {
 
     #[test]
     fn tapes_that_reuse_trimmed_blocks_within_and_beyond_the_budget_never_share_one() {
-        let arena = small_arena();
+        let arena = arena_of(1 << 20);
         let mut tapes = [7, 70_000].map(|offset| [Cursor::new_tape(&arena, offset); 2]);
         let byte = |tape: usize, offset: Offset| (offset % 251) as u8 ^ tape as u8;
         for turn in 0..60 {

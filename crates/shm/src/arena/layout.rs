@@ -3,8 +3,10 @@
 use rustix::process::{Resource, getrlimit};
 use std::sync::LazyLock;
 
-use super::{Arena, BLOCK};
+use super::{Arena, BLOCK, Header};
+use crate::free_lists::FREE_LISTS;
 use crate::process_slot::ProcessSlot;
+use crate::supply::Supply;
 use crate::tape::TapeHeader;
 
 pub(super) const PROCESS_SLOTS: usize = 1 << 14;
@@ -17,7 +19,8 @@ pub(crate) const FIRST_ON_DISK: u32 = BLOCKS as u32 / 2;
 pub const SEGMENT_BLOCKS: u32 = 64;
 pub(crate) const SEGMENTS: usize = BLOCKS / 2 / SEGMENT_BLOCKS as usize;
 
-pub(super) const PROCESS_SLOTS_AT: usize = 4096;
+pub(super) const FREE_LISTS_AT: usize = size_of::<Header>();
+pub(super) const PROCESS_SLOTS_AT: usize = (FREE_LISTS_AT + FREE_LISTS * size_of::<Supply>()).next_multiple_of(4096);
 pub(super) const TAPES_AT: usize = PROCESS_SLOTS_AT + PROCESS_SLOTS * size_of::<ProcessSlot>();
 pub(super) const TAPE_LINKS_AT: usize = TAPES_AT + TAPES * size_of::<TapeHeader>();
 pub(super) const BLOCK_LINKS_AT: usize = TAPE_LINKS_AT + TAPES * 4;
