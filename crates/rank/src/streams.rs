@@ -2,7 +2,7 @@
 
 use holdfast_protocol::types::envelope::Envelope;
 use holdfast_protocol::{Lane, Offset};
-use holdfast_shm::{Arena, Cursor, Note, Port, Pressure, READ_STEP};
+use holdfast_shm::{Arena, Cursor, Note, Port, Pressure};
 use rustix::time::ClockId;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
@@ -47,10 +47,10 @@ impl End {
             .is_some_and(|cursor| cursor.tape.scanning(arena, || envelopes(arena, cursor).nth(messages - 1).is_some()))
     }
 
-    /// How many of the next bytes are on the tape.
+    /// How many of the next bytes are known to be on the tape. Zero only if none are.
     #[inline]
     fn on_tape(&self, arena: &Arena) -> u64 {
-        self.cursor.map_or(0, |cursor| cursor.tape.end(arena).saturating_sub(self.offset))
+        self.cursor.map_or(0, |cursor| cursor.known_beyond(arena, self.offset))
     }
 }
 
@@ -184,13 +184,9 @@ impl Runtime {
         let cursor = end.cursor.as_mut().expect("the log is open");
         parts.into_iter().for_each(|part| cursor.write(arena, part, Pressure::SlowDown));
         end.offset = cursor.offset;
-        if let Some(connection) = sent_on {
-            cursor.publish_unannounced(arena);
-            if self.direct.is_followed(arena, connection) {
-                return;
-            }
-        }
-        if cursor.publish(arena) {
+        cursor.publish_unannounced(arena, parts);
+        let is_followed = sent_on.is_some_and(|connection| self.direct.is_followed(arena, connection));
+        if !is_followed && cursor.announce(arena) {
             self.link.note_in_passing(&Note::Wrote(end.port));
         }
     }
@@ -221,8 +217,7 @@ impl Runtime {
     pub fn available(&self, source: usize) -> u64 {
         let end = &self.ports.sources.all[source];
         let Some(cursor) = &end.cursor else { return 0 };
-        cursor.prefetch(&self.link.arena, 0);
-        cursor.prefetch(&self.link.arena, Envelope::SIZE + 7);
+        cursor.expect(&self.link.arena, Envelope::SIZE + 8);
         end.on_tape(&self.link.arena).max(self.direct.bytes_at(end.connection, end.offset).len() as u64)
     }
 
@@ -250,8 +245,7 @@ impl Runtime {
     pub fn read(&mut self, port: Port, mut into: &mut [u8]) {
         let source = self.ports.sources.index(port);
         while !into.is_empty() {
-            let available = self.ports.sources.all[source].on_tape(&self.link.arena);
-            if available == 0 {
+            if self.ports.sources.all[source].on_tape(&self.link.arena) == 0 {
                 if let count @ 1.. = self.read_directly(source, into) {
                     into = &mut into[count..];
                     continue;
@@ -264,16 +258,15 @@ impl Runtime {
                 self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0);
                 continue;
             }
-            let (piece, rest) = into.split_at_mut(into.len().min(available as usize).min(READ_STEP));
             let end = &mut self.ports.sources.all[source];
             let cursor = end.place(&self.link.arena).expect("it has bytes");
             let cursor = end.cursor.insert(cursor);
-            cursor.read(&self.link.arena, piece);
+            let count = cursor.read_some(&self.link.arena, into);
             end.offset = cursor.offset;
             if cursor.report_consumed(&self.link.arena) {
                 self.link.note_in_passing(&Note::Consumed(port));
             }
-            into = rest;
+            into = &mut into[count..];
         }
     }
 

@@ -20,6 +20,7 @@ mod stash;
 mod supply;
 mod tape;
 pub mod tree;
+mod writer_side;
 
 pub use arena::{Arena, BLOCK, Pressure, SEGMENT_BLOCKS, Spinning};
 pub use connection::SharedConnection;

@@ -146,7 +146,7 @@ impl Cursor {
             arena.segments_in_use().fetch_add(1, Relaxed);
         }
         arena.link(self.block).store(first, SeqCst);
-        Some(Cursor { tape: self.tape, offset: extent.range.end - BLOCK as u64, block: last })
+        Some(Cursor { tape: self.tape, offset: extent.range.end - BLOCK as u64, block: last, seen: 0 })
     }
 }
 

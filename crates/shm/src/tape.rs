@@ -7,29 +7,21 @@ use serde::{Deserialize, Serialize};
 use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::*, fence};
 
 use crate::arena::{Arena, BLOCK, Pressure, prefetch};
 use crate::copying::{self, LONG};
 use crate::process_slot::ProcessSlotId;
 use crate::spill::READ_STEP;
 use crate::stash::Stash;
+use crate::writer_side::{INLINE, WriterSide};
+
+/// How far ahead short writes and reads ask for their lines, which no cache has.
+const AHEAD: usize = 256;
 
 /// Which tape of an arena. Never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TapeId(pub(crate) u32);
-
-/// Processors fetch cache lines in pairs, so each side has a pair to itself.
-#[repr(C, align(128))]
-struct WriterSide {
-    end: AtomicU64,
-    /// The process slot that reads the tape, or zero for the agent.
-    reader: AtomicU32,
-    /// Whether the agent has been told of bytes that it has not looked at yet.
-    announced: AtomicU32,
-    /// Whether the bytes come from another machine. Only a hint.
-    inbox: AtomicU32,
-}
 
 #[repr(C, align(128))]
 pub(crate) struct ReaderSide {
@@ -54,6 +46,9 @@ pub struct Cursor {
     /// From the start of the stream, however much has been trimmed.
     pub offset: Offset,
     pub(crate) block: u32,
+    /// Where the tape ended when [`Cursor::read_some`] last looked.
+    #[serde(skip)]
+    pub(crate) seen: Offset,
 }
 
 impl Cursor {
@@ -61,13 +56,13 @@ impl Cursor {
     pub fn new_tape(arena: &Arena, offset: Offset) -> Cursor {
         let tape = arena.take_tape();
         let header = arena.tape(tape);
-        header.writer.end.store(offset, Relaxed);
+        header.writer.publish(offset, [&[], &[]]);
         header.writer.reader.store(0, Relaxed);
         header.writer.announced.store(0, Relaxed);
         header.writer.inbox.store(0, Relaxed);
         header.reader.consumed.store(offset, Relaxed);
         header.reader.report_at.store(Offset::MAX, Relaxed);
-        Cursor { tape, offset, block: arena.take_blocks(tape, 1, 1, Pressure::Spill).0 }
+        Cursor { tape, offset, block: arena.take_blocks(tape, 1, 1, Pressure::Spill).0, seen: 0 }
     }
 
     #[inline]
@@ -82,8 +77,24 @@ impl Cursor {
         if arena.could_hold(length) { length } else { 0 }
     }
 
-    /// Asks for the cache line `ahead` bytes on. A small message costs two misses, one for the tape's end and one for
-    /// its bytes; a reader that calls this as it spins takes them together instead of in turn.
+    /// Some of the bytes that are published beyond `offset`, if any are. Each look at the end takes its cache line
+    /// from the writer, so there is none while bytes are known to be left.
+    #[inline]
+    pub fn known_beyond(&self, arena: &Arena, offset: Offset) -> u64 {
+        if self.seen > offset { self.seen } else { self.tape.end(arena) }.saturating_sub(offset)
+    }
+
+    /// Asks for the next `length` bytes, unless they are likely to come inline. Otherwise a message costs two misses, one for
+    /// the tape's end and one for its bytes; a reader that calls this as it spins takes them together instead of in turn.
+    #[inline]
+    pub fn expect(&self, arena: &Arena, length: usize) {
+        if self.seen <= self.offset && !arena.tape(self.tape).writer.has_inline() {
+            self.prefetch(arena, 0);
+            self.prefetch(arena, length - 1);
+        }
+    }
+
+    /// Asks for the cache line `ahead` bytes on.
     #[inline]
     pub fn prefetch(&self, arena: &Arena, ahead: usize) {
         prefetch(arena.block(self.block).wrapping_add(self.within_block() + ahead));
@@ -137,13 +148,21 @@ impl Cursor {
         }
         if is_long {
             copying::settle();
+        } else {
+            self.prefetch(arena, AHEAD);
         }
     }
 
     /// Shows what was written to the reader. True if that is the agent and it must be sent a note.
     #[inline]
     pub fn publish(&self, arena: &Arena) -> bool {
-        self.publish_unannounced(arena);
+        self.publish_unannounced(arena, [&[], &[]]);
+        self.announce(arena)
+    }
+
+    /// Wakes the reader for what has been published. True if that is the agent and it must be sent a note.
+    #[inline]
+    pub fn announce(&self, arena: &Arena) -> bool {
         let side = &arena.tape(self.tape).writer;
         match side.reader.load(SeqCst) {
             0 => side.announced.swap(1, SeqCst) == 0,
@@ -154,10 +173,10 @@ impl Cursor {
         }
     }
 
-    /// As [`Self::publish`], for bytes that the reader need not be told of.
+    /// As [`Self::publish`], for bytes that the reader need not be told of. `last` is what was written last, or empty.
     #[inline]
-    pub fn publish_unannounced(&self, arena: &Arena) {
-        arena.tape(self.tape).writer.end.store(self.offset, SeqCst);
+    pub fn publish_unannounced(&self, arena: &Arena, last: [&[u8]; 2]) {
+        arena.tape(self.tape).writer.publish(self.offset, last);
     }
 
     /// Passes the next `length` bytes, which must be available, to `visit` piece by piece. Those on disk are unchecked.
@@ -187,6 +206,21 @@ impl Cursor {
             arena.with_checked(piece, |piece| into[filled..filled + piece.len()].copy_from_slice(piece));
             filled += piece.len();
         });
+    }
+
+    /// Reads what there is, up to [`READ_STEP`], and says how much that was.
+    #[inline]
+    pub fn read_some(&mut self, arena: &Arena, into: &mut [u8]) -> usize {
+        let known = self.known_beyond(arena, self.offset) as usize;
+        self.seen = self.offset + known as u64;
+        let count = into.len().min(known).min(READ_STEP);
+        if known <= INLINE && arena.tape(self.tape).writer.read_inline(self.offset, self.seen, &mut into[..count]) {
+            self.visit(arena, count as u64, |_| {});
+        } else {
+            self.prefetch(arena, AHEAD.min(known.saturating_sub(1)));
+            self.read(arena, &mut into[..count]);
+        }
+        count
     }
 
     /// The next `length` bytes, which must be available. Nothing is zeroed first.
