@@ -22,6 +22,8 @@ use crate::mailbox::{JobNews, News};
 const BATCH: u64 = 16 * SEGMENT;
 /// While the disk keeps up, the logs take this much memory for each core.
 const WORKING_SET: u64 = 96 << 20;
+/// Or up to this much, within a quarter of the budget, where each rank has a core.
+const LARGE_WORKING_SET: u64 = 1 << 30;
 /// After a failed write, the disk is taken to be full for this long.
 const RETRY: Duration = Duration::from_secs(1);
 /// While the logs are full, a rank's pipes are left unread once the launcher is this far behind.
@@ -71,6 +73,13 @@ impl Job {
         self.spilling.limits.unwrap_or(LogLimits { on_disk: 0, in_all: self.log_budget() })
     }
 
+    /// Where each rank has a core, the thread that spills takes one rank's, and all the others wait for that rank.
+    fn working_set(&self) -> u64 {
+        let (cores, ranks) = (u64::from(self.services.cores), self.processes.len() as u64);
+        let large = if ranks <= cores { (self.log_budget() / 4).min(LARGE_WORKING_SET * ranks) } else { 0 };
+        large.max(WORKING_SET * cores)
+    }
+
     /// Starts a write if the memory is nearly used up, and tells the ranks how far they may go.
     pub(super) fn make_room(&mut self) {
         let Some(arena) = &self.arena else { return };
@@ -82,7 +91,7 @@ impl Job {
         }
         // Fresh pages cost far more than writing old ones out, so the rest of the budget is for when the disk falls behind.
         let is_pressing = in_memory + 2 * batch >= budget;
-        let is_early = in_memory > WORKING_SET * u64::from(self.services.cores) && !self.spilling.has_found_nothing;
+        let is_early = in_memory > self.working_set() && !self.spilling.has_found_nothing;
         if (is_pressing || is_early) && self.spilling.writing.is_none() && !self.spilling.has_failed() {
             self.begin_spilling(batch, is_pressing);
         }
