@@ -8,6 +8,7 @@ use holdfast_protocol::Offset;
 use rustix::fs::OFlags;
 use rustix::io::Errno;
 use rustix::mm::Advice;
+use std::cell::Cell;
 use std::io::{self, IoSlice};
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,6 +25,11 @@ pub const READ_STEP: usize = 128 << 10;
 const PAGE: usize = 4096;
 /// Set in a segment's count of blocks while there is a [`Segment`] for it.
 const CLAIMED: u32 = 1 << 31;
+
+thread_local! {
+    /// Kept from one segment to the next, since its pages cost several times the write.
+    static BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// A part of the spill file that is written at once, and is free again when this is dropped and all of its blocks are.
 pub struct Segment {
@@ -74,7 +80,9 @@ impl Segment {
         move |arena| {
             arena.note_checksums(first, blocks.iter().map(|_| None));
             // From a copy, or a rank that changed a block just now could have the disk blamed.
-            let mut buffer: Vec<u8> = Vec::with_capacity(PAGE + blocks.len() * BLOCK);
+            let mut buffer = BUFFER.take();
+            buffer.clear();
+            buffer.reserve(PAGE + blocks.len() * BLOCK);
             let start = buffer.as_ptr().align_offset(PAGE);
             buffer.resize(start, 0);
             for block in &blocks {
@@ -95,6 +103,7 @@ impl Segment {
             }
             let checksums = Vec::from_iter(buffer[start..].chunks(BLOCK).map(|block| Some(crc32fast::hash(block))));
             arena.note_checksums(first, checksums.into_iter());
+            BUFFER.set(buffer);
             Ok(())
         }
     }
