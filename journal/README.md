@@ -66,6 +66,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Sending only what changed](delta-transfer.md)
 - [Large ranks with a core each, and the cloud's notice](large-ranks.md)
 - [The path of a message when nothing fails](message-path.md)
+- [Pages that are already mapped](mapped-pages.md)
+- [Small messages inside a machine](small-messages.md)
 - [One write for each neighbour and exchange](coalescing.md)
 - [The direct path between ranks](direct-path.md)
 - [Merged sends](merged-sends.md)

@@ -29,7 +29,7 @@ The roll call sums them over the ranks, and the mean rank's share of the quiet t
 | --- | --- | --- |
 | `determinants` | The event loop's waits while the gate holds a message, times the share of the cores that no rank wants when the wait ends (`agent/src/job/overhead.rs`) | A clock reading and a look at each rank, for each such wait |
 | `logging` | The processor time of the agent's other threads, and of the loop's turns in the share of their frames that belong to no stream (`agent/src/work_meter.rs`). Nothing where a core is spare | A clock reading a turn |
-| `logging` | Giving pages to one fresh block of the logs in 64, scaled up (`shm/src/fresh_pages.rs`) | Three system calls a fresh MiB |
+| `logging` | Giving pages to each run of fresh blocks of the logs (`shm/src/fresh_pages.rs`) | Two readings of the clock a run |
 
 **How near it comes: not yet within a tenth.** Seconds in pairs of runs of `bench/run undisturbed --imitate --machines 4 --steps 8 --compare none,log`.
 The host's other cores were at a load of 50 to 190, and the unprotected run itself took between 10.6 and 16.9 s, so these cannot resolve a tenth.
