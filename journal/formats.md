@@ -44,6 +44,15 @@ The checksum of the source could not be forgotten, and a number can. A hundred s
 the state after every entry. Each stored type is known by how much it reads of 200,000 random inputs, which depends on no
 name in the source. Neither sees a field that keeps its type and changes its meaning.
 
+## Format 3
+
+Packets changed, and `Request` and the launcher's `Doubt` each gained a last variant. All that format 2 stored still decodes, and
+its golden cluster logs fold to the same states. So `from_stored` reads both, and an idle pool keeps its era and its etcd.
+
+That is why a folder is refused if its history has a running job, even one with no files there. Coordinators without files would otherwise
+go on, and take the machines that refuse to start for lost. The price: agents that were stopped within a second of a job's end
+may need the old release once more. An archive decodes too, but its images have the old library, so `restart` hands it over.
+
 ## Not done
 
 An archive does not carry its release, which has 160 MB with its line tables. Agents of two formats never meet, so there is no

@@ -4,7 +4,7 @@
 //! disks, and is what they are rebuilt from.
 
 use holdfast_net::DiskWriter;
-use holdfast_protocol::cluster::LogEntry;
+use holdfast_protocol::cluster::{LogEntry, Pool};
 use holdfast_protocol::{LogSnapshot, Machine, Millis, View};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -24,6 +24,22 @@ enum Entry {
     LogEntry(LogEntry),
 }
 
+fn entries(folder: &Path) -> Vec<Entry> {
+    unpack_records(&std::fs::read(folder.join(FILE)).unwrap_or_default())
+}
+
+/// The pool as an earlier agent last stored it.
+pub(crate) fn stored_pool(folder: &Path) -> Pool {
+    let mut pool = Pool::default();
+    for entry in entries(folder) {
+        match entry {
+            Entry::LogSnapshot(log_snapshot) => pool = Arc::unwrap_or_clone(log_snapshot.pool),
+            Entry::LogEntry(log_entry) => _ = pool.apply(&log_entry),
+        }
+    }
+    pool
+}
+
 pub(crate) struct History {
     disk_writer: DiskWriter,
     /// The view that the disk writer has been given, and that of the annals.
@@ -37,7 +53,7 @@ pub(crate) struct History {
 impl History {
     /// Also gives `machine` what an earlier agent stored.
     pub fn open(folder: &Path, machine: &mut Machine) -> History {
-        for entry in unpack_records(&std::fs::read(folder.join(FILE)).unwrap_or_default()) {
+        for entry in entries(folder) {
             match entry {
                 Entry::LogSnapshot(log_snapshot) => machine.load_log_snapshot(log_snapshot),
                 Entry::LogEntry(log_entry) => {

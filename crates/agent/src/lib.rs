@@ -120,11 +120,11 @@ pub enum Error {
     #[error("cannot use {0}, and its data folder is left as it is: {1}, or give another --data-dir")]
     DataDirFormat(PathBuf, holdfast_format::Unreadable),
     #[error(
-        "the data folder {0} is in format 1 and has job {1}, which only the release that launched it can go on with. The \
+        "the data folder {0} is in format {1} and has job {2}, which only the release that launched it can go on with. The \
          folder is left as it is. To upgrade, start that release's agents again, let the job end or cancel it, and then \
          start this one. If the job has ended while this machine was away, give another --data-dir"
     )]
-    DataDirHasOldJob(PathBuf, u32),
+    DataDirHasOldJob(PathBuf, u8, u32),
     #[error("the installation lacks {0}; run `make dist`, and copy the folder whole")]
     Incomplete(PathBuf),
     #[error("the agent cannot go on: {0}")]

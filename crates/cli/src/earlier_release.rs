@@ -10,23 +10,37 @@ use anyhow::{Context, Result, ensure};
 use holdfast_format::{FORMAT, from_stored_since};
 use holdfast_launcher::UndoFolder;
 use holdfast_sandbox::resolved;
-use holdfast_wire::Place;
-use holdfast_wire::format_1::{JobSpec, Program};
+use holdfast_wire::{Place, format_1};
 
 use crate::archiving;
 use crate::console::say;
 
 const LIBRARY: &str = "libmpich.so.12";
 
+/// The hash of the library with which the job was launched.
+fn recorded_hash(format: u8, folder: &UndoFolder) -> Result<Option<u64>> {
+    if format == 1 {
+        let record = archiving::read_record(folder, UndoFolder::JOB)?;
+        let (_, program): (format_1::JobSpec, format_1::Program) =
+            from_stored_since(1, &record).context("cannot read the job's description")?;
+        return Ok(program.hash_of(LIBRARY));
+    }
+    let (_, program) = archiving::read_job(folder)?;
+    Ok(program.apps.iter().find_map(|app| app.needs.as_ref()?.fingerprint.hash_of(LIBRARY)))
+}
+
 /// Becomes `holdfast restart` of the `release` that the user has named, if that is the one that the job's own record in
 /// `folder` was made by. Returns only if it fails, and nothing has changed then.
-pub fn restart(release: Option<&Path>, archive: &Place, folder: &UndoFolder) -> Result<std::convert::Infallible> {
-    let record = archiving::read_record(folder, UndoFolder::JOB)?;
-    let (_, program): (JobSpec, Program) =
-        from_stored_since(1, &record).context("cannot read the job's description")?;
+pub fn restart(
+    format: u8,
+    release: Option<&Path>,
+    archive: &Place,
+    folder: &UndoFolder,
+) -> Result<std::convert::Infallible> {
+    let recorded = recorded_hash(format, folder)?;
     let release = release.with_context(|| {
         format!(
-            "it is in format 1 and this Holdfast has format {FORMAT}. A job goes on only under the release that launched \
+            "it is in format {format} and this Holdfast has format {FORMAT}. A job goes on only under the release that launched \
              it, so pass --release FOLDER, where FOLDER has that release's bin/ and lib/. Nothing has changed"
         )
     })?;
@@ -45,13 +59,13 @@ pub fn restart(release: Option<&Path>, archive: &Place, folder: &UndoFolder) -> 
         );
     }
     ensure!(
-        program.hash_of(LIBRARY) == Some(holdfast_platform::hash(&fs::read(&library)?)),
+        recorded == Some(holdfast_platform::hash(&fs::read(&library)?)),
         "{} is not the release that launched the job: its {LIBRARY} differs from the one on record in {}. Nothing has \
          changed; name another with --release",
         release.display(),
         folder.0.display()
     );
-    say(format!("the archive is in format 1, so the release in {} goes on with it", release.display()));
+    say(format!("the archive is in format {format}, so the release in {} goes on with it", release.display()));
     let (mut given, mut earlier) = (std::env::args_os().skip(1), Command::new(&command));
     while let Some(word) = given.next() {
         if word == "--release" {

@@ -11,7 +11,10 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// This release's format. CONTRIBUTING.md says when to raise it.
-pub const FORMAT: u8 = 2;
+pub const FORMAT: u8 = 3;
+
+/// The first format whose stored values all decode as this one's.
+pub const FIRST_COMPATIBLE: u8 = 2;
 
 /// Format 1 had no magic. This one is a varint that ends in a needless zero, with which none of its values can begin.
 const MAGIC: [u8; 3] = [b'H' | 0x80, b'F' | 0x80, 0];
@@ -44,9 +47,9 @@ pub fn split(bytes: &[u8]) -> (u8, &[u8]) {
     bytes.strip_prefix(&MAGIC).and_then(<[u8]>::split_first).map_or((1, bytes), |(format, rest)| (*format, rest))
 }
 
-/// What [`to_stored`] was given.
+/// What [`to_stored`] was given, in this format or a compatible one.
 pub fn from_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
-    from_stored_since(FORMAT, bytes)
+    from_stored_since(FIRST_COMPATIBLE, bytes)
 }
 
 /// Likewise, for a type whose encoding has been the same since the `first` format.
@@ -70,6 +73,8 @@ mod tests {
         assert_eq!(from_stored_since(1, &stored[4..]), Ok("text".to_owned()));
         stored[3] += 1;
         assert_eq!(from_stored_since::<String>(1, &stored), Err(Unreadable::Format(FORMAT + 1)));
+        stored[3] = 2;
+        assert_eq!(from_stored(&stored), Ok("text".to_owned()));
     }
 
     #[test]

@@ -56,6 +56,11 @@ impl Fingerprint {
         Ok(fingerprint)
     }
 
+    /// The [`hash`] of the file of this name.
+    pub fn hash_of(&self, name: &str) -> Option<u64> {
+        self.files.get(name).copied()
+    }
+
     fn add(&mut self, path: &Path, inspector: &dyn Inspector) -> Result<Vec<u8>, Unfit> {
         let contents = inspector.read(path).map_err(|cause| Unfit::Unreadable { path: path.into(), cause })?;
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();

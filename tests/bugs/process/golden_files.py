@@ -8,8 +8,8 @@ from harness import HERE
 FORMAT_99 = b"\xc8\xc6\0\x63"
 
 
-def unpack(name, folder):
-    subprocess.run(["tar", "-xJf", HERE.parents[1] / "golden/format-1" / name, "--no-same-owner", "-C", folder], check=True)
+def unpack(name, folder, number=1):
+    subprocess.run(["tar", "-xJf", HERE.parents[1] / f"golden/format-{number}" / name, "--no-same-owner", "-C", folder], check=True)
 
 
 def contents(folder):

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S830.
-"""`restart` of an archive in format 1 asks for its release, checks that against the job's record, and hands all over untouched.
+"""`restart` of an archive in format 1 or 2 asks for its release, checks that against the job's record, and hands all over untouched.
 
 The repository has no old build, so the release here is a script, and the record is made to name its library."""
 import os
@@ -38,11 +38,12 @@ def make_release(folder):
     return folder
 
 
-def test(folder):
-    unpack("archive.tar.xz", old := fresh(folder, "old"))
+def faults(folder, number):
+    unpack("archive.tar.xz", old := fresh(folder, "old"), number)
     archive, (undo,), (index,) = old / "archive", old.glob("job/.holdfast-undo-*"), old.glob("archive/*/index")
     body = index.read_bytes()[4:]
-    write_index(index, body[:body.index(b"/tmp/golden") - 1] + varint(len(bytes(undo))) + bytes(undo))
+    at = body.index(b"/tmp/golden")
+    write_index(index, body[:at - 1] + varint(len(bytes(undo))) + bytes(undo) + body[at + body[at - 1]:])
     release, planted, wrong = make_release(fresh(folder, "release")), make_release(fresh(archive, "release")), []
 
     def expect(code, text, *words):
@@ -52,6 +53,7 @@ def test(folder):
         if done.returncode != code or text not in done.stdout + done.stderr or contents(old) != before:
             wrong.append(f"wanted {text!r} and no change, and got code {done.returncode}: {done.stdout}{done.stderr}")
 
+    expect(1, f"it is in format {number} and")
     expect(1, "pass --release FOLDER")
     expect(1, "is not the release that launched the job", "--release", release)
     record_an_empty_library(undo / "job")
@@ -60,6 +62,11 @@ def test(folder):
     expect(7, f"restart {archive}\n", f"--release={release}")
     write_index(index, FORMAT_99)
     expect(1, "it is in format 99", "--release", release)
+    return wrong
+
+
+def test(folder):
+    wrong = [f"format {number}: {it}" for number in (1, 2) for it in faults(fresh(folder, str(number)), number)]
     return not wrong, "; ".join(wrong) or "only the job's own release gets the archive, and gets it untouched"
 
 

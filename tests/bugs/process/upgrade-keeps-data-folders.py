@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 # Bug S830.
-"""Data folders of format 1 become a working pool with the same jobs on record. One with a live job, or in an unknown format,
+"""Data folders of format 1 or 2 become a working pool with the same jobs on record. One with a live job, or in an unknown format,
 is refused by name and left as it is. With "rebuild", the operator ends the wait for the other coordinators."""
 import json
 import os
+import shutil
 import struct
 import sys
 import zlib
@@ -34,7 +35,35 @@ class OldPool(Pool):
         return (self.folder / f"{name}.log").read_text()
 
 
-def test(folder):
+def runs_a_job_and_keeps_the_old_ones(folder, pool):
+    job = Job(fresh(folder, "next"), "--name", "next", "-n", 3, HOLDFAST.parent / "ocean", "--profile", "small", "--steps", 5, pool=pool)
+    if job.wait() != 0:
+        return False, f"the upgraded pool runs no job: {job.last_words()}"
+    jobs = [(it["id"], it["name"], it["exit_code"]) for it in json.loads(pool.ask("jobs", "--all", "--json").stdout)]
+    if sorted(jobs) != [(1, "finishes", 0), (2, "crashes", 139), (3, "next", 0)] or not pool.ask("logs", "finishes").stdout:
+        return False, f"the pool has forgotten its jobs or their output: {jobs}"
+    return True, "the upgraded pool runs a job, and has the old ones on record"
+
+
+def from_format_2(folder):
+    unpack("data-folders.tar.xz", folder, 2)
+    unpack("archive.tar.xz", folder, 2)
+    live, idle = (OldPool(folder / name, folder / "home") for name in ("live", "idle"))
+    # Either is evidence enough: m1 is left with the history alone, and m2 with the records.
+    shutil.rmtree(live.folder / "m1/records")
+    shutil.copy(idle.folder / "m2/history", live.folder / "m2")
+    for name in live.ports:
+        if not live.refuses(name, "format 2", "job 3", "let the job end"):
+            return False, f"a folder of format 2 with a live job was not left alone: {live.log(name)}"
+    # The era goes on, and its etcd knows these.
+    idle.ports = {"m0": 28030, "m1": 20970, "m2": 29180}
+    for name in idle.ports:
+        idle.start(name)
+    wait_for("the pool", lambda: all("standing=Member" in idle.log(name) for name in idle.ports))
+    return runs_a_job_and_keeps_the_old_ones(folder, idle)
+
+
+def from_format_1(folder):
     unpack("data-folders.tar.xz", folder)
     unpack("archive.tar.xz", folder)
     live, idle = (OldPool(folder / name, folder / "home") for name in ("live", "idle"))
@@ -57,13 +86,18 @@ def test(folder):
     wait_for("the new era", lambda: "following new coordinators" in idle.log("m1"))
     idle.start("m2")
     wait_for("the latecomer", lambda: "standing=Member" in idle.log("m2"))
-    job = Job(fresh(folder, "next"), "--name", "next", "-n", 3, HOLDFAST.parent / "ocean", "--profile", "small", "--steps", 5, pool=idle)
-    if job.wait() != 0:
-        return False, f"the upgraded pool runs no job: {job.last_words()}"
-    jobs = [(it["id"], it["name"], it["exit_code"]) for it in json.loads(idle.ask("jobs", "--all", "--json").stdout)]
-    if sorted(jobs) != [(1, "finishes", 0), (2, "crashes", 139), (3, "next", 0)] or not idle.ask("logs", "finishes").stdout:
-        return False, f"the pool has forgotten its jobs or their output: {jobs}"
+    if not (verdict := runs_a_job_and_keeps_the_old_ones(folder, idle))[0]:
+        return verdict
     return contents(idle.folder / "m0/seats.format-1") == etcd, "etcd's old folder is to be kept whole"
+
+
+def test(folder):
+    holds, line = from_format_1(fresh(folder, "1"))
+    if not holds or "rebuild" in sys.argv:
+        return holds, line
+    while cleanups:
+        cleanups.pop()()
+    return from_format_2(fresh(folder, "2"))
 
 
 # The folders name addresses, which must lead to nobody else's programs.

@@ -1,15 +1,15 @@
-//! Takes over a data folder of format 1, unless a job still needs it: a job's images contain its release's library.
+//! Takes over a data folder of format 1 or 2, unless a job still needs it: a job's images contain its release's library.
 //!
-//! Each machine converts its history in memory. Those of two machines may differ in details, so one coordinator begins a
-//! new era from its own, with a fresh etcd, and all others take that whole. Until then the folder is as the old release
-//! left it, and that can be started on it again.
+//! Format 2 is used as it is. A history in format 1 is converted in memory. Those of two machines may differ in details, so
+//! one coordinator begins a new era from its own, with a fresh etcd, and all others take that whole. Until then the folder is
+//! as the old release left it, and that can be started on it again.
 
 mod conversion;
 mod format_1;
 
 use holdfast_format::{FORMAT, Unreadable, split};
 use holdfast_protocol::cluster::{LogEntry, MachineSpec};
-use holdfast_protocol::{LogSnapshot, Machine, MachineId, Millis};
+use holdfast_protocol::{JobId, LogSnapshot, Machine, MachineId, Millis};
 use holdfast_wire::{Survey, decode};
 use std::collections::BTreeSet;
 use std::fs;
@@ -31,13 +31,17 @@ fn format_of(file: &Path) -> Option<u8> {
 /// The converted history of a folder of format 1. Changes nothing, and fails if this release must leave the folder alone.
 pub(crate) fn inspect(folder: &Path) -> Result<Option<LogSnapshot>, Error> {
     let records = fs::read_dir(folder.join("records")).into_iter().flatten().flatten().map(|entry| entry.path());
-    let (history, mut old) = (folder.join(HISTORY), Vec::new());
+    let (history, mut old, mut of_format_2) = (folder.join(HISTORY), Vec::new(), Vec::new());
     for file in records.chain([history.clone()]) {
         match format_of(&file) {
             None | Some(FORMAT) => {}
             Some(1) => old.push(file),
+            Some(2) => of_format_2.push(file),
             Some(other) => return Err(Error::DataDirFormat(file, Unreadable::Format(other))),
         }
+    }
+    if let Some(job) = live_job_of_format_2(folder, &of_format_2) {
+        return Err(Error::DataDirHasOldJob(folder.into(), 2, job.0));
     }
     let (mut conversion, has_history) = (Conversion::default(), old.contains(&history));
     if has_history {
@@ -50,11 +54,27 @@ pub(crate) fn inspect(folder: &Path) -> Result<Option<LogSnapshot>, Error> {
     // The history may lack a job's end, but an agent that saw it has deleted that job's files.
     let is_staged = |submitter: u64| folder.join("staged").join(submitter.to_string()).exists();
     let staged = conversion.jobs.iter().filter(|(_, job)| is_staged(job.spec.submitter)).map(|(id, _)| *id);
-    let mut with_files = old.iter().filter_map(|file| file.file_name()?.to_str()?.parse().ok()).chain(staged);
+    let mut with_files = job_numbers(&old).chain(staged);
     match with_files.find(|id| conversion.jobs.get(id).is_none_or(|job| job.ending.is_none())) {
-        Some(job) => Err(Error::DataDirHasOldJob(folder.into(), job)),
+        Some(job) => Err(Error::DataDirHasOldJob(folder.into(), 1, job)),
         None => Ok(has_history.then(|| conversion.into_log_snapshot())),
     }
+}
+
+/// The jobs whose records are among these files.
+fn job_numbers(files: &[PathBuf]) -> impl Iterator<Item = u32> {
+    files.iter().filter_map(|file| file.file_name()?.to_str()?.parse().ok())
+}
+
+/// A job counts even if it has no files here: the era goes on, so upgraded coordinators would take its machines for lost.
+fn live_job_of_format_2(folder: &Path, files: &[PathBuf]) -> Option<JobId> {
+    if files.is_empty() {
+        return None;
+    }
+    let pool = crate::history::stored_pool(folder);
+    let running = pool.running().map(|(id, _)| id).next().filter(|_| files.contains(&folder.join(HISTORY)));
+    running
+        .or_else(|| job_numbers(files).map(JobId).find(|id| pool.jobs.get(id).is_none_or(|job| job.ending.is_none())))
 }
 
 /// Whether all that `machine` knows is a converted history. Any other ends with some entries.

@@ -101,9 +101,9 @@ impl Restart {
         let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
         let (format, folder) = find_undo_folder(&archive)?;
         let recorded = self.recorded_grants(&folder)?;
-        if format == 1 {
-            self.refuse_upgraded_pool()?;
-            earlier_release::restart(self.release.as_deref(), &self.archive, &folder)?;
+        if format < holdfast_format::FORMAT {
+            self.refuse_upgraded_pool(format)?;
+            earlier_release::restart(format, self.release.as_deref(), &self.archive, &folder)?;
         }
         let (spec, mut program) = archiving::read_job(&folder)?;
         ensure!(
@@ -199,10 +199,10 @@ impl Restart {
     }
 
     /// An earlier release cannot talk to agents that answer this one.
-    fn refuse_upgraded_pool(&self) -> Result<()> {
+    fn refuse_upgraded_pool(&self, format: u8) -> Result<()> {
         ensure!(
             self.pool.is_empty() || self.pool(0)?.1.survey_best().is_err(),
-            "it is in format 1, and goes on only under the release that launched it, which the pool does not run. Pass \
+            "it is in format {format}, and goes on only under the release that launched it, which the pool does not run. Pass \
              --release FOLDER, where FOLDER has that release's bin/ and lib/, and either name agents that were started \
              from there, or name no pool"
         );
