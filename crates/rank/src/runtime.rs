@@ -56,6 +56,8 @@ pub(crate) struct Runtime {
     pub snapshots_barred: bool,
     pub has_abandoned_call: bool,
     pub was_captured: bool,
+    /// No wait has looked for a recorded signal since this process was restored.
+    pub is_just_restored: bool,
     pub loads_jobs_library: bool,
     pub halted: bool,
     pub finalized: bool,
@@ -407,6 +409,7 @@ impl Runtime {
             snapshots_barred: false,
             has_abandoned_call: false,
             was_captured: false,
+            is_just_restored: false,
             loads_jobs_library: false,
             halted: false,
             finalized: false,

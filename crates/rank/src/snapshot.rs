@@ -35,6 +35,12 @@ pub fn note_jobs_library() {
 }
 
 impl Runtime {
+    /// Whether the process was restored amid a wait in which its first run had a signal later on.
+    #[inline]
+    pub fn owes_signal(&mut self) -> bool {
+        std::mem::take(&mut self.is_just_restored) && crate::signals::is_waiting()
+    }
+
     #[inline]
     pub fn safe_point(&mut self) {
         if self.link.has_mail() || self.snapshot_wanted || self.loads_jobs_library {
@@ -139,6 +145,7 @@ impl Runtime {
             Ok(Capture::Taken { .. }) => {}
             Ok(Capture::Restored) => {
                 self.rejoin();
+                self.is_just_restored = true;
                 self.waits.has_only_moved = had_caught_up && self.link.ticket.is_moved;
                 // The image that a move takes along is saved nowhere.
                 if is_demanded && self.link.ticket.is_moved {

@@ -279,6 +279,9 @@ impl Runtime {
         }
         let source = self.ports.sources.index(port);
         loop {
+            if self.owes_signal() {
+                return None;
+            }
             // The journal is asked again after each wait, since the process may have been restored during it.
             match self.past_choice() {
                 Past::Chose(other) => return Some(other),
@@ -378,6 +381,9 @@ impl Runtime {
 
     fn make_choice(&mut self, wanted: &dyn Fn(Port) -> bool, block: bool) -> Option<Port> {
         loop {
+            if block && self.owes_signal() {
+                return None;
+            }
             match self.past_choice() {
                 Past::Chose(port) => return Some(port),
                 Past::Usual if block => self.diverged(),
