@@ -28,6 +28,7 @@ fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) ->
 
 /// Where the parts of an object lie. It must not be used once that is unloaded.
 pub(crate) struct Object {
+    pub path: Vec<u8>,
     base: usize,
     /// Those that can be read, with their flags.
     segments: Vec<(Range<usize>, u32)>,
@@ -77,6 +78,8 @@ pub(crate) fn objects() -> Vec<Object> {
         let of_kind = |kind| headers.iter().filter(move |it| it.p_type == kind && it.p_flags & libc::PF_R != 0);
         let relocations = address_of(object, entries, DT_RELA).zip(value_of(entries, DT_RELASZ));
         all.extend(value_of(entries, DT_TEXTREL).is_none().then(|| Object {
+            // SAFETY: the loader gives every object a name, if only an empty one.
+            path: unsafe { std::ffi::CStr::from_ptr(object.dlpi_name) }.to_bytes().into(),
             base: base as usize,
             segments: of_kind(libc::PT_LOAD).map(|header| (addresses(base, header), header.p_flags)).collect(),
             relocations: relocations.map_or(0..0, |(start, size)| start as usize..(start + size) as usize),

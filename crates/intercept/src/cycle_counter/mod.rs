@@ -57,7 +57,7 @@ fn patch_new_objects() {
     let Ok(mut searched) = SEARCHED.try_lock() else { return };
     let objects = loaded::objects();
     searched.retain(|start, _| objects.iter().any(|object| object.span().start == *start));
-    for object in objects.iter().filter(|object| !is_beneath_us(object)) {
+    for object in objects.iter().filter(|object| !is_beneath_us(object) && !has_no_reads(object)) {
         searched.entry(object.span().start).or_insert_with(|| Trampolines::install(object, &sites::find(object)));
     }
 }
@@ -69,6 +69,12 @@ fn is_beneath_us(object: &Object) -> bool {
         [libc::getauxval(libc::AT_BASE), libc::getauxval(libc::AT_SYSINFO_EHDR), libc::gnu_get_libc_version() as u64]
     };
     [loader, vdso, libc, install as *const () as u64].iter().any(|address| object.span().contains(&(*address as usize)))
+}
+
+/// Nearly every program has these two. They have the bytes only within other instructions, and the decoder that would find
+/// that out adds half a MiB to each image.
+fn has_no_reads(object: &Object) -> bool {
+    [&b"/libm.so.6"[..], b"/libgcc_s.so.1"].iter().any(|name| object.path.ends_with(name))
 }
 
 /// What a trampoline calls. It changes only `rax` and `rdx`, as `rdtsc` does.
