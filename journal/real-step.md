@@ -26,3 +26,5 @@ The agent's own time in protected runs is missing: the sampler counted its short
 ## With late waits, held messages and Reno
 
 **The question.** The imitation understates what protection costs, so only real machines can say whether these three bring a quiet step to 1.03 times the unprotected one, and what a generation then costs.
+
+**The next question.** What is the goodput of `main` there, under ten losses?

@@ -38,7 +38,8 @@ def test(folder):
     def holds(name, job):
         if name == "into":
             return job.wait() == 0 and (folder / "into/run/own").is_dir()
-        return job.wait() not in (0, None) and "may not move" in job.stderr and (folder / name / "run/mark").exists()
+        # The script goes on after its `mv` has failed.
+        return job.wait() == (name != "script") and (folder / name / "run/mark").exists()
 
     wrong = {name: job.last_words() for name, job in jobs.items() if not holds(name, job)}
     return not wrong, str(wrong or jobs["child"].last_words())

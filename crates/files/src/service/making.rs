@@ -44,20 +44,14 @@ impl Maker {
         true
     }
 
-    /// Fails, after giving `stop` the reason, if `change` moves a folder that no rank may move, such as the job's directory.
-    pub fn check_move(&self, change: &Change, stop: impl FnOnce(String)) -> Result<()> {
+    /// Fails if `change` moves a folder that no rank may move, such as the job's directory.
+    pub fn check_move(&self, change: &Change) -> Result<()> {
         let Change::Rename(from, to, flags) = change else { return Ok(()) };
         // Only an exchange moves the target. `mv` tries any folder as that before it moves something into it.
         let moved = [from].into_iter().chain((flags & libc::RENAME_EXCHANGE != 0).then_some(to));
         let is_fixed = |path: &Path| self.paths.policy.leads_to_rule(path) && path.is_dir();
-        let found = moved.filter_map(|name| self.paths.writable(name, false)).find(|path| is_fixed(path));
-        let Some(path) = found else { return Ok(()) };
-        stop(format!(
-            "may not move {}, since the job's directory, or what else the job may use, is defined by that name; rename it \
-             after the job has ended",
-            path.display()
-        ));
-        Err(Errno::ACCESS)
+        let is_refused = moved.filter_map(|name| self.paths.writable(name, false)).any(|path| is_fixed(&path));
+        if is_refused { Err(Errno::ACCESS) } else { Ok(()) }
     }
 
     /// Answers the `call` if it is one to carry out. The thread is left with the caller's umask.

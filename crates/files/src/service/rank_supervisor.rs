@@ -422,7 +422,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<()> {
-        self.maker.check_move(&change, |reason| self.rank.stop_job(format!("or its child {reason}")))?;
+        self.maker.check_move(&change)?;
         self.as_raw(call).is_none().then(|| self.note_open(&change));
         change.names_mut().into_iter().for_each(|name| *name = self.agents_name(name));
         let mut paths = Vec::from_iter(change.names().into_iter().filter_map(|name| self.jobs_path(name)));

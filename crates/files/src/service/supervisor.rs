@@ -140,8 +140,7 @@ pub(super) fn relay(socket: &OwnedFd, report: &dyn Fn(Event), mut maker: Option<
         let mut is_logged = true;
         maker.iter().for_each(|maker| _ = maker.answer_system_v(&call, |reason| report(Event::Refused(reason))));
         let refuses = |maker: &Maker, change: &Change| {
-            let checked = maker.check_move(change, |reason| report(Event::Refused(reason)));
-            checked.inspect_err(|error| maker.respond(&call, Some(Err(*error)))).is_err()
+            maker.check_move(change).inspect_err(|error| maker.respond(&call, Some(Err(*error)))).is_err()
         };
         match Change::of(&call) {
             Ok(Some(change)) if maker.as_ref().is_some_and(|maker| refuses(maker, &change)) => {}
