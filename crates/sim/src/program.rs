@@ -31,6 +31,8 @@ pub struct Program {
     /// It can tell on which source each wait has ended, as with a wildcard. Only then do its ranks need what real ones always
     /// do: to keep to their turn in a replay, and to count their waits with their output.
     pub sees_order: bool,
+    /// Its ranks hold some direct sends back, as real ones do in a burst.
+    pub merges_sends: bool,
     /// Messages go only up the ring, so that ranks drift many rounds apart.
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.

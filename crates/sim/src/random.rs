@@ -324,6 +324,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         unrepeatable: None,
         has_children: false,
         sees_order: false,
+        merges_sends: true,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

@@ -260,6 +260,7 @@ impl Scenario {
             unrepeatable: None,
             has_children: false,
             sees_order: false,
+            merges_sends: true,
             pipeline: false,
             padding: 24,
         };

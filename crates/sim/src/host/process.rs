@@ -101,7 +101,17 @@ impl Process {
         let Image { toy, index, journal } = &mut self.image;
         let (epoch, sees_order, recorder) = (self.epoch, toy.program.sees_order, &mut self.recorder);
         let keeps_to_turn = sees_order && self.replays && memory.direct.bug != Some(Bug::OutOfTurn);
-        let pause = toy.run(&mut Live { epoch, sees_order, keeps_to_turn, memory, entropy, recorder, index, journal });
+        let pause = toy.run(&mut Live {
+            epoch,
+            merges_sends: toy.program.merges_sends,
+            sees_order,
+            keeps_to_turn,
+            memory,
+            entropy,
+            recorder,
+            index,
+            journal,
+        });
         toy.received.iter().for_each(|(stream, traffic)| memory.has_read(*stream, traffic.offset));
         pause
     }
@@ -115,6 +125,7 @@ enum Past {
 
 struct Live<'a> {
     epoch: Epoch,
+    merges_sends: bool,
     sees_order: bool,
     keeps_to_turn: bool,
     memory: &'a mut Memory,
@@ -235,7 +246,7 @@ impl Runtime for Live<'_> {
         let record = || Record { stream, epoch: self.epoch, start: at, bytes: bytes.to_vec() };
         let is_sent = direct.send(record, stream, || match self.entropy.u32(..16) {
             0 => Fate::SocketIsFull,
-            1 => Fate::Held,
+            1 if self.merges_sends => Fate::Held,
             _ => Fate::Sent,
         });
         self.memory.append(stream, at, bytes, !is_sent);

@@ -170,7 +170,12 @@ fn destroy_a_synced_log(timing: u64, delay: u64) -> Scenario {
 
 #[test]
 fn to_a_machine_for_good_whose_new_holders_have_its_log_and_whose_old_ones_have_its_checkpoint() {
-    completes(40, "decree Repaired", |timing| destroy_a_synced_log(timing, 100));
+    completes(40, "decree Repaired", |timing| {
+        let mut scenario = destroy_a_synced_log(timing, 100);
+        scenario.jobs[0].program.merges_sends = false;
+        scenario
+    });
+    completes(40, "a job completes", |timing| destroy_a_synced_log(timing, 100));
 }
 
 /// Also if the machine was heard after that: it does not act on a batch that only new holders have answered.

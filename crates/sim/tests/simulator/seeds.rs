@@ -187,16 +187,18 @@ fn a_rank_that_demands_a_checkpoint_goes_on_with_a_later_one() {
 
 #[test]
 fn waits_that_nobody_has_counted_end_as_before_only_because_replays_keep_to_their_turn() {
-    let failures = |bug| {
+    let failures = |bug, merges_sends| {
         let draw = |seed| {
             let mut scenario = Scenario { bug, ..Scenario::random(seed) };
             scenario.jobs.iter_mut().for_each(|job| job.program.sees_order = true);
+            scenario.jobs.iter_mut().for_each(|job| job.program.merges_sends = merges_sends);
             scenario
         };
         run_seeds(0..300, THREADS, draw).failures
     };
-    assert_eq!(failures(None), Default::default());
-    assert!(failures(Some(Bug::OutOfTurn)).values().any(|it| it.what.contains("not deterministic")));
+    assert_eq!(failures(None, false), Default::default());
+    assert_eq!(failures(None, true), Default::default());
+    assert!(failures(Some(Bug::OutOfTurn), false).values().any(|it| it.what.contains("not deterministic")));
 }
 
 #[test]
