@@ -441,6 +441,21 @@ That copy has the saved checkpoint, but its log is settled to 19.60, and the job
 and settled its log on the holders alone: the new machine begins its own copy only when the rank starts. The rank had no outcomes in that second, but no disk that is left says so.
 Two variations with drains held at all 40.
 
+## 95dc7fa3
+
+The check ran after late waits, held sends and the new collectives, on a host with a load of 200 to 600. No run had a wrong byte.
+
+| Seed | Outcome |
+| --- | --- |
+| 351613: 118 faults, 299 restores, 40 moves | 17 of 18 histories held. **`bulk-by-launcher` broke P7 and P9:** it made one round in 75 s after the majority had been lost. The load may explain that, but nothing has shown it. `history.py --seed 351613 --share 2 3` repeats the run. |
+| 373764, and 903410 with `--sync-determinants` | Held |
+
+**Open, in the simulator.** With `merges_sends` off, seed 7 of `a_rank_that_loses_both_holders_in_a_pause_is_saved_again` reports that rank 0 runs in a paused job.
+By the trace, the frozen rank is let run to its next safe point, so that it can be saved again. The checker of pauses makes no such exception. Which of the two is wrong has not been decided.
+
+Held sends changed the programs of two fixed scenarios, `to_a_machine_for_good_whose_new_holders_have_its_log_and_whose_old_ones_have_its_checkpoint` and `waits_that_nobody_has_counted_end_as_before_only_because_replays_keep_to_their_turn`.
+No promise broke, but they no longer reached the state that they assert. Each now makes its old assertions of its old program, and also runs with held sends. Nobody else has checked that change.
+
 ## Not covered
 
 `make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
