@@ -27,4 +27,27 @@ The agent's own time in protected runs is missing: the sampler counted its short
 
 **The question.** The imitation understates what protection costs, so only real machines can say whether these three bring a quiet step to 1.03 times the unprotected one, and what a generation then costs.
 
-**The next question.** What is the goodput of `main` there, under ten losses?
+At ac163cde, on other machines than the above, one short run each, with the three changes together:
+
+| Seconds | Unprotected | Protected, quiet |
+| --- | --- | --- |
+| A step of `cartesian` | 9.5, with 9,000 packets | 9.9, 10.9 and 8.7 |
+| A step of `main` | Not known: that run lost a machine | About 2.1 |
+
+That is 1.04 times for `cartesian`, from too few steps to tell it from 1.03 or 1.10. A generation still took 20 s, and moves 19 s.
+Three machines were falsely declared lost in about three minutes, while system time and stolen time filled their cores. Steps among those alarms and moves took 14.7 s.
+
+## Under losses
+
+**The question.** What is the goodput of `main` there, under ten losses?
+
+On a third set of machines, 2,160 ranks ran 260 steps with seed 731005, once each. The outputs were equal.
+
+| | Time | A step |
+| --- | --- | --- |
+| Unprotected, afterwards | 605.5 s | 2.32 s |
+| Protected, with 11 losses and 169 restored ranks | 763.6 s | 2.91 s |
+
+**The goodput is 0.79.** It is no headline: it has under 25 losses, and no unprotected run before it. The unprotected step was also slower than the first set's 1.83 s, which flatters the ratio,
+and at 1.6 reductions a second it was under the profile's 2.
+The job's account gives 231 s where 158 were measured: checkpoints 83.5, moves 81.1, replay 23.2, restores 20.1, logging 16.2 and detection 7.2. So checkpoints and moves cost three times what recoveries do, and come next.
