@@ -8,7 +8,7 @@ SHIPPED = -p holdfast-cli -p holdfast-mpiexec -p holdfast-restore -p holdfast-li
 
 PREFIX = /usr/local
 
-.PHONY: dist install tarball wheel image portability-check deploy-check test site-check codes-check promise-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
+.PHONY: dist install tarball wheel image portability-check deploy-check test site-check codes-check promise-check mechanism-check independent-check random-check aimed-check archive-check chaos-check simulate simulate-scale soak fuzz lint demo packages clean
 
 dist: build/ocean build/etcd | packages
 	cargo build --release $(SHIPPED)
@@ -47,10 +47,10 @@ deploy-check: build/linters/ready
 
 SUITES = $(addprefix suite-,$(filter-out site,$(basename $(notdir $(wildcard tests/tests/*)))))
 AT_ONCE = --no-print-directory --jobs --keep-going --output-sync
-.PHONY: quick-test test-binaries crate-tests tutorial-test suites bug-tests $(SUITES)
+.PHONY: quick-test test-binaries scenarios crate-tests tutorial-test suites bug-tests $(SUITES)
 
 test:
-	$(MAKE) $(AT_ONCE) lint dist test-binaries build/witness build/other-mpis/ready
+	$(MAKE) $(AT_ONCE) lint dist test-binaries scenarios build/witness build/other-mpis/ready
 	$(MAKE) --no-print-directory --jobs=1 --keep-going crate-tests tutorial-test suites bug-tests
 
 # The unit tests of the protocol and the MPI library, and the tests on real processes that take a few seconds each.
@@ -63,6 +63,10 @@ test-binaries: | packages
 	cargo test --no-run --workspace --exclude holdfast-testbed
 	cargo test --no-run -p holdfast-testbed
 	cargo build -p holdfast-bench
+
+# Dozens of the bugs' scripts would otherwise wait for this build.
+scenarios: | packages
+	CARGO_TARGET_DIR="$(CURDIR)/target/scenarios" tests/bugs/recovery/simulate.sh
 
 crate-tests: build/etcd
 	cargo test --no-fail-fast --workspace --exclude holdfast-testbed
@@ -97,6 +101,10 @@ build/site/debian:
 # A verdict for each promise of tests/PROMISES.md that recorded jobs put to the test, from a fresh seed.
 promise-check: dist
 	tests/bugs/histories/history.py $(CHECK)
+
+# The same records, under faults that aim at one mechanism each.
+mechanism-check: dist
+	tests/bugs/histories/mechanisms.py $(CHECK)
 
 # Packaged codes on their own MPI, and through two losses. It needs micromamba and 9 GB. CHECK may name some of them.
 codes-check: dist

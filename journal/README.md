@@ -8,10 +8,12 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Who decides where ranks go](no-leader.md)
 - [How nondeterministic outcomes are logged](logging.md)
 - [Causal recording of outcomes](causal-logging.md)
-- [How soon a silent machine is given up](detection.md)
+- [How soon a silent machine is given up](detection.md), and [networks that are slow to set up a path](first-contact.md)
 - [Dead links, long cuts, and jobs that stand still](dead-links.md)
 - [Moving ranks home after a replay](moves.md)
+- [Followers, and live migration](followers.md)
 - [Slow machines lend ranks to spares](relief.md), and then [balancing over all machines](balancing.md)
+- [Ranks are regrouped in compact blocks](regrouping.md)
 - [Caching a machine's internal messages](message-cache.md)
 - [When a machine and both of its holders come back](rescue.md)
 - [Syncing determinants: the same promise at every size](syncing.md)
@@ -22,13 +24,20 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Coordinators](coordinators.md)
 - [Every coordinator answers, or is declared destroyed](no-old-disk-votes.md)
 - [A checkpoint is of the history whose roll calls let it be sealed](copies-across-a-fork.md)
+- [An agent syncs what it finds in its data folder](found-files-are-synced.md)
 - [A rank that arrives keeps three copies](own-copy-on-arrival.md)
 - [What a witness has reported outlasts it](reported-reliance.md)
 - [Which etcd is shipped, and how entries are numbered](etcd-version.md)
 - [A replay's checksums go wherever the receiver's state goes](replay-checksums.md)
 - [The archive](archive.md)
 - [A failed replay is late, not lost](auto-restart.md)
+- [A burst needs no person](bursts.md)
+- [Notices, and whom to copy first](notices.md)
 - [Format numbers, and upgrades](formats.md)
+- [A queue, a stop and a time limit](queue.md)
+- [Where a job is stuck, and where it crashed](debugging.md)
+- [The fleet follows the work](fleet-size.md)
+- [An archive carries its release](releases.md)
 - [What cannot be shown to be current is refreshed or refused](current-or-refused.md)
 - [A lock that has lapsed needs consent](lapsed-locks.md)
 - [A restart cuts only appends that are proven to be the job's](proven-appends.md)
@@ -38,7 +47,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The MPI library](mpi.md), and [its collectives](collectives.md)
 - [One-sided communication](one-sided.md)
 - [MPI_THREAD_MULTIPLE](threads.md)
-- [MPI-IO](mpi-io.md), and [the order of its collective calls](collective-file-order.md)
+- [MPI-IO](mpi-io.md), [the order of its collective calls](collective-file-order.md), and [collective buffering](collective-buffering.md)
 - [The program's own environment](programs-environment.md)
 - [Where a replay differs](call-sites.md)
 - [The cycle counter](cycle-counter.md)
@@ -63,13 +72,16 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 
 - [Links between agents](links.md)
 - [Moving and storing parcels](bulk-transfer.md)
+- [Commits that outlast losses](commits.md)
 - [Sending only what changed](delta-transfer.md)
 - [Large ranks with a core each, and the cloud's notice](large-ranks.md)
 - [The path of a message when nothing fails](message-path.md)
 - [Pages that are already mapped](mapped-pages.md)
+- [Touching memory before ranks wait for it](touched-memory.md)
 - [Small messages inside a machine](small-messages.md)
 - [One write for each neighbour and exchange](coalescing.md)
 - [The direct path between ranks](direct-path.md)
+- [Ranks carry piggybacks on the direct path](direct-piggybacks.md)
 - [Merged sends](merged-sends.md)
 - [Bulk messages between machines](bulk-messages.md)
 - [Packing by columns](packing.md)
@@ -78,7 +90,10 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Accounting for a job's wall time](accounting.md)
 - [Confining a job](confinement.md)
 - [A job outlives its launcher's computer](takeover.md)
-- [I/O that grows with the job](direct-writes.md)
+- [Small file calls leave the step](leases.md)
+- [Bulk reads and writes through the launcher](bulk-files.md)
+- [The cases behind docs/files.md](file-heuristics.md)
+- [I/O that grows with the job](direct-writes.md), and [direct reads, which were reverted](direct-reads.md)
 
 **How it is checked**
 
@@ -95,6 +110,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 
 - [Goodput: what a loss costs, and what was done about it](goodput.md)
 - [Real machines](real-machines.md), [where a step goes there](real-step.md), and [their imitation on one host](imitation.md)
+- [When to move and to checkpoint there](cost-of-a-loss.md)
+- [16,000 ranks on 1,000 machines](largest-run.md)
 - [Scale on one host](scale.md)
 - [A projection to 40 TB](projection.md)
 - [What the fixes cost an undisturbed job](cost-of-the-fixes.md)

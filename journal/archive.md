@@ -84,3 +84,26 @@ archived determinants, or the rollback of the output, is caught. The undo log it
 | S3, 4 sets | 128 | 16 | (no first run), 210, 201 | 11.22, 12.28 |
 | None | 0 | 8 | 146, 143 | 2.66, 2.86 |
 | Folder, 1 set | 0 | 8 | 143, 142 | 2.56, 2.70 |
+
+## Large sets
+
+By arithmetic, and against mocks only. 40 TB are 2.4 million parts, and S3 takes 3,500 a second under a prefix that it has not split yet. Each set had a new prefix, so it needed 11 minutes at best.
+Four refusals of one part wasted its whole object of 2.5 GB. And each of 16,000 ranks read an index of about 1 MB twice: 30 GB in all, and 8 TB with 256,000 ranks.
+
+- A set now has a shard for each 128 ranks, whose name begins with its first rank. So the prefixes are the same for every set. Sixteen disks of 1 GB/s make 1,000 parts a second.
+- Each shard repeats its part of the index, about 9 KB. `restart` compares all of those with the whole index, or a sound shard of another set would pass. A rank falls back on the whole index, which is also how unsharded sets are read.
+- Requests amid an object that the store refuses as too many are repeated for two minutes, with growing random pauses, and a download goes on from where it broke. Other requests still fail soon, since their callers warn and repeat them at no loss.
+  At first any failure was repeated so. The user then heard only that uploads stood still, and not that the store was down.
+
+A hash in front of each name would spread the load as well, but leaves no small index for a rank to find, and a set could not be listed.
+
+## A line that was spooled and never shown
+
+A system test failed now and then: the restart printed `step 60`, and then went back to `step 9`. Its launcher had been killed between spooling that line and showing it, and a restart shows what nobody has seen.
+The warning did count that line, so nothing was wrong; but it is of no use to print a line only to disown it. No rank has had an acknowledgement of that frame, so the restart now drops it, as if the kill had come a moment earlier
+(`Spool::drop_unshown_end`, `restart-shows-no-stale-line.py`). It does not drop all that is unseen beyond the set: after a lost terminal that may be hours of output, with the job's last words.
+
+## A command ran although its record had failed
+
+`dead-mount-ends-attached-job.py` failed in 5 runs of 28. A new undo log first syncs the folders that the last one had changed, and one was on a dead disk. A rank's request waits or stops the launcher on such an error,
+but for a command's start it was ignored. The command's first change then could not be logged, and the log was given up: an outage cost the archive. Now such a command does not start (`withhold_command`).

@@ -95,6 +95,27 @@ of 0.5 s, but a seat with no open link needs several turns of the accused's loop
 runnable threads for each core shows the trouble beforehand, so beyond 40 the default grows in proportion (`agent/src/patience.rs`): 500 ranks a core give 10 s. A
 real machine of 16 ranks a core stays at 0.8 s. The proportion is fitted to the values that `bench/run scale` had needed, and **has not been tried with 1,000 agents**.
 
+## A machine under strain asks for more time
+
+On [135 one-core virtual machines](real-step.md) three were falsely given up in three minutes, while system and stolen time filled their cores. One was given up twice, and joined again 3.4 and 3.6 s later.
+Their agents' logs were not kept, so the lengths of the silences are not known. In other runs a sampler woke every 2 s on each machine. Of 25,000 samples, two came over 0.3 s late, by 0.4 and 1.7 s.
+System and stolen time had 86% and 57% of those, and over half of only 8% of all samples.
+
+So an agent reads `/proc/stat` five times a second (`agent/src/strain.rs`). For 2 s after such a sample, of which a twentieth must be stolen, its pongs ask for 4 s.
+Whoever has heard that does not accuse it sooner. Its two predecessors, which hear first, also tell the seats that they have reached it, which ends others' cases. A refused connection ends the grace, and `--patience` turns it off.
+
+A true loss under strain is detected 4 s later. If that is one loss in eight, the mean grows by 0.5 s and the median stays; 4 s for all would cost 6% of the goodput at a loss every 70 s.
+Short samples pass the threshold more often than those of 2 s did. In the simulator, 14 of 14 machines that stand still for 3.7 s are given up without the grace, and none with it.
+**The rate of false alarms on real machines has not been measured with it.**
+
+## A grace that grows with the strain
+
+With that grace, 135 real machines had no false alarm in 15 minutes, but detection rose from 0.65 to 2.0 s a loss. The job's account shows two kinds: five of 14 losses took about 4.5 s, and the rest about 0.6 s.
+So the grace was on for about a third of the time, where we had expected an eighth. Of 56,000 samples of 2 s from five such pools, 7 to 10% pass the threshold. But one sample of 0.2 s in 25 is enough for a third, since each counted for 2 s.
+
+The grace now grows by 0.8 s with each such sample, up to 4 s, and shrinks by 0.2 s with each other one. Checkpoints and first touches, which last for seconds, still get all of it.
+By arithmetic the mean should be about 1.1 s: a loss in eight at 4.4 s, two at 1.1 s, and the rest at 0.5 s. Samples of 2 s would have given as much, but nothing in a strain's first second.
+
 ## What it risks
 
 A virtual machine that its host does not run for 0.3 s is now given up, where 0.8 s were needed before. The simulator has

@@ -53,9 +53,17 @@ That is why a folder is refused if its history has a running job, even one with 
 go on, and take the machines that refuse to start for lost. The price: agents that were stopped within a second of a job's end
 may need the old release once more. An archive decodes too, but its images have the old library, so `restart` hands it over.
 
+## Format 4
+
+Placement and commits change, so format 3's entries would fold to other states than they did, and the era cannot go on. Formats 2 and 3
+now take format 1's way: a converted history and a new era. That removes the second way, and its price.
+
+They need no frozen types. A field that is marked `since_4` has its default while an earlier value is decoded. Frozen shapes would have been
+170 more lines; the marks cost the rule that nothing is removed from those types. Old logs and states are kept, and must decode to their last byte.
+
 ## Not done
 
-An archive does not carry its release, which has 160 MB with its line tables. Agents of two formats never meet, so there is no
+An archive did not carry its release [until format 4](releases.md). Agents of two formats never meet, so there is no
 rolling upgrade, and an old archive needs old agents or a local pool. The wait for the new era is tested on real processes, and
 not in the simulator.
 

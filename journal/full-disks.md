@@ -28,6 +28,18 @@ A pool with fewer than three machines that are not draining goes on as before.
 - That a pool had been small only if it was so before its first loss. The narrowed checker then blamed five seeds in 20,000, each a pool
   of one whose machine had restarted before the job.
 
+## A pause that hid the other
+
+A disk counted as full only once it had refused a write. But a second after disks fill, the job [pauses for want of room for own copies](room-for-own-copies.md), and then writes nothing.
+If no generation fell into that second, no disk was ever found to be full. `status` showed none, they kept their seats, and roll calls went on with room on one disk.
+`with_room_on_one_disk_a_job_waits_and_outlives_that_machine` takes a generation every 2 s, so it failed only now and then. At usual intervals that order is the rule.
+
+| Option | Verdict |
+| --- | --- |
+| One wording for both pauses | Not built. The test would pass, and the rest would stay as it was. |
+| Any disk that could not take the next generation counts as full | Not built. One that has 10 GB free would stop the pool's small jobs for a large one's sake. |
+| Such a disk does if it also has under 256 MiB free, and the job waits for it | Chosen (`channel/quota.rs`). |
+
 ## What remains
 
 A disk with room for outcomes alone once ended the pause at each try. [It is now measured first](log-on-disk.md#pausing-once).

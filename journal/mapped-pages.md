@@ -44,3 +44,20 @@ Some of that fall is only pages that now come by `madvise`, which counts no faul
 A ring that stays in the caches was not built. It adds a copy, and the log must still be written. In a model, cached stores to the log took 125 to 129 us a MiB, and streaming ones 118 to 153.
 
 **Wrong guess:** that mapping was most of a short run's loss. Such a run never reuses a page.
+
+## Logs of many gigabytes
+
+Four ranks with 128 MiB each made 80 all-to-alls of 4 MB blocks in 1.87 s on a local pool, where MPICH took 0.36. The account gave 1.3 s to logging: such a job ends before it reuses a page.
+In a model, four processes filled one `memfd`. Microseconds of a processor for each MiB:
+
+| As now | A `memfd` each | Populated for writing | By `pwrite` | `fallocate` first | As now, after 9 GiB | Huge pages |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,000 to 1,270 | 830 to 1,070 | 1,050 to 1,150 | 1,770 to 2,390 | 2,250 to 2,710 | 3,140 to 5,890 | 1,250 to 4,290 |
+
+So small pages are cheap only while the kernel has fragments, which it does not give back to the hypervisor. "Try slow huge pages once small ones are slower still" followed that, and was reverted:
+a log of 27 GiB took 21.0 and 12.0 s with it, and 15.2 and 10.8 s without. Its pages seem to have stayed small. Why is not known.
+
+**Freeing costs too:** 0.3 s a GiB, on one thread for each machine, and `run` on a local pool waits for it. That job took 8 s to end. A `memfd` for each rank would free in parallel, and contend less. It was not built.
+
+Inside a machine, a warm log is at its roofline. In a model of a swap, the present copies took 126 to 195 µs a MiB for writing and reading together, and the best of fifteen other pairs of loops 103 to 186, with no steady winner.
+A stock MPI copies from cache to cache. One run on 1 x 4 gave 1.6 times the best one's time for `halo:64`, 1.7 for an allreduce of 1 MiB, 3.1 for an all-to-all of 64 KiB, and 0.8 for 1 MiB one way.

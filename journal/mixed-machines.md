@@ -53,6 +53,12 @@ chaotically, ran on a Xeon with `--archive`, and its pool was killed after 54 of
 EPYC, where `holdfast restart` restored the images (0740dea). The two outputs together equal an undisturbed run's on the
 Xeon. The other direction, and a pool that has both at once, were not tried.
 
+## Our own libraries choose too
+
+A rank checks spilled blocks with `crc32fast`, which has come to use AVX-512, and Rust remembers what it has found. So a rank that was restored on a lesser processor would have met an illegal instruction,
+and the registers above the sixteenth, which the loader may save on the program's stack, kept bytes that a replay would not repeat. Both were found by reading, and neither was seen.
+Now all of a rank's libraries choose as it starts, `shm/src/instructions.rs` says whether that still holds, and the registers are cleared. The restore has not been tried on a real lesser processor.
+
 ## Limits
 
 - What a program loads later (Python modules), or a script starts, is not in the fingerprint. The restorer checks every

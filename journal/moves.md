@@ -1,5 +1,7 @@
 # Moving ranks home after a replay
 
+[Followers](followers.md) have since replaced the lulls of this note.
+
 ## The problem
 
 Lost ranks replay as guests of 16 machines, and must then go to the spare. On 21 real one-core machines that cost the job
@@ -23,7 +25,7 @@ are waiting for them. Once one had halted there, each of the next was in a call 
 
 **A lull** is made, not waited for. The agent gives the rank its own precedence, so the rank finishes the next long
 computation well before the 16 others on its core. It takes its snapshot at the first call after that, and has fifteen
-sixteenths of the phase to arrive in (`rank/src/lull.rs`). Nothing in this knows the solver: a computation counts as long
+sixteenths of the phase to arrive in. Nothing in this knows the solver: a computation counts as long
 from 16 ms, the bar halves every 0.4 s, and after 2 s any call will do. An agent that may not raise priorities, a rank with
 a core of its own, and an image under 4 MB all move at once, as before. Ranks whose images come to 8 MB
 or less move [together](scale.md#fewer-decrees).

@@ -450,21 +450,192 @@ The check ran after late waits, held sends and the new collectives, on a host wi
 | 351613: 118 faults, 299 restores, 40 moves | 17 of 18 histories held. **`bulk-by-launcher` broke P7 and P9:** it made one round in 75 s after the majority had been lost. The load may explain that, but nothing has shown it. `history.py --seed 351613 --share 2 3` repeats the run. |
 | 373764, and 903410 with `--sync-determinants` | Held |
 
-**Open, in the simulator.** With `merges_sends` off, seed 7 of `a_rank_that_loses_both_holders_in_a_pause_is_saved_again` reports that rank 0 runs in a paused job.
-By the trace, the frozen rank is let run to its next safe point, so that it can be saved again. The checker of pauses makes no such exception. Which of the two is wrong has not been decided.
+**Since fixed, in the simulator.** With `merges_sends` off, seed 7 of `a_rank_that_loses_both_holders_in_a_pause_is_saved_again` reports that rank 0 runs in a paused job.
+By the trace, the frozen rank is let run to its next safe point, so that it can be saved again. The checker of pauses makes no such exception. The product was wrong: that thaw dates from before own copies were required.
+In any pause the new holders now copy the machine's own copy, and the rank stays frozen. Only a rank without a sound one still runs on.
+
+With `merges_sends` off, `a_rank_that_is_still_being_read_from_the_archive_…` also missed its state. There the test was wrong: reading takes a random time of up to 8 s, and its one seed now drew 2.2 s,
+before the burst. It runs under 40 timings, its old one among them, with and without held sends. All must complete, and five must come to the rescue.
 
 Held sends changed the programs of two fixed scenarios, `to_a_machine_for_good_whose_new_holders_have_its_log_and_whose_old_ones_have_its_checkpoint` and `waits_that_nobody_has_counted_end_as_before_only_because_replays_keep_to_their_turn`.
 No promise broke, but they no longer reached the state that they assert. Each now makes its old assertions of its old program, and also runs with held sends. Nobody else has checked that change.
 
+## 36260a08
+
+Each run was made once, on 32 cores with a load of 20 to 100. No run had a wrong byte. **One bug broke promises.**
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole, in four shares: 336997 | **Broken: P7, P9 and P12,** in `windows`, whose results were therefore not checked. All else held. |
+| Random 642280, aimed 667969, archives 409793, without outcomes 145237, halts 57632, consented 103296, disks 292398, ledgers 44686 | Held |
+| `windows` alone 536854, zones 629254, feigned loans 262853; with a site's etcd, disks 788855 and ledgers 261729 | Held |
+| `power/random-cuts.py`, with 24 real power cuts: 292878 | Held |
+
+**S841: sound disks, and no majority.** A seat drained. A quarter of a second later it and two more restarted, and the pool never resumed. That fault alone did the same in 6 of 37 tries, and `rebuild` let the job go on each time.
+The write-ahead logs of all six show a successor that was still a learner, and three logs that were one or two entries short. `Resumption::turn` counts the learner and the outgoing voter, so it chooses half of six shorter logs.
+But their quorum is still three, and unless all the chosen may start, none does. One would have been enough. `seats-restart-beside-a-learner.py` fails five times in five, and held three times in three at 899256c1.
+The test of the quorum came with 27b98b36. The simulator has one set of voters for all disks, and did not show this.
+
+**`bulk-by-launcher` did not break again.** Share 2 of 351613 held, but timing decides which job gets which fault, and this one lost no majority. So it also ran with that fault alone, six times in each run:
+268705, 578256 with `--sync-determinants` as at 95dc7fa3, and 686893 at nice 12 beside a spinning process on each core. All held. The starved job needed 28 s to get going before any fault, against 4 s, and made 10 rounds in all.
+That makes load the likely cause. It is no proof, and the old records are gone.
+
+### Promises and tests that had changed since 899256c1
+
+Somebody who had not changed them compared each with its old form.
+
+| What | Finding |
+| --- | --- |
+| Rows P39, P68, P77 and P78 | Stronger. No other old row changed. |
+| P94 | **Narrowed** by 9fd4addf: the rename fails, and the job no longer stops. The row keeps its words, and says so. |
+| `docs/promises.md` | **Narrowed:** two parts of R12 are now limits, logs may keep up to 1 GiB a rank in memory, and a migrated rank's copy takes disk for a while. |
+| `amid_child.py` | **Weaker** since 9b8ca9d3: ten of twelve cases passed a set that was taken amid the child. It asserts that again; all twelve fail at f0bf633c, and held in seven runs here. |
+| `child-renames-jobs-directory.py` | **Weaker:** any failure of `mv` passed. It now demands `EACCES`. |
+| `restart-amid-child-puts-back.py` | Its eight cases are in `restart-amid-child-goes-on.py`, where the one that had to stop must now go on. |
+| The two scenarios with `merges_sends` | Each keeps its old assertions of its old program. With held sends, nothing demands the first's repair, or that the second's planted bug is caught. |
+| `a_rank_that_loses_both_holders_in_a_pause_is_saved_again` | **Not restored.** It runs with held sends, which are the default, and its seed 7 is said above to fail without. By reading, the checker is wrong: `snapshot_despite_pause` means that rank to run, as the promises now say. The checker still lacks the exception. |
+| `archives.py` | Sound. The new branch replaces a crash, and has an assertion of its own. |
+| `locked.c`, `added_readings.c`, `astray.c`, `listens.c`, and the programs that read `rdtsc` | The same look at a file, or another unrecorded clock. `clock_helper.c`'s bound went from 10^8 cycles to 50 ms. |
+| `library-first-loaded-elsewhere.py`, `three-images.py` | As found at 899256c1. The first's library is made the same before the job must end, and the second no longer runs with large logs. |
+
+### The rules for W2 and L40
+
+| Rule | Variations | Outcome |
+| --- | --- | --- |
+| Output waits for every replay, in a build from before 2fb21b89 was rebased | 13 in which a replay differs: a survivor prints, writes, starts a command or child, or aborts; the launcher is replaced, or the job cancelled. Five with a fit program. | Held. A fit replay that is silent for 20 s makes the job say `paused`. |
+| Proven appends, at 338f2901 | 30, by ranks, commands and children, with and without another writer, and in a copy of the directory | **A command that appends by seeking loses another program's later appends,** with code 0 and no copy, once the job has changed any other file (`restart-drops-appends-beside-fortrans.py`). So it is for a file that the job writes anew, as in any rerun, and for appended zeros in a copied directory. |
+
+## Leases, followers and generations that outlast losses
+
+Somebody who had written none of them tried each rule with ordinary programs, on builds from before 51f4fc4e. **Two gave wrong answers with code 0,** where 36260a08 is right. Neither was released.
+
+| Rule | Variations | Outcome |
+| --- | --- | --- |
+| [Leases](leases.md) | 50 in Python, against stock MPICH. The holder, another rank, a command or a child reads, empties, links, replaces or removes the log or its folder; the holder aborts, crashes or calls `exec`. Six kill the holder. | **A replay renewed an expired lease,** and the rank was told its log's old size (`replay-renews-lease.py`). 51f4fc4e fixes that. Two cases met the documented refusal of writable mappings, and the rest held. |
+| Direct reads of read-only inputs | 15: a rank, command, child or outsider edits, replaces or removes the input, before a kill, `attach` or `restart` | **Five paused for the old contents, and putting those back undid a change that the job had already seen** (`job-changes-its-read-only-input.py`). 90b4aff0 takes direct reads out. |
+| Followers | 40 drains of a C program, 19 of them ending in a takeover. It had files, scratch files, shared memory, stdin, commands, children, threads, signals, clocks, wildcards, polls, windows or MPI-IO. In 22 a machine, the rank, a peer or the launcher was harmed or signalled amid the move. | Held. No follower took over from a rank that forked, had a timer, or wrote files on a second thread. |
+| [Generations](commits.md) | A Fortran solver, saved without a break, loses a host, a holder or a rank, or is drained. It restarts from the first set after that. Six runs, one with `--holders 3`. | The files were stock MPICH's. Nothing shows which of those sets left a rank out. |
+| [Collective buffering](collective-buffering.md), [regrouping](regrouping.md) | That solver writes and reads subarrays, with unequal counts. With 16 ranks it loses a machine at the first move. | The same |
+
+### Changes to the check
+
+- The workload `reopened,mesh,ring` is new. Under seed 94687 it found the lease's bug by itself.
+- With that fix and with followers, the same seed broke **P15** by the old rule: a follower repeats rounds, and the recorder's tap is a socket that no library sees. The rank loses no work by that.
+  Repeated rounds must now be the same ones, and all but the last must begin before `moved`.
+- Seed 602279, with lost launchers and drains alone, broke **P4** by the old rule. Every process of a machine got SIGTERM just as a rank arrived, and `moved` had the pid 0, as [events.md](../docs/events.md) says.
+  Such a rank now counts as harmed if any process was killed since its last arrival.
+
+Both records pass the new rules, and were not made again. Three new forgeries aim at those rules.
+`make independent-check` has the same rule for moves, with two more forgeries. It also passes over a follower that was given up: a process without an event, which repeats one that outlives it.
+
+### Tests that had changed since 36260a08
+
+Each was judged by reading, by somebody who had not changed it.
+
+| Test | Verdict |
+| --- | --- |
+| `amid_child.py`, `child-renames-jobs-directory.py` | Stricter. Each keeps its old demands. |
+| `bytes_are_compressed_only_if_what_that_saves_is_dearer` | The old cases had to go, since packing costs 0.5 ns a byte and pays in both. The new ones save 0.6 of that cost, where the old saved 0.24 and 0.52 of LZ4's. **Less strict for LZ4:** no case lies just under its cost any more. |
+| `replay-exits-unchecked.py` | Stricter, and it has the demand of the deleted `replay-prints-unchecked.py`. Its program no longer prints a line without an end. |
+| `paused-rank-loses-both-holders.py` | As strict. What changed only chooses how long it waits. |
+| `upgrade-keeps-data-folders.py`, and the golden logs of format 2 | **They demand less, as the product does less.** Old logs are decoded, and no longer folded. A folder whose history alone has a live job waits unchanged, where it refused by name. |
+| `a_rank_that_is_still_being_read_…`, `a_rank_that_loses_both_holders_…`, `large_ranks_are_committed_between_losses` | Stricter, and each keeps its old seeds. |
+| `to_a_machine_for_good_whose_new_holders_…`, `waits_that_nobody_has_counted_…` | As strict. The old seeds keep every promise, and aimed scenarios now reach the repair and catch the planted bug. |
+| `ten_thousand_seeds_…` | It excuses only new marks, which other tests demand. |
+| `the_only_holder_left_…` | As strict. Five of the old 60 timings may now miss the reinstatement, but keep every promise, and 60 new ones must all reach it. |
+| The simulator's checker of copies | It treats a commit that repairs as it treats `Secured`. That excuses a holder which was struck off in a pool of two, and checks more in larger ones. |
+| `burst-needs-nobody.py` | As strict. Its stop file is an input. |
+| The notices' test, `upgrade-keeps-archives.py`, and the unit tests of archives, the account and bursts' risk | Moved or extended |
+
+## Shortly before 405764c1
+
+That build has followers and the lease's fix. It still has direct reads, and lacks later changes to regrouping, to the choice of hosts, 96eba903 and 4671fb92. Each run was made once, on four cores of a host with a load of about 400.
+
+| Run | Verdict |
+| --- | --- |
+| `make promise-check`, whole, in four shares: 938086 (151 faults, 425 restores, 80 moves) | **Every checked promise held,** and 65 of 65 forgeries were noticed. No replay differed, so P27 got no verdict. |
+| `power/random-cuts.py`, with six real power cuts: 9447 | Held |
+| `tests/independent/run.py`, with three drains alone: 27193 | Held, and 31 of 31 forgeries were noticed. |
+| Drains of ranks that append without libc. Ranks of 320 MB with the default schedule, whose machine is lost amid an early drain. | Held |
+
+One job halted, when a copyset restarted with an empty disk, and went back after a consent, as P17 allows.
+Only two of the 80 moves showed a follower. So `reopened,mesh,wild` also ran on a build of about f22cc161, with drains, kills and power cuts alone: 509102. **It held,** through 14 faults and 22 moves, all of them followed.
+The rest of `make independent-check` was not run. Nothing was aimed at guests that stay, bit packing, reserved memory, sharded archives, deadlines or `--auto-restart`.
+
+## Mechanisms, one by one
+
+Random faults on small ranks seldom reach a follower, a packed image or a guest that stays. So `mechanisms.py` gives each mechanism the pool, the job and the second faults that it needs, and fails to run if it was not reached.
+With `--real-cuts` each machine's disk is a file system of its own, which is shut down without a flush. Whoever wrote this wrote none of the product. Each run was made once, on four overloaded cores.
+
+| Build | Run | Verdict |
+| --- | --- | --- |
+| 3b9902a5 | `make promise-check` in six shares, with `--seconds 40`: 1446 (over 84 faults, 222 restores) | **Held,** and 65 of 65 forgeries were noticed. `spilled` was too slow to spill, so a trial with large messages now damages logs too. |
+| 3b9902a5 | With real cuts: `packed`, `guests`, `reserves`, `deadlines`, `holders`, `regroup`, `auto-restart`, `timed`, `large` (61 faults) | Held. Nothing shows which codec an image took, only that its link was slow. |
+| c18d62e6 | `shards` (132 ranks, four restarts), `images`, `spilled`, harmed moves, and `make aimed-check` | Held. One more run filled the check's own temporary folder, and gave no verdict. |
+| c18d62e6 | `make random-check`: 984191. The cuts of `chaos`, 14 times. | **Two failed** while the host's disk was full; see below. |
+| Ranks that carry piggybacks, before that was merged | `timed`, `piggybacks` (51 faults, 167 restores), and the suite `halts` | Held |
+| The first with `stop`, and caa6920d | `queue`: 714938, on each | Held, but for **a wrong rule of the trial's, which failed once on each.** It took a rank's first round after the restart for the set's moment. A rank that is lost amid a set has an older checkpoint there, and replays. Both records pass the new rule, which takes the furthest rank. My first guess, a generation from before the stop, was wrong, though a stop may use one. |
+| caa6920d | `reads`, `large`, `guests` | Held, but no guest stayed. |
+
+### What a full host showed
+
+Other work filled the host's disk amid two runs. Neither gave a wrong byte.
+
+- A rank halted for a move, and its new machine could not start it for want of room. It then replayed from its saved checkpoint, although no machine was lost, which **breaks P4**. That is open, and has no script.
+- Under the cuts of `chaos` a job said `paused`, since one machine "fails to save checkpoints" at another, until the test gave up 50 s later. It advised to repair a sound network. Whether the disk was still full is not known.
+  `fill_every_disk`, three times over, did not repeat it.
+
+### Three last wrong answers
+
+| Claim | Tried | Verdict |
+| --- | --- | --- |
+| [L40](proven-appends.md) | 54 orders in which commands, children, a rank and a stranger extend one file | **The first fix lost the stranger's bytes in four,** with code 0 and no copy: a command's second open vouched for the whole file. 3ef0de10 is right in all. |
+| [W2](replay-checksums.md), what a replay tells its children | Eight fit programs that pass temporary names, ids, addresses, sets, padding and descriptors | None was stopped. |
+| [A follower's sockets](followers.md) | Four drains, with sockets that are opened without libc before or amid the move | Each datagram came once. |
+
+The last one silences a follower's tap, and a rank that taps gets no follower. So both checkers are back at their old rule for moves. The recorder's part `mute` shows followers by their names instead.
+
+### Tests that had become looser
+
+| Test | Verdict |
+| --- | --- |
+| The compression thresholds | A case on each side of LZ4's cost is back. |
+| The mix `dear` | Its interval was lengthened so that guests stay. The short one is back as a second test, and holds. |
+| `replay-exits-unchecked.py` | Its line without an end is back. |
+| Four `rescues::` scenarios | As strict: the old timings keep every promise, and 60 new ones must all reach the mark. |
+| The upgrade tests | They demand what the documents promise. Earlier formats' logs are only decoded, and no longer folded. |
+| `planted.rs` | It has only gained lines. |
+| A paused rank without a sound copy runs on | No new exception: until ed5ecdf1 the documents let every paused rank without holders do so. |
+
+## At ada11858
+
+Each run was made once, with real power cuts, on four overloaded cores. The forgeries last ran at caa6920d, where all 68, and all 33 of the independent check, were noticed.
+
+| Run | Verdict |
+| --- | --- |
+| `history.py --real-cuts --no-controls --seconds 30` in three shares: 957252 (over 94 faults, 261 restores) | **P7, P9 and P11 were broken in one job.** All else held. No log was spilled. |
+| `piggybacks` (117453), `timed` (563017), `images` (508451), `deadlines` (57654), `auto-restart` (382424): 45 faults | Held. `large` (201568) held too. |
+
+**The job that did not go on** was `reopened,mesh,ring` with `--sync-determinants`, in share 0. All seven agents got SIGTERM, and the power was cut 3 s later. Rank 0 had just moved to m7, and its old machine had left.
+All came back with their disks. But m7 set its copies aside, as of a job "that the pool's history does not account for". The job then waited for a copy of ranks 0 and 1, and called m7 away, until it was cancelled 73 s later.
+m1 had done the same 30 s before, after a cut to one copyset that cost the majority, so it takes no drain. Both had been [put back from copies that nobody synced](found-files-are-synced.md), which is fixed. This seed has not been run since.
+
+The cuts of `chaos` held in 20 of 22 runs under the exact count, on c18d62e6, caa6920d and df443d17. One failure is that on a full host, above.
+The other came on caa6920d, at a load of about 390. The first cut cost the majority, a machine was lost 17 s after it was mended, and the job had not resumed a minute later. The agents' logs were not kept.
+
 ## Not covered
 
-`make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
+`make promise-check` gives no verdict on the promises below. Its power cuts keep unsynced writes, unless it has `--real-cuts`; only the scripts in `tests/bugs/power` drop the launcher's. Votes are not
 recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
 
 | Promises | Are put to the test by |
 | --- | --- |
 | P17, P18, P20, P44, P47, P55 | `make independent-check`, and tests |
-| P19, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64, P70 to P87 | Tests in `make test` alone, with fixed faults |
+| P19, P38, P39, P43, P46, P48 to P50, P53, P56, P59 to P64, P70 to P98, P100, P103, P104, P106, P109, P111, P115 to P117 | Tests in `make test` alone, with fixed faults |
+| P105, P107, P108, P110, P113, P114 | `make mechanism-check` |
 | P54 | A test of a pool that starts with two machines. None shrinks to two and compares the output. |
 | P58 under `attach` | The script of [L41](bugs/l41-attach-and-stdin.md) |
+| P99 | `make codes-check` |
 | P65 | `make portability-check`, which was not run. A test checks the versions of glibc that are asked for. |
+
+After [the fix](found-files-are-synced.md), the run that had failed (seed 957252, share 0 of 3) held at edfd1dde. The other eight runs were not repeated.

@@ -83,3 +83,51 @@ If the receiver of a differing message is lost too, its own replay finds the dif
 
 **Built, and not taken:** a launcher that holds all new output until every replay is abreast. A thread of a fit program may wait for a new file reply while it has a lock that its replaying thread needs, and that job would stand still for good.
 With a time limit the output passes after all. Three of the simulator's tests also failed with it, and were not traced. So the stop stays late, and is listed.
+
+## Output waits for every replay
+
+This replaces the late stop.
+
+**Rule.** Once a replay has begun, the launcher publishes nothing of any rank until each is abreast in its present process (`protocol/src/launcher/last_replays.rs`).
+That is the question which it asked at a job's end. Its answer now also waits for the check of cached messages, and in a job from an archive for the first processes. No packet or stored format has changed.
+
+- The first attempt held frames, and so every request. Now the streams go on, and the driver keeps back stdout, and each rank's requests from the first that would change something (`launcher/src/withheld.rs`).
+  Reads are served, unless they must see a write that waits. stderr passes.
+- A rank that runs nowhere begins no replay, so a paused job's last output is published. A move of a checked rank holds nothing up.
+- A child that is running already is not stopped, and may write what its rank tells it. See [below](#what-children-write).
+
+**What is left.** A thread may wait for the reply to a new change, under a lock that the replay needs. A replay that differs, and makes a new change before it repeats an old message, looks the same until it has the reply.
+The reply cannot be had without the change, as with `system`. So after 20 s in which no rank has written anything, the job says that it is paused, and SIGUSR2 waives the present checks. An abort then ends the job without its last output.
+
+| Not built | Why not |
+| --- | --- |
+| Hold only a restored rank's output | Survivors publish what it sends them |
+| Hold its messages too | Ranks that are lost together need each other's to catch up |
+| Hold output in the gate until a roll call finds all caught up | The launcher is in no roll call, so replays that end before an `attach` would pass unchecked |
+| Make the change, and undo it at a stop | Others can see it meanwhile, and a command cannot be undone |
+
+**Cost.** Without a loss, one flag is tested for each arrival. After one, survivors' output waits for the slowest replay and one round trip, and each replaying rank is asked 10 to 20 times a second.
+
+**Tests.** The simulator fails any run in which a launcher publishes new bytes of a restored rank while some rank has yet to repeat what is published.
+`replay-exits-unchecked.py`, `replay-writes-unchecked.py`, `thread-reads-amid-replay.py`, and for the pause `thread-writes-amid-replay.py`.
+
+## What children write
+
+`replay-feeds-child.py` showed two things, both only in programs that are not deterministic. I had expected only the second.
+
+**Code 0, with a file from one run and stdout from another.** A rank had given a value to a child, which wrote it. The rank and the value's sender were lost, and with them the message's checksum.
+The replay read the child's transcript, which had what the rank heard and nothing of what it said.
+Now it has a checksum of each command and of each write to a child (`intercept/src/files/children/told.rs`), and a replay that differs there stops the job.
+In a rank with threads, numbers of up to four digits are left out of a command's checksum, since they may be descriptors.
+The environment and a fork's memory are not compared: they may differ harmlessly in a sound replay, and nothing tells what the child has read of them.
+
+**Code 1, and a file that nobody named.** A survivor's running child wrote what the unchecked replay had sent.
+
+| Not built | Why not |
+| --- | --- |
+| Stop all children until every replay is checked | A replay may need its own child's answer to get as far as the check |
+| Hold their calls in the supervisor | A write to an open file or a mapping never comes there |
+| Tell the launcher of each file that a child opens, to name it later | A round trip for each, and children would wait while there is no launcher |
+
+So that case is loud. A job that ends with a replay unchecked names the ranks that have had children, and lists the files of its directory that have changed since 3 s before that began (`files/src/service/unchecked_writes.rs`).
+Files elsewhere are not listed, and after an `attach` the ranks may be unknown.

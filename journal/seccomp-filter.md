@@ -67,3 +67,8 @@ Ranks that start children without a pause got 8 sets in 15 s at `--archive-every
 - **A descriptor that is opened without libc and kept across a checkpoint** counted to 3 for 2. The supervisor now looks at a restored rank's outputs, and stops the job if one has changed.
   To bar such checkpoints would have cost a rank that is never lost. Inputs are left to the image's check of a sample, and were not tried.
 - **Left for [later](unseen-reads-and-writes.md):** appends without libc to a temporary file, which cannot be told from a tracer's log; and a file that a wrapper keeps after the handover, to which `restart` appended twice.
+
+## A stop that came too early
+
+On busy cores `restore-keeps-raw-descriptor.py` repeated a write and ended with 0, in 6 of 142 runs. The agent dropped a supervisor's demand to stop the job if the spawner's thread had not yet told it of the process.
+It now keeps that demand until then, while the supervisor holds the rank.

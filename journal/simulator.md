@@ -441,7 +441,7 @@ Determinant logs and messages do not queue behind them. Seeds draw no rates, so 
 | 20 GB | none | 5 | 346 s |
 | 20 GB | one in 70 s | **0** | 237 s, when the checker of promise 7 stopped it: a recovery had said `running` for 31 s |
 
-Any change of placement breaks a generation off, and three images of 20 GB take a disk 60 s. That is H802.
+Any change of placement breaks a generation off, and three images of 20 GB take a disk 60 s. That was H802, until [commits outlasted losses](commits.md).
 
 ## With own copies required, and seats that wait
 
@@ -493,3 +493,13 @@ Those two and 970324743 have since been [traced and fixed](no-old-disk-votes.md#
 
 Seed 981140277 of `--stores` reported wrong bytes at 899256c1. The launcher had published all output and every exit, and was cut off before it could end the job. The pool then came back with old disks only, and ran the job's last part anew, with other clock readings.
 Nothing of that was published, so the output was that of the first, whole run. The checker had compared it with the last processes. Where disks were harmed, it now also accepts the run of the processes whose exits were published.
+
+## A release in a replaced process's name
+
+Five of 480,000 seeds at 75f66044, such as 310222362, broke the fence. A machine that kept a rank's earlier copy asked about it in an epoch that had been replaced, and the rank's new machine released the copy in that epoch's name.
+No copy was lost, since the new machine had its own. It now ignores such a question. The two seeds that were traced pass with that; there is no script for the case, and later changes give those seeds other runs.
+
+## Full logs under an unverified replay
+
+Seed 320005384 halted with "a replay waits for a message that no rank sends", though no determinant was lost. After a disk recovery the replaying ranks had filled their logs. The limit was not raised again, since a generation was packed and would trim them.
+But nothing is saved while a job is unverified. Such a generation is no longer waited for.

@@ -13,6 +13,8 @@ for three standstills in a row without news of a majority.
 
 **Cost.** A real loss of the majority is told up to three slow syncs late.
 
-**Not taken.** A sync on another thread. No reply may leave before it ends anyway, so that would only keep the pool from calling the launcher silent meanwhile.
+**The pool also called such a launcher silent,** after 5 s, and a standby took its job. A thread now repeats its pings while its loop is held up, for two minutes at most (`launcher/src/uplink.rs`, `slow-sync-silences-launcher.py`).
+
+**Not taken.** A sync on another thread. No reply may leave before it ends anyway, and any other call on a busy disk can take as long.
 
 **Attacked** with all agents stopped for 20 s, in a job whose launcher also had writes of 5 s. The real loss of the majority was told, and no other.

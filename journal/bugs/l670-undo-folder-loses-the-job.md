@@ -8,6 +8,9 @@ and `attach` refused the new folder. Also, one flipped bit in `job`, `staged` or
 **Fix.** Those three files have a second copy. A set is begun, and uploaded, only if the description and the programs can be read. Otherwise the job warns and goes on, and
 archiving resumes when the folder is put back.
 
+While a restarted job still repeats old lines, its launcher must note those in that folder, and leaves with code 75 if it cannot. Its message named no path, and now does.
+The test met that in 8 of 40 runs under load, probably since storing the release delays a first set by seconds. Going on without the notes would mislead a later launcher about what was printed.
+
 **Test.** `tests/bugs/power/undo-folder-loses-the-job.py`.
 
 **Cost.** The staged files take twice the room in the job's directory, and are read twice for each set, off the ranks' path. A set takes four more syncs.

@@ -11,6 +11,9 @@ machine's kernel writes to as the child closes the file.
 
 **Cost.** The end of such a job waits for everybody's writes to those file systems, and on FUSE for a search of the job's folders. A failed disk among them now makes its code 1 ([L730](l730-dead-mount-ends-job.md)).
 
+That wait seems once to have taken 52 s on a busy disk, in which `status` said `running` and `child-after-a-move.py` failed. A launcher that is held up repeats its last ping, so machines now report that after 8 s
+(`tests/bugs/process/slow-sync-says-running.py`).
+
 **Left,** by reading, as part of [M12](m12-children.md): a power cut amid the job can lose a child's unsynced writes.
 
 **Attacked** with a power cut after Python's `subprocess`, a `fork`, a child in the background and `MPI_Abort`, the first and last on a named pool too. The files stayed, codes were as the programs gave them, and a job without children

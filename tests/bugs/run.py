@@ -71,6 +71,8 @@ def main():
     options = parser.parse_args()
     chosen = [it for it in scripts() if not (options.fixed and it.is_open)
               and (not options.names or {it.bug, it.bug[0], str(it.path.relative_to(HERE))} & set(options.names))]
+    # The shortest come last, so that the lanes end together.
+    chosen.sort(key=lambda it: it.path.parent.name == "process")
     if not chosen:
         parser.error("there is no script for that")
     os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
@@ -92,7 +94,11 @@ def main():
         return result
 
     with ThreadPoolExecutor(lanes.qsize()) as workers:
-        count = Counter(workers.map(judge, chosen))
+        results = list(workers.map(judge, chosen))
+    count = Counter(results)
+    for script, result in zip(chosen, results):
+        if result == "FAILED":
+            print(f"FAILED: {script}")
     print(f"of the open bugs' scripts, {count['failed as expected']} failed as expected, {count['did not show']} did not show "
           f"their bug, and {count['could not tell']} could not tell")
     print(f"bugs: {count['passed']} passed, {count['FAILED']} failed, {count['skipped']} skipped")

@@ -237,12 +237,16 @@ class Check:
                 fence[rank], placed_at = max(fence[rank], event["epoch"]), event["time"]
 
     def no_work_is_repeated_without_cause(self):
-        """Promise 3, as the processes themselves tell it."""
+        """Promise 3, as the processes themselves tell it. A follower must not reach the world, so it may not even tap."""
         for rank, processes in self.processes.items():
             events = [event for event in self.events if event.get("rank") == rank and "epoch" in event]
             if len(processes) > 1 + max((event["epoch"] for event in events), default=0):
                 self.complain("3 unannounced", f"rank {rank} had more processes than epochs")
             by_pid = {pid: steps for (_, pid), steps in processes.items()}
+            for event in self.events:
+                if event["event"] == "unfollowed" and event["rank"] == rank:
+                    if event["follower_pid"] in by_pid.keys() - {each.get("pid") for each in events}:
+                        self.complain("3 unannounced", f"{event}, but that process has tapped")
             for steps in processes.values():
                 if len({round for _, round, _ in steps}) < len(steps):
                     self.complain("3 rollback", f"one process of rank {rank} did a round twice")

@@ -33,6 +33,23 @@ def with_event(**event):
     return in_file("events", lambda events: events + [json.dumps(event)])
 
 
+def with_follower(*taps):
+    """Rank 1 does three late rounds, and moves to a process that taps so."""
+
+    def forge(folder):
+        with_event(event="moved", epoch=998, pid=-1)(folder)
+        with_event(event="moved", pid=-2)(folder)
+        rewrite(folder / "tap", lambda old: [*old, *(f"1 a 1 -1 {999990 + late} 0" for late in range(3)), *taps])
+
+    return forge
+
+
+def with_loud_follower(folder):
+    """It has tapped, and there are epochs to spare."""
+    with_event(event="unfollowed", follower_pid=-1)(folder)
+    rewrite(folder / "tap", lambda taps: [*taps, "1 a 1 -1 0 0"])
+
+
 def with_process(event):
     """Rank 1 runs late, saves twice, and then begins again at round 5."""
 
@@ -109,7 +126,11 @@ FORGERIES = [
     ("3 needless halt", with_needless_halt),
     ("3 rollback", in_file("tap", lambda taps: taps + taps[:1])),
     ("3 unannounced", in_file("tap", lambda taps: taps + [f"1 a 1 {-pid} 0 0" for pid in range(999)])),
+    ("3 unannounced", with_loud_follower),
     ("3 move", with_process("moved")),
+    ("3 move", with_follower(f"{2e9 + 0.001} a 1 -2 999991 0")),
+    ("3 move", with_follower("2 a 1 -2 999992 1")),
+    ("3 move", with_follower("2 a 1 -2 999992 0")),
     ("3 stale image", with_process("restored")),
     ("4 fenced", with_event(event="saved", epoch=-1)),
     ("4 history", in_record("O", lambda a, b: (a + "0", b))),

@@ -4,11 +4,14 @@
 import socket
 import struct
 import sys
-import time
+
+SO_TIMESTAMP = 29
 
 listener = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
 listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+listener.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMP, 1)
 listener.bind(("0.0.0.0", int(sys.argv[1])))
 while True:
-    words, (address, _) = listener.recvfrom(16)
-    print(f"{time.time():.3f}", address, "%d %d %d %08x" % struct.unpack("4I", words), flush=True)
+    words, [(*_, stamp)], _, (address, _) = listener.recvmsg(16, 64)
+    seconds, microseconds = struct.unpack("2q", stamp)
+    print(f"{seconds}.{microseconds:06}", address, "%d %d %d %08x" % struct.unpack("4I", words), flush=True)

@@ -29,7 +29,7 @@ int main(int argc, char **argv) {
     }
     for (int step = 0; step < 600; step++) {
         usleep(5000);
-        /* No runtime can record the processor's own counter. */
+        /* A clock that is read without libc is not recorded. */
         if (!strcmp(argv[1], "counter")) mine = unrecorded_time();
         MPI_Allreduce(&mine, &sum, 1, MPI_UNSIGNED_LONG_LONG, MPI_MAX, MPI_COMM_WORLD);
     }

@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! .holdfast-data   keeps every job out
+//! core        of the last rank that has crashed here without its job's directory
 //! disk        which machine's disk this is
 //! history     the cluster log, as far as this machine knows it
 //! parcels/    other machines' images and owed logs
@@ -10,10 +11,10 @@
 //! seats/ERA/  etcd's
 //! set-aside/  copies that the pool's history does not account for, until the operator deletes them
 //! staged/     running jobs' environments, programs and libraries
-//! *.format-1  the history and etcd's folder from before an upgrade, until the operator deletes them
+//! *.format-N  the history and etcd's folder from before an upgrade, until the operator deletes them
 //! ```
 
-use holdfast_format::{from_stored, to_stored};
+use holdfast_format::{FORMAT, from_stored_since, to_stored};
 use holdfast_protocol::io::host::Record;
 use holdfast_protocol::{DiskId, JobId, LogSnapshot};
 use holdfast_sandbox::DATA_MARK;
@@ -53,6 +54,7 @@ impl DataDir {
         close_to_others(path, &lock).map_err(failed)?;
         lock.try_lock().map_err(|_| Error::DataDirInUse(path.into()))?;
         let path = path.canonicalize().map_err(failed)?;
+        sync_contents(&path);
         let migrated = crate::migration::inspect(&path)?;
         let _ = fs::remove_dir_all(path.join("scratch"));
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
@@ -109,6 +111,30 @@ fn close_to_others(path: &Path, folder: &File) -> io::Result<()> {
         Some(owner) => Err(io::Error::other(format!("it, or something in it, belongs to another user ({owner})"))),
         None => Ok(()),
     }
+}
+
+/// The pool will count on what the folder has, but a copy of one, or a killed agent's last writes, may be in memory only
+/// (journal/found-files-are-synced.md). A disk that cannot sync may still have the last copy of a rank, so the agent goes on.
+fn sync_contents(folder: &Path) {
+    for path in ["disk", "history", "parcels", "records", "seats"].map(|name| folder.join(name)) {
+        if path.exists()
+            && let Err(error) = sync_tree(&path).and_then(|()| File::open(folder)?.sync_all())
+        {
+            tracing::warn!("cannot sync {}, so a power cut may lose it: {error}", path.display());
+        }
+    }
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if entry.file_type().is_ok_and(|kind| kind.is_dir() || kind.is_file()) {
+                sync_tree(&entry.path())?;
+            }
+        }
+    }
+    File::open(path)?.sync_all()
 }
 
 /// Under another name a folder is the same disk if it has copies, which may be the last. Otherwise it is taken for one of
@@ -183,7 +209,8 @@ impl From<Unwritten> for holdfast_net::Bytes {
 
 /// The records up to the first write that is torn or damaged.
 pub(crate) fn unpack_records<T: DeserializeOwned>(bytes: &[u8]) -> Vec<T> {
-    sound_writes(bytes).map_while(|body| from_stored::<Vec<T>>(body).ok()).flatten().collect()
+    // Only a migration reads an earlier format.
+    sound_writes(bytes).map_while(|body| from_stored_since::<Vec<T>>(FORMAT, body).ok()).flatten().collect()
 }
 
 #[cfg(test)]

@@ -13,8 +13,7 @@ use std::io::ErrorKind;
 use std::net::{SocketAddr, TcpListener};
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
@@ -64,6 +63,7 @@ pub(crate) struct Agent {
     started: Instant,
     tidied_at: Millis,
     terminated_at: Option<Millis>,
+    notice: crate::Notice,
     /// When a job or the coordinators last needed this machine while it drained.
     needed_at: Millis,
     /// Since when a live machine has had the id of this one's disk, if one has.
@@ -113,6 +113,7 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
         name: config.name.clone(),
         address: config.advertise.clone().unwrap_or(address),
         zone: config.zone.clone(),
+        is_lasting: config.is_lasting,
         slots: config.slots.unwrap_or(cores),
         cores,
         memory: config.memory.unwrap_or(system.totalram * u64::from(system.mem_unit)),
@@ -150,13 +151,12 @@ fn prepare_process(listener: &std::net::TcpListener) -> i32 {
 
 impl Agent {
     pub fn start(config: Config) -> Result<Agent, Error> {
-        let terminated = Arc::new(AtomicBool::new(false));
-        let (damage, installation) = (Damage::watch(terminated.clone())?, Installation::find()?);
+        let (damage, installation) = (Damage::watch(config.notice.terminated.clone())?, Installation::find()?);
         let (listener, bound) = listen(&config)?;
         let data = DataDir::open(&config.data_dir, &config.name)?;
         let spec = describe_machine(&config, bound, &data);
         let niceness = prepare_process(&listener);
-        signal_hook::flag::register(signal_hook::consts::SIGTERM, terminated.clone())?;
+        config.notice.heed_signals()?;
 
         let poll = Poll::new()?;
         let (mailbox, news) = Mailbox::new(mio::Waker::new(poll.registry(), WAKE)?);
@@ -200,7 +200,7 @@ impl Agent {
                 dying: Default::default(),
                 left_groups: Default::default(),
                 serials: Default::default(),
-                terminated,
+                terminated: config.notice.terminated.clone(),
             }),
         };
         tracing::info!(name = spec.name, address = spec.address, slots = spec.slots, "listening");
@@ -217,6 +217,7 @@ impl Agent {
             started: Instant::now(),
             tidied_at: 0,
             terminated_at: None,
+            notice: config.notice,
             needed_at: 0,
             twin_since: 0,
             standing: Standing::Joining,
@@ -338,6 +339,7 @@ impl Agent {
                 self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.pass_on_signals(&signals));
                 Response::Done
             }
+            Request::Where(job) => Response::Where(self.host.jobs.get_mut(&job).map_or(vec![], |it| it.whereabouts())),
             Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(log_entry) => {
@@ -422,22 +424,35 @@ impl Agent {
         self.host.tidy();
         self.patience.follow_load(now);
         self.machine.set_patience(self.patience.get());
+        self.machine.ask_for_grace(self.patience.grace(now));
+        let first_contact = Duration::from_millis(self.machine.pool().members.first_contact());
+        self.host.transport.links.allow_for_first_contact(first_contact);
         self.archiving.tidy();
         self.forget_old_launchers();
         let prompt = self.host.ranks_have_cores();
         if std::mem::replace(&mut self.prompt, prompt) != prompt {
             wait_strategy::set_prompt(prompt);
         }
+        self.has_drained(now)
+    }
+
+    /// Passes notices on to the protocol. True once the agent should end.
+    fn has_drained(&mut self, now: Millis) -> bool {
+        self.notice.is_at_risk.load(Relaxed).then(|| self.machine.handle_recommendation());
         if self.host.services.terminated.load(Relaxed) || self.standing == Standing::Left {
-            self.machine.drain();
             self.terminated_at.get_or_insert(now);
         }
         let Some(since) = self.terminated_at else { return false };
+        let (from, left) = self.notice.left().map_or((since, self.notice.grace_period), |left| (now, left));
+        let deadline = from + left.as_millis() as Millis;
+        self.machine.handle_notice(deadline);
         let me = self.machine.spec().id;
         let pool = self.machine.pool();
         let has_successor = || pool.members.live.iter().any(|(id, member)| *id != me && !member.draining);
         let needed = pool.counts_on(self.data.disk) || self.host.coordination.is_voting() && has_successor();
-        if needed && now < since + if has_successor() { DRAIN_LIMIT } else { HOPELESS_DRAIN_LIMIT } {
+        if needed
+            && now < if has_successor() { deadline.max(since + DRAIN_LIMIT) } else { since + HOPELESS_DRAIN_LIMIT }
+        {
             self.needed_at = now;
             return false;
         }

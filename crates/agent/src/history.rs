@@ -4,7 +4,7 @@
 //! disks, and is what they are rebuilt from.
 
 use holdfast_net::DiskWriter;
-use holdfast_protocol::cluster::{LogEntry, Pool};
+use holdfast_protocol::cluster::LogEntry;
 use holdfast_protocol::{LogSnapshot, Machine, Millis, View};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
@@ -19,25 +19,9 @@ const WRITE_EVERY: Millis = 1_000;
 
 /// The file begins with annals, and goes on with the log entries since.
 #[derive(Serialize, Deserialize)]
-enum Entry {
+pub(crate) enum Entry {
     LogSnapshot(LogSnapshot),
     LogEntry(LogEntry),
-}
-
-fn entries(folder: &Path) -> Vec<Entry> {
-    unpack_records(&std::fs::read(folder.join(FILE)).unwrap_or_default())
-}
-
-/// The pool as an earlier agent last stored it.
-pub(crate) fn stored_pool(folder: &Path) -> Pool {
-    let mut pool = Pool::default();
-    for entry in entries(folder) {
-        match entry {
-            Entry::LogSnapshot(log_snapshot) => pool = Arc::unwrap_or_clone(log_snapshot.pool),
-            Entry::LogEntry(log_entry) => _ = pool.apply(&log_entry),
-        }
-    }
-    pool
 }
 
 pub(crate) struct History {
@@ -53,7 +37,7 @@ pub(crate) struct History {
 impl History {
     /// Also gives `machine` what an earlier agent stored.
     pub fn open(folder: &Path, machine: &mut Machine) -> History {
-        for entry in entries(folder) {
+        for entry in unpack_records(&std::fs::read(folder.join(FILE)).unwrap_or_default()) {
             match entry {
                 Entry::LogSnapshot(log_snapshot) => machine.load_log_snapshot(log_snapshot),
                 Entry::LogEntry(log_entry) => {

@@ -21,6 +21,7 @@ mod loader;
 mod log;
 mod mailbox;
 mod migration;
+mod notice;
 mod patience;
 mod promptness;
 mod record_file;
@@ -28,6 +29,7 @@ mod runnable;
 mod services;
 mod spawner;
 mod staging;
+mod strain;
 mod supervision;
 mod vitals;
 mod wait_strategy;
@@ -35,7 +37,7 @@ mod work_meter;
 
 pub use child::Invocation;
 pub use data_dir::volume_of;
-pub use installation::Installation;
+pub use installation::{Installation, RANK_ABI};
 pub use loader::Loader;
 
 use std::io;
@@ -54,6 +56,8 @@ pub enum Store {
     Embedded(PathBuf),
 }
 
+pub use notice::Notice;
+
 /// How an agent is set up.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
@@ -71,6 +75,10 @@ pub struct Config {
     pub slots: Option<u32>,
     /// Machines of one zone may fail together.
     pub zone: Option<String>,
+    /// Nobody will take the machine away.
+    pub is_lasting: bool,
+    /// When the machine will be taken away.
+    pub notice: Notice,
     /// The pool's. It must not be empty.
     pub secret: Vec<u8>,
     /// The file that it was read from, which ranks are kept from.
@@ -122,7 +130,8 @@ pub enum Error {
     #[error(
         "the data folder {0} is in format {1} and has job {2}, which only the release that launched it can go on with. The \
          folder is left as it is. To upgrade, start that release's agents again, let the job end or cancel it, and then \
-         start this one. If the job has ended while this machine was away, give another --data-dir"
+         start this one; a job that has an archive goes on from there by `holdfast restart`. \
+         If the job has ended while this machine was away, give another --data-dir"
     )]
     DataDirHasOldJob(PathBuf, u8, u32),
     #[error("the installation lacks {0}; run `make dist`, and copy the folder whole")]

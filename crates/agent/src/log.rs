@@ -22,6 +22,8 @@ pub(crate) struct Log {
     end: Cell<Offset>,
     /// In the last block that has been spilled, unless the head is further on.
     spilled: Cursor,
+    /// The message cache has yet to read it from here on. Only a hint.
+    pub kept_from: Offset,
     /// A write of some of its blocks is under way.
     pub is_spilling: bool,
     /// What has been read back from the disk, and the serial and the end of the read that is under way.
@@ -38,6 +40,7 @@ impl Log {
             tail: head,
             end: Cell::new(head.offset),
             spilled: head,
+            kept_from: Offset::MAX,
             is_spilling: false,
             loaded: 0..0,
             loading: None,
@@ -61,8 +64,11 @@ impl Log {
         self.ahead.prefetch_news(arena);
     }
 
-    pub fn read(&mut self, arena: &Arena, range: Range<Offset>) -> Vec<u8> {
+    pub fn read(&mut self, arena: &Arc<Arena>, range: Range<Offset>) -> Vec<u8> {
         self.ahead = self.seek(arena, range.start);
+        if self.ahead.is_on_disk() && !self.loaded.contains(&range.start) {
+            self.ahead.lend(arena, range.end - range.start).iter().for_each(|piece| holdfast_shm::begin_loading(piece));
+        }
         self.ahead.read_to_vec(arena, (range.end - range.start) as usize)
     }
 

@@ -5,7 +5,7 @@ use rustix::process::{Resource, Rlimit, getpriority_process, setpriority_process
 use std::os::fd::AsFd;
 
 /// The difference in niceness between the event loop and the worker threads, and between those and the ranks.
-pub(crate) const PRECEDENCE: i32 = 10;
+const PRECEDENCE: i32 = 10;
 /// So long between two turns of the loop is logged, since it explains a false alarm.
 const STANDSTILL: Millis = 300;
 const SAMPLE_EVERY: Millis = 100;

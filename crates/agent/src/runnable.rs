@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use crate::confinement::Confinement;
-use crate::installation::{Installation, prepend};
+use crate::installation::{Installation, RANK_ABI, prepend};
 use crate::loader::Loader;
 use crate::staging::Stock;
 
@@ -158,6 +158,9 @@ impl Runnable {
 
     fn check(&self) -> Result<Arc<Checked>, String> {
         let own = self.stock.fetch_program(self.submitter, &self.has_ended)?;
+        if own.rank_abi != RANK_ABI {
+            return Err("its release of Holdfast is not the one that the job was started with".into());
+        }
         self.confinement.spare_searches(&own.private_paths);
         let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
         needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;
@@ -188,6 +191,7 @@ impl Runnable {
             let Some(needs) = &app.needs else { return Ok(()) };
             let mut environment = program.environment_of(app);
             self.installation.add_library(&mut environment);
+            self.installation.lend_fortran(&mut environment, Some(needs));
             let loader = Loader::new(policy.clone(), &program.directory_of(app));
             needs.check_files_but(&app.path, &environment, &loader, excused).map_err(|unfit| unfit.to_string())
         })

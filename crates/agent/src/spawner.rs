@@ -61,9 +61,12 @@ pub(crate) struct Replay {
 
 impl Replay {
     fn write(&mut self) {
-        let pieces = std::mem::take(&mut self.journal).into_pieces();
-        pieces.for_each(|piece| self.tape.write(&self.arena, &piece, Pressure::Spill));
-        self.tape.publish(&self.arena);
+        let pieces = std::mem::take(&mut self.journal).into_pieces().filter(|piece| !piece.is_empty());
+        // A follower starts with none, and its tape is the event loop's to write.
+        for piece in pieces {
+            self.tape.write(&self.arena, &piece, Pressure::Spill);
+            self.tape.publish(&self.arena);
+        }
     }
 }
 
@@ -199,8 +202,11 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32, forwarder: &
     placed.extend([(stdin.as_raw_fd(), 0), (stdout.as_raw_fd(), 1), (stderr.as_raw_fd(), 2)]);
     let (mut sandbox, mut supervisor) = sandbox(&spawn, program, installation, forwarder).map_err(failed)?;
     let agent = std::process::id() as i32;
-    let maximum = getrlimit(Resource::Stack).maximum;
-    let stack = Rlimit { current: [program.stack_limit, maximum].into_iter().flatten().min(), maximum };
+    let limits =
+        [(Resource::Stack, program.stack_limit), (Resource::Core, Some(program.core_limit))].map(|(of, wanted)| {
+            let maximum = getrlimit(of).maximum;
+            (of, Rlimit { current: [wanted, maximum].into_iter().flatten().min(), maximum })
+        });
     let staged = CString::new(spawn.runnable.folder.as_os_str().as_bytes()).ok().filter(|_| !program.staged.is_empty());
     let mut is_refused = false;
     let prepare = || {
@@ -211,7 +217,7 @@ fn launch(spawn: Spawn, installation: &Installation, niceness: i32, forwarder: &
         if is_refused {
             return Err(io::ErrorKind::Unsupported.into());
         }
-        setrlimit(Resource::Stack, stack)?;
+        limits.into_iter().try_for_each(|(of, limit)| setrlimit(of, limit))?;
         prepare_child(&mut placed, agent, niceness)?;
         staged.map_or(Ok(()), place_staged)
     };

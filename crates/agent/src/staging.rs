@@ -1,5 +1,5 @@
-//! Staged descriptions, programs and libraries. A launcher gives a few machines the files, and every other fetches them from any that has them, so
-//! they outlive the launcher and the machines that had them first.
+//! Staged descriptions, programs and libraries. A launcher gives a few machines the files, and they stream on down a tree. Failing its parent, a
+//! machine goes on with any that has them, so they outlive the launcher and the machines that had them first (journal/scale.md).
 
 use bytes::Bytes;
 use holdfast_net::RequestId;
@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -21,10 +21,13 @@ use crate::data_dir::{pack_records, unpack_records};
 use crate::mailbox::{Mailbox, News};
 
 /// How long to wait for the first peer, which may be dead or out of reach, and at most for any.
-const ASKING_TIME: Range<Duration> = Duration::from_millis(500)..Duration::from_secs(5);
-/// How long to look for a machine that has a file.
+const ASKING_TIME: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(5);
+/// How long to look for a machine that has the next piece.
 const SEARCHING_TIME: Duration = Duration::from_secs(60);
+/// For so long only the machine is asked that gave the last piece, which may be waiting for the next itself.
+const LOYAL_TIME: Duration = Duration::from_secs(1);
 const PEERS_KNOWN: usize = 32;
+const FAN_OUT: usize = 3;
 /// Files whose job has not been submitted in this time were left by a launcher that failed.
 const UNCLAIMED_TIME: Duration = Duration::from_secs(3600);
 /// Files may still arrive after their job has ended.
@@ -33,17 +36,32 @@ const TIDY_EVERY: Millis = 5_000;
 const DESCRIPTION: &str = ".job";
 
 /// This machine's staged files. Its calls block.
+#[derive(Default)]
 pub(crate) struct Stock {
     folder: PathBuf,
     secret: Vec<u8>,
-    /// The seats come first.
+    /// The first is this machine's parent in the tree.
     peers: Mutex<Vec<String>>,
+    /// For so many milliseconds more, only the parent is asked. If all of a large pool asked around, none would get an answer.
+    waits_for_parent: AtomicU64,
+    /// The writer of each file that is being fetched, so that its first pieces can be passed on.
+    writers: Mutex<HashMap<PathBuf, String>>,
     /// Each job's encoded [`Program`], so that a machine with a full disk can run it too.
     descriptions: Mutex<HashMap<MachineId, (Bytes, Instant)>>,
 }
 
 /// A machine to ask, and how long to wait for it.
 type Peer<'a> = Option<(&'a str, Duration)>;
+
+/// The machine that has given the last piece, if any has.
+type Supplier = Option<String>;
+
+/// The seats, which get files first, are the roots. One that has missed them asks another.
+fn parent(seats: &[MachineId], live: impl Iterator<Item = MachineId> + Clone, me: MachineId) -> Option<MachineId> {
+    let others = live.filter(|id| !seats.contains(id));
+    let place = others.clone().position(|id| id == me).unwrap_or(0);
+    seats.iter().copied().chain(others).filter(|id| *id != me).nth(place / FAN_OUT)
+}
 
 enum Chore {
     Answer(RequestId, Staging),
@@ -63,8 +81,7 @@ pub(crate) struct StagingService {
 
 impl StagingService {
     pub fn start(folder: PathBuf, secret: &[u8], mailbox: Mailbox) -> StagingService {
-        let stock =
-            Arc::new(Stock { folder, secret: secret.into(), peers: Mutex::default(), descriptions: Mutex::default() });
+        let stock = Arc::new(Stock { folder, secret: secret.into(), ..Stock::default() });
         let ((chores, due), kept) = (channel(), stock.clone());
         std::thread::spawn(move || {
             for chore in due {
@@ -91,11 +108,13 @@ impl StagingService {
         if std::mem::replace(&mut self.view, pool.view) == pool.view && !is_due {
             return;
         }
-        // The seats get files first. Ids are random, so the machines after this one are a fair sample of the rest.
+        // Ids are random, so the machines after this one are a fair sample of the rest.
         let live = &pool.members.live;
         let others = live.range(me..).chain(live.range(..me)).map(|(id, _)| id);
-        let peers = pool.members.seats.iter().chain(others).filter(|id| **id != me).take(PEERS_KNOWN);
+        let parent = parent(&pool.members.seats, live.keys().copied(), me);
+        let peers = parent.iter().chain(&pool.members.seats).chain(others).filter(|id| **id != me).take(PEERS_KNOWN);
         *self.stock.peers.lock().expect("a panic aborts") = peers.map(|id| live[id].spec.address.clone()).collect();
+        self.stock.waits_for_parent.store(2 * pool.members.first_contact(), Relaxed);
         let jobs = (pool.jobs.last_key_value().map_or(0, |(id, _)| id.0), pool.running().count());
         if std::mem::replace(&mut self.jobs, jobs) != jobs || is_due {
             self.tidied_at = now;
@@ -126,13 +145,21 @@ impl Stock {
             Staging::Put(file, offset, piece) => {
                 put(&self.path(&file)?, "given", offset, &piece, piece.len() < PIECE).map(|()| Response::Done)
             }
-            Staging::Get(file, offset) => {
-                let (mut whole, mut piece) = (File::open(self.path(&file)?)?, Vec::new());
-                whole.seek(SeekFrom::Start(offset))?;
-                whole.take(PIECE as u64).read_to_end(&mut piece)?;
-                Ok(Response::Piece(piece.into()))
-            }
+            Staging::Get(file, offset) => self.piece(&file, offset).map(Response::Piece),
         }
+    }
+
+    /// Only a whole file has a short one, which marks its end.
+    fn piece(&self, file: &StagedFile, offset: u64) -> io::Result<Bytes> {
+        let read = |path: &Path| {
+            let (mut source, mut piece) = (File::open(path)?, Vec::new());
+            source.seek(SeekFrom::Start(offset))?;
+            source.take(PIECE as u64).read_to_end(&mut piece).map(|_| Bytes::from(piece))
+        };
+        let path = self.path(file)?;
+        let writer = self.writers.lock().expect("a panic aborts").get(&path).cloned();
+        let drafted = writer.and_then(|writer| read(&path.with_added_extension(writer)).ok());
+        drafted.filter(|piece| piece.len() == PIECE).map_or_else(|| read(&path), Ok)
     }
 
     fn description(&self, job: MachineId) -> io::Result<Bytes> {
@@ -154,7 +181,7 @@ impl Stock {
 
     /// The whole of what a launcher has submitted. The error is for the user.
     pub fn fetch_program(&self, job: MachineId, has_ended: &AtomicBool) -> Result<Program, String> {
-        let description = self.search(has_ended, |peer| {
+        let description = self.search(&mut None, has_ended, |peer| {
             self.description(job).or_else(|_| {
                 let description = self.ask(peer, Staging::GetProgram(job))?;
                 self.put_description(job, description.clone());
@@ -169,8 +196,9 @@ impl Stock {
     /// Gets the files that this machine lacks or has damaged, from where the launcher found them if they are the same
     /// here. The error is for the user.
     pub fn fetch(&self, files: &[StagedFile], has_ended: &AtomicBool) -> Result<(), String> {
+        let mut supplier = None;
         files.iter().try_for_each(|file| {
-            let fetch = || {
+            let mut fetch = || {
                 let (path, writer) = (self.path(file)?, random_id().to_string());
                 // The loader asks for a library by the name of a link, and a mapping has the name of the file.
                 let link = path.with_file_name(file.origin.file_name().unwrap_or_default());
@@ -180,7 +208,12 @@ impl Stock {
                 let own = || fs::read(&file.origin).ok().filter(|own| holdfast_platform::hash(own) == file.hash);
                 match (!path.exists()).then(own).flatten() {
                     Some(contents) => put(&path, &writer, 0, &contents, true),
-                    None => self.search(has_ended, |peer| self.fetch_from(peer, file, &writer)),
+                    None => {
+                        self.writers.lock().expect("a panic aborts").insert(path.clone(), writer.clone());
+                        let fetched = self.fetch_pieces(&mut supplier, has_ended, file, &writer);
+                        self.writers.lock().expect("a panic aborts").remove(&path);
+                        fetched
+                    }
                 }?;
                 let _ = fs::hard_link(&path, link);
                 io::Result::Ok(())
@@ -189,23 +222,40 @@ impl Stock {
         })
     }
 
-    /// Tries peers at random, the seats first, until one will do or this machine's disk will not.
-    fn search<T>(&self, has_ended: &AtomicBool, attempt: impl Fn(Peer) -> io::Result<T>) -> io::Result<T> {
-        let (deadline, mut among) = (Instant::now() + SEARCHING_TIME, 2);
+    /// Tries the supplier or else the parent, and then peers at random, until one will do.
+    fn search<T>(
+        &self,
+        supplier: &mut Supplier,
+        has_ended: &AtomicBool,
+        attempt: impl Fn(Peer) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (began, mut tries) = (Instant::now(), 1);
         loop {
-            let peers = self.peers.lock().expect("a panic aborts").clone();
-            let peer = peers.get(random_id() as usize % peers.len().clamp(1, among));
-            let limit = (ASKING_TIME.start * among as u32 / 2).min(ASKING_TIME.end);
-            match attempt(peer.map(|peer| (peer.as_str(), limit))) {
-                Err(error) if error.kind() == ErrorKind::NotFound && Instant::now() < deadline => {}
-                result => return result,
+            let parent = || self.peers.lock().expect("a panic aborts").first().cloned();
+            let peer = match began.elapsed().checked_sub(LOYAL_TIME) {
+                None => supplier.clone().or_else(parent),
+                Some(beyond) if beyond < Duration::from_millis(self.waits_for_parent.load(Relaxed)) => parent(),
+                Some(_) => self.any_peer(),
+            };
+            let limit = (ASKING_TIME.start * tries).min(ASKING_TIME.end);
+            match attempt(peer.as_deref().map(|peer| (peer, limit))) {
+                Err(error) if error.kind() == ErrorKind::NotFound && began.elapsed() < SEARCHING_TIME => {}
+                result => {
+                    *supplier = peer;
+                    return result;
+                }
             }
             if has_ended.load(Relaxed) {
                 return Err(io::Error::other("the job has ended"));
             }
-            among += 2;
-            std::thread::sleep(Duration::from_millis(among.min(50) as u64));
+            tries += 1;
+            std::thread::sleep(Duration::from_millis(2) * tries.min(25));
         }
+    }
+
+    fn any_peer(&self) -> Option<String> {
+        let peers = self.peers.lock().expect("a panic aborts");
+        peers.get(random_id() as usize % peers.len().max(1)).cloned()
     }
 
     /// Whatever goes wrong, that is not found there.
@@ -219,15 +269,26 @@ impl Stock {
         }
     }
 
-    fn fetch_from(&self, peer: Peer, file: &StagedFile, writer: &str) -> io::Result<()> {
-        let (path, mut offset) = (self.path(file)?, 0);
+    fn fetch_pieces(
+        &self,
+        supplier: &mut Supplier,
+        has_ended: &AtomicBool,
+        file: &StagedFile,
+        writer: &str,
+    ) -> io::Result<()> {
+        let (path, mut offset, mut first_damage) = (self.path(file)?, 0, None);
         while !path.exists() {
-            let piece = self.ask(peer, Staging::Get(file.clone(), offset))?;
+            let piece = self.search(supplier, has_ended, |peer| self.ask(peer, Staging::Get(file.clone(), offset)))?;
             put(&path, writer, offset, &piece, piece.len() < PIECE)?;
             offset += piece.len() as u64;
-        }
-        if offset > 0 && remove_if_damaged(&path, file) {
-            return Err(io::Error::new(ErrorKind::NotFound, "a peer's copy is damaged"));
+            if path.exists() && remove_if_damaged(&path, file) {
+                if first_damage.get_or_insert_with(Instant::now).elapsed() >= SEARCHING_TIME || has_ended.load(Relaxed)
+                {
+                    return Err(io::Error::new(ErrorKind::NotFound, "a peer's copy is damaged"));
+                }
+                (offset, *supplier) = (0, self.any_peer());
+                std::thread::sleep(ASKING_TIME.start / 10);
+            }
         }
         Ok(())
     }
@@ -286,13 +347,32 @@ mod tests {
     use super::*;
 
     #[test]
+    fn among_a_thousand_machines_none_supplies_more_than_three_and_each_is_near_a_seat() {
+        let (seats, live) = ([7, 300, 301, 650, 999].map(MachineId), (0..1_000).map(MachineId));
+        let up = |id: &MachineId| parent(&seats, live.clone(), *id).filter(|_| !seats.contains(id));
+        let parents = Vec::from_iter(live.clone().filter_map(|id| up(&id)));
+        for id in live.clone() {
+            assert!(parents.iter().filter(|it| **it == id).count() <= FAN_OUT);
+            assert!(std::iter::successors(Some(id), up).take(6).any(|it| seats.contains(&it)));
+        }
+    }
+
+    #[test]
+    fn a_file_is_passed_on_while_it_comes_and_never_seems_to_end_early() {
+        let folder = tempfile::tempdir().unwrap();
+        let stock = Stock { folder: folder.path().into(), ..Stock::default() };
+        let file = StagedFile { job: MachineId(7), name: "model".into(), origin: "/".into(), hash: 0 };
+        let (path, second) = (stock.path(&file).unwrap(), PIECE as u64);
+        stock.writers.lock().unwrap().insert(path.clone(), "1".into());
+        put(&path, "1", 0, &vec![5; PIECE], false).unwrap();
+        assert!(stock.piece(&file, 0).unwrap() == vec![5; PIECE] && stock.piece(&file, second).is_err());
+        put(&path, "1", second, b"end", true).unwrap();
+        assert_eq!(stock.piece(&file, second).unwrap(), b"end"[..]);
+    }
+
+    #[test]
     fn a_name_from_the_network_cannot_leave_the_jobs_folder() {
-        let stock = Stock {
-            folder: "/data".into(),
-            secret: Vec::new(),
-            peers: Mutex::default(),
-            descriptions: Mutex::default(),
-        };
+        let stock = Stock { folder: "/data".into(), ..Stock::default() };
         let path = |name: &str| {
             stock.path(&StagedFile { job: MachineId(7), name: name.into(), origin: "/".into(), hash: 0 }).ok()
         };

@@ -110,6 +110,12 @@ impl SupervisedRank for Supervised {
         ask().or_else(|_| ask()).unwrap_or(true)
     }
 
+    fn before_effect(&self, is_waiting: &dyn Fn() -> bool) {
+        while self.with_process_slot(|it| it.following.admits_effect()) == Some(false) && is_waiting() {
+            std::thread::sleep(Duration::from_millis(2));
+        }
+    }
+
     fn demand_checkpoint(&self) {
         self.with_process_slot(|process_slot| process_slot.demands.add());
     }

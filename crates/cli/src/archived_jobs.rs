@@ -22,7 +22,7 @@ pub struct ArchivedJob {
     pub grants: Grants,
 }
 
-fn folder() -> Result<PathBuf> {
+pub fn folder() -> Result<PathBuf> {
     Ok(job_folder::root()?.join("archives"))
 }
 

@@ -34,6 +34,8 @@ pub struct Confinement {
     #[arg(long, value_name = "PATH", env = "HOLDFAST_HIDE", value_delimiter = ':')]
     hide: Vec<PathBuf>,
     /// Let the job use the System V shared memory, queues and semaphores of your other programs
+    // It is off because the job could then read and change any such object of the user's. Turn it on for a trusted program
+    // that is meant to use one that it has not made (journal/declared.md).
     #[arg(long, env = "HOLDFAST_ALLOW_IPC", value_parser = clap::builder::BoolishValueParser::new())]
     allow_ipc: bool,
 }

@@ -52,6 +52,9 @@ pub enum Syncing {
     #[value(alias = "always")]
     Auto,
     /// Only as the launcher ends: the job then outlives its launcher's process, but not its computer
+    // That spares one to three syncs for each file call that waits. It is off because a power cut here then loses published
+    // output. Turn it on for a job that is bound by small file calls and cheap to run again
+    // (journal/bugs/l1-launcher-power-cut.md).
     Never,
 }
 

@@ -40,6 +40,11 @@ pub struct JobOptions {
     /// How the job is kept alive
     #[arg(long, value_enum, default_value_t = Protection::Log)]
     protect: Protection,
+    /// How many other machines keep each rank's checkpoint: 2 or 3
+    // A third makes a burst several times less likely to destroy a rank. It is off since it sends half as much again. Turn it on
+    // for a large pool without zones or an archive (journal/bursts.md).
+    #[arg(long, value_name = "N", default_value_t = 2, value_parser = value_parser!(u8).range(2..=3))]
+    holders: u8,
     /// Memory for the job's message logs on each machine, such as 2G [default: each agent's own]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     log_budget: Option<u64>,
@@ -49,13 +54,17 @@ pub struct JobOptions {
     /// Pause when a machine has so much output that no launcher has taken [default: 64M, or a quarter of the log budget]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     output_budget: Option<u64>,
-    /// Give up after this long without any copy of some rank [default: pause until one returns]
+    /// Give up after this long without any copy of some rank [default: pause until one returns; with --auto-restart, 60s]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     wait_for_copies: Option<Duration>,
     /// If lost ranks cannot replay alone, take the survivors back to their saved checkpoints too, instead of halting
+    // That spares the wait for `attach --go-back`. It is off because survivors are promised never to go back unasked. Turn
+    // it on for jobs that nobody attends (journal/rescue.md).
     #[arg(long)]
     go_back: bool,
     /// Sync clock readings and wildcard matches to disk before messages leave, which large or busy jobs do anyway
+    // That spares the piggybacks' traffic. It is off because a fine-grained program on a busy disk is then several times
+    // slower. Turn it on to time a small job as a large one would run (journal/syncing.md).
     #[arg(long)]
     sync_determinants: bool,
     /// Also run on machines that cannot report what children, or calls without libc, do to files, as before Linux 5.9
@@ -64,12 +73,21 @@ pub struct JobOptions {
     #[arg(long, env = "HOLDFAST_ALLOW_UNSUPERVISED", value_parser = clap::builder::FalseyValueParser::new())]
     allow_unsupervised: bool,
     /// Leave ranks where they are, even while slow machines hold the job back
+    // That spares the stalls of those migrations. It is off because uneven machines cost a step up to about 11%. Turn it on
+    // if the job's summary shows that moves cost more than that (journal/balancing.md).
     #[arg(long, alias = "idle-spares")]
     no_balancing: bool,
+    /// Move ranks that exchange much onto the same machines
+    // That saves a 3-D solver a quarter of its traffic. It is off because its steps got no faster on real machines. Turn it on
+    // if consecutive ranks are not neighbours, or if the links' rate is the limit (journal/regrouping.md).
+    #[arg(long, conflicts_with = "no_balancing")]
+    regroup: bool,
     /// The most that libraries may use of a processor: sse2, sse4, avx, avx2 or avx512. Newcomers need as much
     #[arg(long, value_name = "LEVEL", default_value = "avx2")]
     cpu_features: Level,
     /// Vouch that the program gives the same bits on any processor with those features [default: keep to the pool's commonest kind]
+    // That gains the pool's other machines. It is off because code that picks its path by the processor may give other bits
+    // there. Turn it on for a mixed pool and a program without such code (journal/mixed-machines.md).
     #[arg(long)]
     any_processor: bool,
     /// What /tmp, /var/tmp and /dev/shm mean to the ranks [default: the launcher's, and the job stops where that is in doubt]
@@ -144,6 +162,8 @@ impl JobOptions {
         if machines < MACHINES_TO_SAVE && self.protect != Protection::None {
             let machines = count(machines, "machine");
             say(format!("with only {machines} nothing can be saved; a checkpoint needs two machines besides its own"));
+        } else if machines <= self.holders.into() && self.protect != Protection::None {
+            say("each rank has only two holders until a fourth machine joins");
         }
         Ok(JobSpec {
             submitter,
@@ -156,11 +176,15 @@ impl JobOptions {
             min_machines: self.min_machines,
             checkpoint_every: self.checkpoint_every.map(|interval| interval.as_millis() as u64),
             wait_for_copies: self.wait_for_copies.map(|limit| limit.as_millis() as u64),
-            go_back: self.go_back,
+            // That takes back less than a restart would.
+            go_back: self.go_back || program.archive.as_ref().is_some_and(|terms| terms.auto_restart),
             sync_determinants: self.sync_determinants,
             balances: !self.no_balancing,
+            regroups: self.regroup,
             output_budget: self.output_budget,
             seeded: false,
+            scheduling: Default::default(),
+            extra_holders: self.holders - COPIES as u8,
             program: holdfast_wire::encode(&program).into(),
         })
     }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task, UndoFolder};
-use holdfast_protocol::cluster::{Ending, JobSpec, Pool, Protect};
+use holdfast_protocol::cluster::{CANCELLED, Ending, JobSpec, Pool, Protect};
 use holdfast_protocol::{Lane, LogSnapshot, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::{Place, Program};
@@ -22,7 +22,7 @@ use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
 use crate::archiving;
-use crate::auto_restart::is_failed_replay;
+use crate::auto_restart::{Cause, Setback};
 use crate::confinement::Confinement;
 use crate::console::{Outlet, say};
 use crate::contact::Contact;
@@ -132,7 +132,7 @@ pub struct Launch {
 
 impl Launch {
     /// Returns the job's code, and its archive if it is now to be restarted from there.
-    pub fn run(self) -> Result<(i32, Option<Place>)> {
+    pub fn run(self) -> Result<(i32, Option<(Place, Setback)>)> {
         let program =
             spec(&self.task, &self.log_snapshot.pool).and_then(|spec| holdfast_wire::decode::<Program>(&spec.program));
         let terms = program.and_then(|program| program.archive);
@@ -146,13 +146,13 @@ impl Launch {
             }
             _ => true,
         });
-        let (code, replay_failed) = self.run_with(channel(), true)?;
-        if replay_failed && is_checked_restart {
+        let (code, setback) = self.run_with(channel(), true)?;
+        if setback.as_ref().is_some_and(|it| it.cause == Cause::FailedReplay) && is_checked_restart {
             say(
                 "if each restart stops so at once, and what differs does not matter, pass `holdfast restart --unchecked`",
             );
         }
-        Ok((code, terms.filter(|_| replay_failed).map(|terms| terms.place)))
+        Ok((code, terms.map(|terms| terms.place).zip(setback)))
     }
 
     /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some. A halt ends such a trial.
@@ -165,15 +165,17 @@ impl Launch {
         job.join().expect("a panic aborts").map(|(code, _)| code)
     }
 
-    /// Returns the code, and whether a failed replay has ended the job.
+    /// Returns the code, and what has ended the job if a restart would help.
     fn run_with(
         self,
         (records, heard): (Sender<Record>, Receiver<Record>),
         outlasts_halts: bool,
-    ) -> Result<(i32, bool)> {
+    ) -> Result<(i32, Option<Setback>)> {
         let Launch { contact, log_snapshot, mut task, policy, output, mut progress } = self;
         let rank_command = stage_task(&mut task, &policy, &log_snapshot.pool, contact.clone())?;
         let submitter = spec(&task, &log_snapshot.pool).map(|spec| spec.submitter);
+        progress.spec = spec(&task, &log_snapshot.pool).cloned().unwrap_or_default();
+        let scheduling = progress.spec.scheduling.clone();
         let keeper = submitter.map(|submitter| keeper::terms(&contact, submitter));
         let ranks = signal_relay::start(contact.clone(), submitter);
         let Contact { addresses, secret } = contact;
@@ -201,6 +203,7 @@ impl Launch {
             diary,
             keeper,
             rank_command,
+            add_release: crate::release::add_to,
             stdout,
             stderr,
             records,
@@ -211,7 +214,7 @@ impl Launch {
         let (remote, stop_heeding) = (session.remote(), signals.handle());
         let heeding = std::thread::spawn(move || heed(signals, remote, &ranks, cancelling, owns_pool));
         let progress = std::thread::spawn(move || progress.follow(heard));
-        let parting = session.run()?;
+        let (parting, coordinators) = session.run()?;
         progress.join().expect("a panic aborts");
         stop_heeding.close();
         let stopped_by = heeding.join().expect("a panic aborts");
@@ -221,13 +224,15 @@ impl Launch {
             _ => {}
         }
         match parting {
-            Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok((1, false)),
-            Parting::Ended(ending) => Ok((ending.code, is_failed_replay(&ending))),
+            Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok((1, None)),
+            Parting::Ended(ending) => {
+                Ok((ending.code, Cause::of(&ending).map(|cause| Setback { cause, coordinators, scheduling })))
+            }
             Parting::Left(job) if stopped_by.is_some_and(|signal| cancelling.contains(&signal)) => {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
-            parting => Ok((tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw())), false)),
+            parting => Ok((tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw())), None)),
         }
     }
 }
@@ -328,7 +333,7 @@ pub fn exit_code(code: i32) -> ExitCode {
 
 /// A local pool ends with its terminal, by default or not at all as `nohup` has it. Any other job goes on.
 fn signals_to_heed(owns_pool: bool) -> Vec<i32> {
-    [[SIGINT, SIGTERM, if owns_pool { SIGUSR2 } else { SIGHUP }], PASSED_ON].concat()
+    [SIGINT, SIGTERM, SIGUSR2].into_iter().chain(PASSED_ON).chain((!owns_pool).then_some(SIGHUP)).collect()
 }
 
 /// Two of those may also be for the launcher itself: its own alarm, and its successor's request.
@@ -370,7 +375,7 @@ fn heed(
             continue;
         }
         if signal == SIGUSR2 {
-            session.go_back();
+            session.go_on();
             continue;
         }
         let cancelled = cancelling.contains(&signal);
@@ -403,5 +408,3 @@ fn heed(
 pub fn cancellation(signal: i32, by: &str) -> Ending {
     Ending { code: 128 + signal, reason: Some(format!("{CANCELLED} by {by}")) }
 }
-
-pub const CANCELLED: &str = "the job was cancelled";

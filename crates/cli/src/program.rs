@@ -95,6 +95,7 @@ pub fn describe(command_line: &AppOptions, confinement: &Confinement) -> Result<
         environment: std::env::vars_os().chain([("HOLDFAST_RANDOM_KEY".into(), random_key.into())]).collect(),
         directory: std::env::current_dir().context("cannot tell the current directory")?,
         stack_limit: rustix::process::getrlimit(rustix::process::Resource::Stack).current,
+        core_limit: rustix::process::getrlimit(rustix::process::Resource::Core).current.unwrap_or(u64::MAX),
         launched: unix_time(),
         log_budget: None,
         stage_also: None,
@@ -105,6 +106,7 @@ pub fn describe(command_line: &AppOptions, confinement: &Confinement) -> Result<
         grants: Default::default(),
         private_paths: Default::default(),
         temporary: Default::default(),
+        rank_abi: holdfast_agent::RANK_ABI,
     })
 }
 
@@ -118,11 +120,11 @@ pub fn fix_needs(
 ) -> Result<()> {
     let installation = holdfast_agent::Installation::find()?;
     for index in 0..program.apps.len() {
-        let mut environment = program.environment_of(&program.apps[index]);
-        installation.add_library(&mut environment);
+        let environment = program.environment_of(&program.apps[index]);
         let loader = Loader::new(policy.clone(), &program.directory_of(&program.apps[index]));
         let app = &mut program.apps[index];
-        let needs = Needs::choose(&app.path, &environment, &loader, processors, ceiling, any_processor);
+        let needs = installation
+            .inspect(environment, |it| Needs::choose(&app.path, it, &loader, processors, ceiling, any_processor));
         app.needs = Some(needs.map_err(|unfit| anyhow!("cannot run {}: {unfit}", app.path.display()))?);
     }
     Ok(())

@@ -14,6 +14,7 @@ use indicatif::DecimalBytes;
 
 use crate::console::{self, say};
 use crate::detach::Foreground;
+use crate::symbols::Symbols;
 use crate::tally::{Tally, read_events};
 use crate::units::{count, seconds};
 
@@ -32,6 +33,8 @@ pub struct Progress {
     introduced: bool,
     /// Waits for the job's number, under `--detach`.
     pub foreground: Option<Foreground>,
+    /// The job, for the names in a backtrace.
+    pub spec: holdfast_protocol::cluster::JobSpec,
     /// Hears each event too.
     pub listener: Option<Sender<Record>>,
     warnings: HashSet<String>,
@@ -49,7 +52,7 @@ impl Progress {
         read_events(events).into_iter().flatten().for_each(|record| self.tally.add(&record));
         // Some may have caught up while nobody listened.
         self.tally.recovering.clear();
-        self.tally.pause = None;
+        (self.tally.pause, self.tally.is_queued) = (None, false);
         self.files.push((appending, Vec::new()));
     }
 
@@ -121,6 +124,8 @@ impl Progress {
             Event::Joined { machine } => self.remark(format!("machine {machine} has joined")),
             Event::Left { machine } => self.remark(format!("machine {machine} has left")),
             Event::Paused { reason } => say(format!("paused: {reason}")),
+            Event::Queued { reason } => say(format!("queued: {reason}")),
+            Event::Dequeued => say("its turn has come"),
             Event::Resumed => say("resumed"),
             Event::Warning { message } if self.warnings.len() < WARNINGS_MAX => {
                 if self.warnings.insert(message.clone()) {
@@ -136,7 +141,7 @@ impl Progress {
                     say(self.summary(*time));
                     self.tell_time_spent();
                 }
-                reason.iter().for_each(say);
+                reason.iter().for_each(|reason| say(Symbols::of(&self.spec).explain(reason)));
             }
             _ => {}
         }
@@ -159,7 +164,7 @@ impl Progress {
     }
 
     fn draw(&mut self, now: f64) {
-        if self.quiet || self.tally.ranks == 0 || now < self.tally.began + BRIEF {
+        if self.quiet || self.tally.ranks == 0 || self.tally.is_queued || now < self.tally.began + BRIEF {
             return;
         }
         self.introduce();

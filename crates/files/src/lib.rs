@@ -19,6 +19,7 @@ pub use direct::boot_id;
 pub use holdfast_sandbox::{Access, Policy};
 pub use service::{
     Action, COMMANDS_FOLDER, Commit, Doubt, DryRun, FileService, FileSystems, KEEPER_ARGUMENT, MOUNTS_FILE,
-    RELAY_ARGUMENT, RankSupervisor, SupervisedRank, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, end_recorded_commands,
-    keep_locks, may_pass, relay_calls, release_kept_locks, roll_back, sync_file, sync_path, watch_appends,
+    RELAY_ARGUMENT, RankSupervisor, SupervisedRank, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, begin_writeback,
+    end_recorded_commands, keep_locks, may_pass, relay_calls, release_kept_locks, roll_back, sync_file, sync_path,
+    watch_appends,
 };

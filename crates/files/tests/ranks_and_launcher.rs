@@ -4,8 +4,9 @@ use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::os::unix::ffi::OsStrExt;
 use std::rc::Rc;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use holdfast_files::client::{Client, Direct, Link};
+use holdfast_files::client::{Client, Direct, Link, Moment};
 use holdfast_files::wire::{Answer, Grant, Handle, Request};
 use holdfast_files::{Access, Action, FileService, Policy};
 use proptest::prelude::*;
@@ -21,6 +22,8 @@ struct Launcher {
     heard: [u64; RANKS],
     round_trips: usize,
     told: Vec<Action>,
+    /// Ranks' leases then never run out.
+    is_clock_stopped: bool,
 }
 
 impl Launcher {
@@ -60,6 +63,7 @@ impl Link for LazyLink {
         while launcher.replies[self.0].len() < into.len() {
             launcher.act();
         }
+        launcher.service.replies_held_until().inspect(|until| std::thread::sleep(*until - Instant::now()));
         std::io::Read::read_exact(&mut launcher.replies[self.0], into).unwrap();
     }
 
@@ -78,6 +82,11 @@ impl Link for LazyLink {
     }
 
     fn end_grant(&mut self) {}
+
+    fn moment(&self) -> Option<Moment> {
+        let time = if self.1.borrow().is_clock_stopped { Duration::from_secs(1) } else { UNIX_EPOCH.elapsed().ok()? };
+        Some(Moment { process: 0, uptime: time, time })
+    }
 }
 
 struct Job {
@@ -95,6 +104,7 @@ impl Job {
             heard: [0; RANKS],
             round_trips: 0,
             told: Vec::new(),
+            is_clock_stopped: false,
         }));
         let ranks = (0..RANKS).map(|rank| Client::new(LazyLink(rank, launcher.clone()))).collect();
         Self { folder: tempfile::tempdir().unwrap(), launcher, ranks }
@@ -107,6 +117,15 @@ impl Job {
     fn open(&mut self, rank: usize, name: &str, flags: OFlags) -> Handle {
         let path = self.path(name);
         self.ranks[rank].open(&path, (flags | OFlags::CREATE).bits(), 0o644).unwrap()
+    }
+
+    /// As Fortran does. Gives the size that it has found.
+    fn append(&mut self, rank: usize, name: &str, flags: OFlags, bytes: &[u8]) -> usize {
+        let file = self.open(rank, name, flags);
+        let size = self.ranks[rank].kind_and_size(file).unwrap().size;
+        self.ranks[rank].write(file, Some(size), bytes).unwrap();
+        self.ranks[rank].close(file);
+        size as usize
     }
 
     fn message(&mut self, from: usize, to: usize) {
@@ -202,6 +221,64 @@ proptest! {
         prop_assert!(std::fs::read(job.folder.path().join("file")).unwrap() == model);
         prop_assert_eq!(&job.launcher.borrow().told, &[]);
     }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 150, failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn opens_that_do_not_wait_find_what_ordinary_ones_would(steps in prop::collection::vec((0..RANKS, 0..9, 0..2usize), 1..30)) {
+        let (mut job, mut last, names) = (Job::new(), 0, ["one", "two"]);
+        let mut model: [Option<Vec<u8>>; 2] = Default::default();
+        for (number, (rank, step, file)) in (0..).zip(steps) {
+            (rank != last).then(|| job.message(std::mem::replace(&mut last, rank), rank));
+            let (path, other) = (job.path(names[file]), job.path(names[1 - file]));
+            match step {
+                0..4 => for _ in 0..[1, 1, 4, 60][step as usize] {
+                    let bytes = model[file].get_or_insert_default();
+                    prop_assert_eq!(job.append(rank, names[file], OFlags::RDWR, &[number]), bytes.len());
+                    bytes.push(number);
+                },
+                4 => {
+                    _ = ["a", "b", names[file]].map(|name| job.append(rank, name, OFlags::WRONLY | OFlags::TRUNC, &[number]));
+                    model[file] = Some(vec![number]);
+                }
+                5 => {
+                    let removed = job.ranks[rank].request(&Request::Remove { path: &path, folder: false });
+                    prop_assert_eq!(removed.is_ok(), model[file].take().is_some());
+                }
+                6 if model[file].is_some() => {
+                    job.ranks[rank].request(&Request::Rename { from: &path, to: &other, flags: 0 }).unwrap();
+                    model[1 - file] = model[file].take();
+                }
+                _ => {
+                    let size = job.ranks[rank].status_at(&path, true).ok().map(|it| it.size as usize);
+                    prop_assert_eq!(size, model[file].as_ref().map(Vec::len));
+                }
+            }
+        }
+        job.finish();
+        prop_assert_eq!(names.map(|name| std::fs::read(job.folder.path().join(name)).ok()), model);
+        prop_assert_eq!(&job.launcher.borrow().told, &[]);
+    }
+}
+
+#[test]
+fn a_log_that_is_opened_at_each_step_and_new_files_in_a_row_cost_few_round_trips_and_errors_reach_the_program() {
+    let mut job = Job::new();
+    job.launcher.borrow_mut().is_clock_stopped = true;
+    for step in 0..100 {
+        assert_eq!(job.append(0, "log", OFlags::RDWR, b"x"), step);
+        job.message(0, 1);
+        job.message(1, 0);
+    }
+    assert_eq!(job.launcher.borrow().round_trips, 5);
+    std::fs::create_dir(job.folder.path().join("folder")).unwrap();
+    (0..100).for_each(|name| _ = job.append(1, &name.to_string(), OFlags::WRONLY | OFlags::TRUNC, b"x"));
+    assert_eq!(job.launcher.borrow().round_trips, 8);
+    let (path, flags) = (job.path("folder"), OFlags::WRONLY | OFlags::CREATE | OFlags::TRUNC);
+    assert_eq!(job.ranks[1].open(&path, flags.bits(), 0o644), Err(Errno::ISDIR));
+    assert_eq!(job.folder.path().read_dir().unwrap().count(), 102);
 }
 
 #[test]

@@ -34,6 +34,13 @@ const CHANGES: [i64; 22] = [
     SYS_truncate, SYS_ftruncate, SYS_chmod, SYS_fchmodat,
 ];
 
+/// The calls that change only a file's mode, times, owner or attributes, other than those.
+#[rustfmt::skip]
+pub const ATTRIBUTES: [i64; 15] = [
+    SYS_fchmod, SYS_utime, SYS_utimes, SYS_futimesat, SYS_utimensat, SYS_chown, SYS_lchown, SYS_fchown, SYS_fchownat,
+    SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr, SYS_removexattr, SYS_lremovexattr, SYS_fremovexattr,
+];
+
 /// Whether the supervisor needs to hear of this call only where it bypasses the library.
 #[inline]
 pub fn is_passive(number: i64) -> bool {
@@ -43,7 +50,10 @@ pub fn is_passive(number: i64) -> bool {
 /// Whether the filter may pick this call, unless it has its mark.
 #[inline]
 pub fn is_supervised(number: i64) -> bool {
-    is_passive(number) || CHANGES.contains(&number) || SIGNALS.iter().chain(&LOOKS).any(|it| it.0 == number)
+    is_passive(number)
+        || CHANGES.contains(&number)
+        || ATTRIBUTES.contains(&number)
+        || SIGNALS.iter().chain(&LOOKS).any(|it| it.0 == number)
 }
 
 /// Each call has its own, since a signal handler may find another's in the register. Zero if it needs none.

@@ -24,6 +24,13 @@ pub fn refuse_outputs() {
     REFUSES_OUTPUTS.store(true, Relaxed);
 }
 
+static HAS_OUTPUTS: AtomicBool = AtomicBool::new(false);
+
+/// Whether the last image has a named file open for writing, which every process that is restored from it would change.
+pub fn has_outputs() -> bool {
+    HAS_OUTPUTS.load(Relaxed)
+}
+
 #[derive(Clone, Copy)]
 struct Open {
     number: RawFd,
@@ -106,6 +113,7 @@ pub fn save(draft: &mut Draft, provided: &[RawFd]) -> Result<(), Failure> {
         all.push(Open::examine(number).to("examine a descriptor")?)?;
     }
     inheritance::begin_survey();
+    HAS_OUTPUTS.store(false, Relaxed);
     let name = scratch.bytes(PATH_MAX)?;
     let mut saver = Saver { draft, all: &all, provided, bounce: scratch.bytes(BOUNCE_BYTES)? };
     for open in all.iter() {
@@ -161,6 +169,8 @@ impl Saver<'_, '_> {
             _ if open.is_stateless_device() => SourceKind::Path,
             _ => return refuse("a device"),
         };
+        let is_file = kind == SourceKind::Path && open.kind() == FileType::RegularFile;
+        HAS_OUTPUTS.fetch_or(is_file && open.access() != OFlags::RDONLY, Relaxed);
         if let Some(known) = self.draft.find_source(kind, open.status.st_ino, name) {
             return Ok(known);
         }

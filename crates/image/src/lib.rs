@@ -36,7 +36,7 @@ use holdfast_image_format::syscall;
 pub use marked::open;
 
 use crate::attributes::Attributes;
-pub use crate::descriptors::refuse_outputs;
+pub use crate::descriptors::{has_outputs, refuse_outputs};
 use crate::draft::Draft;
 pub use crate::error::Error;
 use crate::error::{Context, Failure};
@@ -94,6 +94,16 @@ pub fn capture_then(
     if let Ok(Capture::Taken { length }) = outcome {
         taken(length);
     }
+    drop(standstill);
+    Ok(outcome?)
+}
+
+/// Runs `act` while all other threads stand still, and tells it whether any signal is pending. `guard` is as for [`capture_then`].
+pub fn with_others_stopped(guard: impl Sized, act: impl FnOnce(bool)) -> Result<(), Error> {
+    let standstill = Standstill::begin();
+    drop(guard);
+    let standstill = standstill?;
+    let outcome = standstill.has_pending_signals().map(act);
     drop(standstill);
     Ok(outcome?)
 }

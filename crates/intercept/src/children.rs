@@ -172,6 +172,7 @@ interpose! {
     };
 
     fn shm_unlink(name: *const c_char) -> c_int = |real| {
+        holdfast_rank::before_effect();
         let _suspended = files::enter();
         real(name)
     };
@@ -182,6 +183,21 @@ interpose! {
             files::report(|| "opened a network socket; what passes through it is neither recorded nor replayed".into());
         }
         children::note_other_channel();
-        real(domain, kind, protocol)
+        holdfast_rank::before_effect();
+        despite_signals(|| real(domain, kind, protocol))
     };
+
+    fn socketpair(domain: c_int, kind: c_int, protocol: c_int, pair: *mut c_int) -> c_int = |real| {
+        despite_signals(|| real(domain, kind, protocol, pair))
+    };
+}
+
+/// For a call that waits only for the supervisor of the seccomp filter.
+fn despite_signals(call: impl Fn() -> c_int) -> c_int {
+    loop {
+        let result = call();
+        if result != -1 || crate::kernel::last_error() != rustix::io::Errno::INTR {
+            return result;
+        }
+    }
 }

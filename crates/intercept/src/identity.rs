@@ -56,6 +56,9 @@ pub(crate) fn to_kernel(pid: pid_t) -> pid_t {
 /// Tells the agent of a signal that the program sends to itself or its group, by the kernel's name for that. One that is
 /// blocked is taken to come from its own handler, which passes on what it has caught.
 pub(crate) fn note_signal(to: pid_t, signal: libc::c_int) {
+    if signal != 0 && to != real_pid() {
+        holdfast_rank::before_effect();
+    }
     if from_program() && signal != 0 && (to == 0 || to.wrapping_abs() == real_pid()) && !is_blocked(signal) {
         holdfast_rank::note_own_signal(signal);
     }

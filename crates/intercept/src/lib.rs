@@ -62,6 +62,7 @@ enum Kind {
     ChildWrites,
     OpenFiles,
     FirstReading,
+    Lease,
 }
 
 /// Whether the call comes from an attached program, on any thread, rather than from the runtime or an outsider.

@@ -96,6 +96,10 @@ fn on_descriptors() -> Table {
         })),
         (&[c"getdents64"], same!(SYS_getdents64)),
         (&[c"fstat"], same!(SYS_fstat)),
+        // stdio wants only the kind and the size, for which a rank need not ask the launcher.
+        (&[c"_IO_file_stat"], replacement!(|stream, into| {
+            files::link::for_stdio(|| call(SYS_fstat, [fileno(stream as _) as usize, into]))
+        })),
         (&[c"fstatfs"], same!(SYS_fstatfs)),
         (&[c"fchmod"], same!(SYS_fchmod)),
         (&[c"fchown"], same!(SYS_fchown)),

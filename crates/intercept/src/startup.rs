@@ -86,6 +86,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         after_snapshot: |restored| {
             crate::supervisor::after_snapshot(restored);
             files::direct::after_snapshot(restored);
+            files::link::after_snapshot(restored);
             files::children::after_snapshot(restored);
             files::strays::after_snapshot(restored);
             joining::program::after_snapshot(restored);
@@ -104,6 +105,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         watch_locks: crate::thread_locks::install,
         is_in_file_call: files::is_entered,
         name_code: loaded::name_code,
+        name_call: loaded::name_call,
     });
     join_if_due();
 }

@@ -29,7 +29,9 @@ fn first_wrapper() -> PathBuf {
     files::joining::folder().join("wrapper")
 }
 
-/// Whether the user lets scripts and other wrappers run beside the rank, and be lost with it.
+/// Whether the user lets scripts and other wrappers run beside the rank, and be lost with it. They then see the rank's
+/// machine, and a restore that loses one does not make the code 1. It is off because their files are unprotected, and their
+/// remaining work is dropped. Turn it on for a wrapper that only prepares and waits (journal/joining.md).
 pub(crate) fn are_unprotected() -> bool {
     std::env::var_os("HOLDFAST_SCRIPTS").is_some_and(|place| place == "machine")
 }
@@ -79,6 +81,7 @@ fn hand_to_launcher() -> ! {
     match progress.reached {
         Reached::Program(mut invocation, mut setting) => {
             use_staged_files(&mut invocation);
+            keep_lent_folder(&mut invocation);
             if let Some(program) = read_program(&mut client, &invocation.executable, size) {
                 setting.is_kept = true;
                 use_copy_if_changed(&mut invocation, &program, is_replay).unwrap_or_else(|error| {
@@ -132,6 +135,19 @@ fn use_copy_if_changed(invocation: &mut Invocation, program: &[u8], is_replay: b
     Ok(())
 }
 
+const SEARCH: &[u8] = b"LD_LIBRARY_PATH=";
+
+/// An agent whose system has no Fortran library puts a folder of ours last on the path. The launcher's may have one.
+fn keep_lent_folder(invocation: &mut Invocation) {
+    let searched = std::env::var_os("LD_LIBRARY_PATH").unwrap_or_default();
+    let own = loaded::own_folder();
+    let last = std::env::split_paths(&searched).last();
+    let Some(lent) = last.filter(|last| last.parent() == Some(OsStr::from_bytes(&own).as_ref())) else { return };
+    for variable in invocation.environment.iter_mut().filter(|it| it.starts_with(SEARCH)) {
+        *variable = [&variable[..], b":", lent.as_os_str().as_bytes()].concat().into();
+    }
+}
+
 /// Under `--stage`, the program and its libraries are in a folder of the agent's.
 fn use_staged_files(invocation: &mut Invocation) {
     let Some(folder) = std::env::var_os("HOLDFAST_STAGED") else { return };
@@ -140,7 +156,6 @@ fn use_staged_files(invocation: &mut Invocation) {
     if staged.is_file() {
         invocation.executable = staged.into_os_string().into_vec().into();
     }
-    const SEARCH: &[u8] = b"LD_LIBRARY_PATH=";
     for variable in invocation.environment.iter_mut().filter(|it| it.starts_with(SEARCH)) {
         *variable =
             [SEARCH, folder.as_bytes(), b":", holdfast_rank::STAGED_PATH.as_bytes(), b":", &variable[SEARCH.len()..]]

@@ -2,9 +2,10 @@
 //!
 //! Bytes sent stand for the program's progress. Any stretch of time is useful for as long as its progress would have
 //! taken at the pace of the quiet times around it. The rest was lost to whatever the runtime was doing. Protection slows the quiet
-//! times too. The agents measure by how much, and that share is taken off all useful time.
+//! times too. The agents measure by how much, and that share is taken off all useful time. Balancing speeds them up, by as much as it
+//! takes off the busiest machine, and that is added.
 
-use holdfast_protocol::io::event::{Activity, Overhead, Progress};
+use holdfast_protocol::io::event::{Activity, Overhead, PeakLoad, Progress};
 use serde::{Deserialize, Serialize};
 
 /// The pace is worked out afresh after so many quiet seconds, since programs have phases and machines drift.
@@ -24,12 +25,14 @@ pub struct TimeSpent {
     pub logging: f64,
     #[serde(default)]
     pub determinants: f64,
+    #[serde(default)]
+    pub balancing: f64,
     pub paused: f64,
 }
 
 impl TimeSpent {
     /// Each part with its name, the useful one first.
-    pub fn parts(&self) -> [(&'static str, f64); 10] {
+    pub fn parts(&self) -> [(&'static str, f64); 11] {
         [
             ("useful work", self.useful),
             ("detection", self.detection),
@@ -40,6 +43,7 @@ impl TimeSpent {
             ("repair", self.repair),
             ("logging", self.logging),
             ("determinants", self.determinants),
+            ("balancing", self.balancing),
             ("paused", self.paused),
         ]
     }
@@ -74,6 +78,8 @@ struct Stretch {
     /// The seconds of it for which the mean rank was held up.
     logging: f64,
     determinants: f64,
+    /// How much longer it would have taken with each rank on its own machine.
+    gained: f64,
 }
 
 impl Stretch {
@@ -82,6 +88,7 @@ impl Stretch {
         self.bytes += other.bytes;
         self.logging += other.logging;
         self.determinants += other.determinants;
+        self.gained += other.gained;
     }
 }
 
@@ -117,7 +124,9 @@ impl Accounting {
         self.sent = Some(before.max(progress.sent));
         let last = self.overhead.replace(progress.overhead).unwrap_or(progress.overhead);
         let a_rank = |micros: u64, last: u64| micros.saturating_sub(last) as f64 / 1e6 / f64::from(ranks.max(1));
+        let PeakLoad { actual, unbalanced } = progress.peak_load;
         let stretch = Stretch {
+            gained: (now - self.since).max(0.0) * (f64::from(unbalanced) - f64::from(actual)) / 1000.0,
             bytes: progress.sent.saturating_sub(before) as f64,
             logging: a_rank(progress.overhead.logging, last.logging),
             determinants: a_rank(progress.overhead.determinants, last.determinants),
@@ -160,11 +169,15 @@ impl Accounting {
             let unmeasured = if is_stall { 0.0 } else { stretch.seconds };
             let useful = if quiet.bytes > 0.0 { stretch.bytes * quiet.seconds / quiet.bytes } else { unmeasured };
             let useful = if cause == QUIET { stretch.seconds } else { useful.min(stretch.seconds) };
-            let [logging, determinants] = [quiet.logging, quiet.determinants].map(|part| useful * part / whole);
+            let [logging, determinants, gained] =
+                [quiet.logging, quiet.determinants, quiet.gained].map(|part| useful * part / whole);
             *self.closed.lost_to(cause) += stretch.seconds - useful;
             self.closed.logging += logging;
             self.closed.determinants += determinants;
-            self.closed.useful += (useful - logging - determinants).max(0.0);
+            let unprotected = (useful - logging - determinants).max(0.0);
+            let gained = gained.max(-unprotected);
+            self.closed.balancing -= gained;
+            self.closed.useful += unprotected + gained;
         }
     }
 
@@ -196,7 +209,18 @@ mod tests {
         report(&mut accounting, 37.0, 240, Activity::Quiet);
         report(&mut accounting, 40.0, 270, Activity::Quiet);
         let seconds = accounting.total(40.0).parts().map(|(_, seconds)| seconds.round());
-        assert_eq!(seconds, [27.0, 1.0, 2.0, 4.0, 6.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+        assert_eq!(seconds, [27.0, 1.0, 2.0, 4.0, 6.0, 0.0, 0.0, 0.0, 0.0, 0.0, 0.0]);
+    }
+
+    #[test]
+    fn balancing_is_credited_with_what_it_takes_off_the_busiest_machine_and_guests_are_charged() {
+        let mut accounting = Accounting::new(0.0);
+        for (now, unbalanced) in [(0, 0), (10, 900), (30, 1_200), (40, 800)] {
+            let peak_load = PeakLoad { actual: 900, unbalanced };
+            accounting.handle_progress(Progress { sent: now, peak_load, ..Progress::default() }, 4, now as f64);
+        }
+        let TimeSpent { useful, balancing, .. } = accounting.total(40.0);
+        assert_eq!([useful, balancing].map(f64::round), [45.0, -5.0]);
     }
 
     #[test]
@@ -210,7 +234,7 @@ mod tests {
             (50.0, 400, Activity::Quiet, 22, 15),
         ] {
             let overhead = Overhead { logging: logging * 4_000_000, determinants: determinants * 4_000_000 };
-            accounting.handle_progress(Progress { sent, activity, overhead }, 4, now);
+            accounting.handle_progress(Progress { sent, activity, overhead, ..Progress::default() }, 4, now);
         }
         let TimeSpent { useful, checkpoints, logging, determinants, .. } = accounting.total(50.0);
         assert_eq!([useful, checkpoints, logging, determinants].map(f64::round), [28.0, 10.0, 4.0, 8.0]);

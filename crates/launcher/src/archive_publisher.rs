@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use bytes::Bytes;
@@ -20,7 +21,7 @@ use crate::child_starts::{ChildStarts, hear_children};
 use crate::echoes::Echoes;
 use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
-use crate::publisher::{Draft, Publisher};
+use crate::publisher::{AddRelease, Draft, Publisher};
 use crate::tapes::{MemoryTapes, Stretch};
 use crate::undo_folder::{CHECKPOINT, UndoFolder};
 
@@ -68,6 +69,9 @@ impl Checkpoint {
 
 pub(crate) struct ArchivePublisher {
     folder: UndoFolder,
+    pub place: holdfast_wire::Place,
+    /// As [`Publisher::wanted`].
+    wanted: Arc<(Mutex<Generation>, Condvar)>,
     lock: Option<File>,
     pub echoes: Echoes,
     /// Where the notes of skipped output end.
@@ -89,6 +93,7 @@ impl ArchivePublisher {
         spec: &JobSpec,
         (files, legacy): (&mut FileService, &mut Legacy),
         secret: &[u8],
+        add_release: AddRelease,
         session: Remote,
     ) -> io::Result<Option<ArchivePublisher>> {
         let Some(folder) = decode::<Program>(&spec.program).as_ref().and_then(UndoFolder::of) else { return Ok(None) };
@@ -111,8 +116,16 @@ impl ArchivePublisher {
         skipped.into_iter().for_each(|(stream, length)| _ = tapes.publish(stream, length));
         let logs = folder.numbers().into_iter().map(|number| folder.log(number));
         let echoes = Echoes::load(logs, |rank| tapes.published(Stream::to_launcher(Rank(rank), Lane::Stdout)));
-        let (drafts, offered) = channel();
-        let publisher = Publisher { terms, folder: folder.clone(), secret: secret.into(), session };
+        let ((drafts, offered), wanted, own_place) = (channel(), Arc::default(), terms.place.clone());
+        let publisher = Publisher {
+            add_release,
+            has_release: false.into(),
+            wanted: Arc::clone(&wanted),
+            terms,
+            folder: folder.clone(),
+            secret: secret.into(),
+            session,
+        };
         let ArchiveTerms { place, id, .. } = &publisher.terms;
         // Forged records must not have keys sent to the machines, nor a folder written that is no archive.
         if legacy.named_archives.as_ref().is_none_or(|named| named.contains(place) || Archive::is_folder_of(place, *id))
@@ -126,6 +139,8 @@ impl ArchivePublisher {
         }
         let lock = legacy.lock.take().or_else(|| folder.lock());
         let mut archive_publisher = ArchivePublisher {
+            place: own_place,
+            wanted,
             lock,
             folder,
             echoes,
@@ -143,6 +158,13 @@ impl ArchivePublisher {
             archive_publisher.begin_log(archive_publisher.next_number(), files)?;
         }
         Ok(Some(archive_publisher))
+    }
+
+    /// Has the next generation `after` that one archived, whatever the interval. True if only a commit is missing for that.
+    pub fn hurry(&self, after: Generation) -> bool {
+        *self.wanted.0.lock().expect("a panic aborts") = after + 1;
+        self.wanted.1.notify_one();
+        self.is_due && self.delay.is_none()
     }
 
     /// If the last log may be lost, a gap keeps any rollback from passing it.
@@ -194,7 +216,9 @@ impl ArchivePublisher {
     ) -> io::Result<()> {
         hear_children(launcher, files, now).into_iter().for_each(|start| self.starts.hold(start));
         // An earlier launcher may have let one start.
-        self.starts.follows_next |= self.seen.is_none() && files.has_had_children();
+        if let Some((_, job)) = launcher.job().filter(|_| self.seen.is_none() && files.has_had_children()) {
+            self.starts.assume_starts(job.ranks().map(|(rank, _)| rank));
+        }
         let begun = self.begin_set(launcher, files, tapes);
         let released = self.starts.release(self.seen.unwrap_or(0), self.is_due, self.delay.is_some(), Instant::now());
         released.iter().for_each(|start| launcher.answer_child(start, now));
@@ -205,7 +229,7 @@ impl ArchivePublisher {
     fn begin_set(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
         let Some((id, job)) = launcher.job() else { return Ok(()) };
         let is_new = self.seen.replace(job.generation).is_some_and(|seen| seen != job.generation);
-        is_new.then(|| self.starts.handle_commit());
+        is_new.then(|| self.starts.handle_commit(|rank| job.has_left_out(rank)));
         if !self.is_due || !is_new && self.delay.is_none() || !self.starts.allow_set() || self.must_wait(files) {
             return Ok(());
         }

@@ -3,11 +3,12 @@
 //! A snapshot is taken only of a rank without children. So if no rank has started one between its snapshot and the set, each child
 //! is either wholly before the set, or is undone and starts afresh. While a set is due, such starts wait for it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use holdfast_files::FileService;
 use holdfast_protocol::io::frame::{ChildRequest, Unsaved};
-use holdfast_protocol::{Generation, Launcher, Millis};
+use holdfast_protocol::{Generation, Launcher, Millis, Rank};
 
 /// A rank that is held back may be one that another's child waits for, so the wait is limited. Each that is in vain doubles the
 /// limit, since a large generation takes long.
@@ -32,9 +33,9 @@ pub(crate) struct ChildStarts {
     held: Vec<ChildRequest>,
     held_since: Option<Instant>,
     doublings: u32,
-    /// Whether a child has started since a snapshot of the last generation, and of the next.
-    follows_last: bool,
-    pub follows_next: bool,
+    /// The ranks that have started a child since their last committed snapshot, and since that of the next generation.
+    follows_last: BTreeSet<Rank>,
+    follows_next: BTreeSet<Rank>,
 }
 
 impl ChildStarts {
@@ -42,9 +43,15 @@ impl ChildStarts {
         self.held.push(start);
     }
 
-    /// A generation has been committed.
-    pub fn handle_commit(&mut self) {
-        self.follows_last = std::mem::take(&mut self.follows_next);
+    /// Any of these ranks may have started one at any time.
+    pub fn assume_starts(&mut self, ranks: impl Iterator<Item = Rank>) {
+        self.follows_next.extend(ranks);
+    }
+
+    /// A generation has been committed. A rank that it `leaves_out` keeps its earlier checkpoint.
+    pub fn handle_commit(&mut self, leaves_out: impl Fn(Rank) -> bool) {
+        self.follows_last.retain(|rank| leaves_out(*rank));
+        self.follows_last.append(&mut self.follows_next);
         if self.held_since.is_some_and(|since| 4 * since.elapsed() < self.patience()) {
             self.doublings = self.doublings.saturating_sub(1);
         }
@@ -52,7 +59,7 @@ impl ChildStarts {
 
     /// Whether a set may be made of the last generation.
     pub fn allow_set(&self) -> bool {
-        !self.follows_last
+        self.follows_last.is_empty()
     }
 
     fn patience(&self) -> Duration {
@@ -71,12 +78,12 @@ impl ChildStarts {
         self.doublings = (self.doublings + u32::from(is_late && !is_delayed)).min(DOUBLINGS_MAX);
         let is_after_next = |start: &ChildRequest| start.generation == generation && start.unsaved != Unsaved::Nothing;
         let waits = |start: &ChildRequest| match is_after_next(start) {
-            true => start.unsaved == Unsaved::InGeneration && !self.follows_next,
-            false => is_delayed && !self.follows_last,
+            true => start.unsaved == Unsaved::InGeneration && self.follows_next.is_empty(),
+            false => is_delayed && self.follows_last.is_empty(),
         };
         let released = Vec::from_iter(self.held.extract_if(.., |start| !is_due || is_late || !waits(start)));
-        self.follows_last |= !released.is_empty();
-        self.follows_next |= released.iter().any(is_after_next);
+        self.follows_last.extend(released.iter().map(|start| start.rank));
+        self.follows_next.extend(released.iter().filter(|start| is_after_next(start)).map(|start| start.rank));
         self.held_since = self.held_since.or(Some(now)).filter(|_| !self.held.is_empty());
         released
     }
@@ -84,7 +91,7 @@ impl ChildStarts {
 
 #[test]
 fn a_set_is_allowed_only_if_every_start_since_its_snapshots_has_waited() {
-    use holdfast_protocol::{Epoch, Rank};
+    use holdfast_protocol::Epoch;
     for (unsaved, is_due, seconds, waits, is_allowed) in [
         (Unsaved::Nothing, true, 0, false, true),
         (Unsaved::InGeneration, true, 1, true, true),
@@ -102,7 +109,18 @@ fn a_set_is_allowed_only_if_every_start_since_its_snapshots_has_waited() {
             bytes: [].as_slice().into(),
         });
         let released = [0, seconds].map(|it| starts.release(5, is_due, false, now + Duration::from_secs(it)));
-        starts.handle_commit();
+        starts.handle_commit(|_| false);
         assert_eq!((released.concat().is_empty(), starts.allow_set()), (waits, is_allowed), "{unsaved:?}");
     }
+}
+
+#[test]
+fn no_set_is_allowed_while_commits_leave_out_a_rank_that_has_started_a_child() {
+    let mut starts = ChildStarts::default();
+    starts.assume_starts([Rank(3)].into_iter());
+    let allowed = [0, 3, 4, 3].map(|left_out| {
+        starts.handle_commit(|rank| rank == Rank(left_out));
+        starts.allow_set()
+    });
+    assert_eq!(allowed, [false, false, true, true]);
 }

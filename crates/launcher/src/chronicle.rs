@@ -20,6 +20,8 @@ pub(crate) struct Chronicle {
     accounting: Accounting,
     /// What seats have said since the last log entry.
     awaiting: BTreeSet<String>,
+    is_queued: bool,
+    is_paused: bool,
 }
 
 impl Chronicle {
@@ -30,6 +32,8 @@ impl Chronicle {
             live: BTreeSet::new(),
             accounting: Accounting::new(unix_time()),
             awaiting: BTreeSet::new(),
+            is_queued: false,
+            is_paused: false,
         }
     }
 
@@ -60,9 +64,17 @@ impl Chronicle {
             let members = &launcher.pool().members;
             let mut machines: Vec<_> = members.live.values().collect();
             machines.sort_by_key(|member| member.order());
+            let cores = machines.iter().map(|member| member.spec.cores).min();
             let machines = machines.iter().map(|member| member.spec.name.clone()).collect();
             self.live = members.live.keys().copied().collect();
-            self.note(Event::Accepted { job: id.0, ranks: job.spec.size, machines });
+            self.note(Event::Accepted { job: id.0, ranks: job.spec.size, machines, cores });
+        }
+        if let Some((_, job)) = launcher.job().filter(|(_, job)| job.ending.is_none())
+            && std::mem::replace(&mut self.is_queued, job.is_queued())
+            && !self.is_queued
+        {
+            self.accounting = Accounting::new(unix_time());
+            self.note(Event::Dequeued);
         }
         while let Some(event) = launcher.next_event() {
             self.translate(event, launcher);
@@ -114,11 +126,15 @@ impl Chronicle {
                 from.map_or("the launcher".into(), |from| members.name(from)),
                 members.name(peer)
             )),
+            protocol::Event::Paused(reason) if self.is_queued => self.note(Event::Queued { reason }),
+            protocol::Event::Resumed if !self.is_paused => {}
             protocol::Event::Paused(reason) => {
+                self.is_paused = true;
                 self.accounting.handle_pause(true, unix_time());
                 self.note(Event::Paused { reason })
             }
             protocol::Event::Resumed => {
+                self.is_paused = false;
                 self.accounting.handle_pause(false, unix_time());
                 self.note(Event::Resumed)
             }
@@ -146,6 +162,8 @@ fn of_rank(Rank(rank): Rank, Epoch(epoch): Epoch, machine: String, what: RankEve
         }
         RankEvent::CaughtUp => Event::CaughtUp { rank, epoch },
         RankEvent::Moved { pid } => Event::Moved { rank, epoch, machine, pid },
+        RankEvent::Followed { .. } => Event::Followed { rank, follower_machine: machine },
+        RankEvent::Unfollowed { pid } => Event::Unfollowed { rank, follower_machine: machine, follower_pid: pid },
         RankEvent::Fenced => Event::Fenced { rank, epoch, machine },
         RankEvent::Warning(text) => Event::Warning { message: format!("rank {rank}: {text}") },
     }

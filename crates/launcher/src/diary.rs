@@ -10,6 +10,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::PathBuf;
 use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use holdfast_files::{Commit, Doubt, FileService, sync_path};
 use holdfast_format::to_stored;
@@ -26,6 +27,8 @@ use crate::{frames, records};
 const SLACK: u64 = 16 << 20;
 /// So much space is kept ahead of its end, so that it stays whole while the job's files fill the disk.
 const RESERVE: u64 = 256 << 10;
+/// Commits that no rank waits for leave so many times their own length between them, but no more than that time.
+const REST: (u32, Duration) = (8, Duration::from_millis(200));
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -130,6 +133,7 @@ impl Book {
 pub(crate) struct Diary {
     book: Rc<RefCell<Book>>,
     rewrite_at: u64,
+    rests_until: Instant,
     replies: Vec<Stretch>,
     /// How far each rank's requests are served, as of the last commit.
     served: BTreeMap<Stream, Offset>,
@@ -149,6 +153,7 @@ impl Diary {
     ) -> io::Result<Diary> {
         let DiaryPlace { path, syncs } = place;
         let folder = path.with_file_name("");
+        tapes.store.syncs = syncs;
         tapes.store.file =
             Some(records::open(&folder.join("replies"), File::options().read(true).write(true).create(true))?);
         let file = records::open_synced(&path, File::options().write(true).create(true), syncs)?;
@@ -188,7 +193,7 @@ impl Diary {
         let witness = book.clone();
         files.set_witness(folder, syncs, move |doubt| witness.borrow_mut().before_change(doubt));
         let summed = checksums.keys().map(|stream| (*stream, 0)).chain(tapes.all_published()).collect();
-        Ok(Diary { book, summed, rewrite_at: 0, replies: Vec::new(), served })
+        Ok(Diary { book, summed, rewrite_at: 0, rests_until: Instant::now(), replies: Vec::new(), served })
     }
 
     /// Notes what has `arrived`. That is written at once, since the output is about to be, but the checksums of requests
@@ -214,6 +219,15 @@ impl Diary {
         Ok(book.flush()?)
     }
 
+    /// Whether a commit that no rank waits for should be left until more can share its syncs.
+    pub fn is_resting(&self) -> bool {
+        Instant::now() < self.rests_until
+    }
+
+    pub fn served(&self, stream: Stream) -> Option<Offset> {
+        self.served.get(&stream).copied()
+    }
+
     pub fn note_reply(&mut self, stretch: Stretch) {
         self.replies.push(stretch);
     }
@@ -235,6 +249,7 @@ impl Diary {
         if !book.has_doubts && !is_long && replies.is_empty() && served.is_empty() && trimmed.is_empty() {
             return Ok(book.flush()?);
         }
+        let began = Instant::now();
         if book.syncs {
             files.sync().map_err(Uncommitted::Failed)?;
             tapes.store.sync().map_err(Uncommitted::failed)?;
@@ -243,6 +258,7 @@ impl Diary {
         let Commit { files: changes, doubts } = files.commit(false);
         let checksums = std::mem::take(&mut book.checksums);
         book.append(&Entry::Commit { trimmed, replies, served, files: changes.into(), doubts, checksums })?;
+        self.rests_until = Instant::now() + REST.1.min(REST.0 * began.elapsed());
         if book.size >= self.rewrite_at {
             let all = self.summed.keys().filter_map(|stream| Some((*stream, checksums_of(*stream)?))).collect();
             let relied_on = Entry::ReliedOn(book.relied_on, list(&all));

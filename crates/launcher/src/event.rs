@@ -26,7 +26,14 @@ pub enum Event {
         job: u32,
         ranks: u32,
         machines: Vec<String>,
+        cores: Option<u32>,
     },
+    /// The job has yet to start.
+    Queued {
+        reason: String,
+    },
+    /// Its turn has come.
+    Dequeued,
     Started {
         rank: u32,
         epoch: u32,
@@ -78,6 +85,16 @@ pub enum Event {
         epoch: u32,
         machine: String,
         pid: u32,
+    },
+    /// These two have no `epoch`, `machine` or `pid`, by which scripts know a rank's own process.
+    Followed {
+        rank: u32,
+        follower_machine: String,
+    },
+    Unfollowed {
+        rank: u32,
+        follower_machine: String,
+        follower_pid: u32,
     },
     Fenced {
         rank: u32,

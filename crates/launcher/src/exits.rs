@@ -20,6 +20,7 @@ pub(crate) struct Exits {
     /// The lowest rank with a code other than 0.
     failed: Option<(Rank, i32)>,
     aborted: Option<(Ending, Instant)>,
+    pub aborted_by: Option<Rank>,
 }
 
 impl Exits {
@@ -42,9 +43,16 @@ impl Exits {
                 self.failed = Some((rank, code));
             }
             if abort.is_some() {
+                self.aborted_by.get_or_insert(rank);
                 self.aborted.get_or_insert((Ending { code, reason: abort }, now + LAST_WORDS));
             }
         }
+    }
+
+    /// Lets an abort count though its rank's last output cannot be published.
+    pub fn abort_without_output(&mut self, now: Instant) {
+        self.unpublished.values_mut().filter(|exit| exit.abort.is_some()).for_each(|exit| exit.ends.clear());
+        self.settle(|_, _| 0, now);
     }
 
     /// The job is cut short as by an abort.

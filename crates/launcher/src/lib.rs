@@ -27,6 +27,8 @@ mod session;
 mod shortage;
 mod tapes;
 mod undo_folder;
+mod uplink;
+mod withheld;
 
 pub use diary::DiaryPlace;
 pub use lease::leases_last;
@@ -34,5 +36,6 @@ pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::{Retry, Sink};
-pub use session::{Parting, RankCommand, Session, Settings, Task};
+pub use publisher::AddRelease;
+pub use session::{Parting, RankCommand, STOPPED, Session, Settings, TIMED_OUT, Task};
 pub use undo_folder::UndoFolder;

@@ -19,12 +19,14 @@ pub(crate) enum Mail {
     Survey(Survey),
     /// The next generation is wanted for the archive.
     ArchiveDue,
-    /// The number of a set that is now in the archive.
-    Archived(u64),
+    /// The number of a set that is now in the archive, and its generation.
+    Archived(u64, holdfast_protocol::Generation),
+    /// The archive has a set, from which the job may restart by itself.
+    Restartable,
     Warning(String),
     End(Ending),
     Leave,
-    GoBack,
+    GoOn,
 }
 
 /// A handle on a running [`Session`](crate::Session), for any thread.
@@ -45,9 +47,10 @@ impl Remote {
         self.post(Mail::Leave);
     }
 
-    /// The user agrees that survivors go back, if the job is halted now.
-    pub fn go_back(&self) {
-        self.post(Mail::GoBack);
+    /// The user agrees that survivors go back, if a local pool's job is halted now; or that output is published which is
+    /// stuck behind a replay's check.
+    pub fn go_on(&self) {
+        self.post(Mail::GoOn);
     }
 
     pub(crate) fn post(&self, mail: Mail) {

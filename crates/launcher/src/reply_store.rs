@@ -9,6 +9,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use bytes::Bytes;
 use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 use twox_hash::{XxHash3_64, XxHash3_128};
@@ -17,6 +18,10 @@ use twox_hash::{XxHash3_64, XxHash3_128};
 pub(crate) const BLOCK: u64 = 4096;
 /// A long reply is read in parts, so each piece of this size has a hash of its own.
 const PIECE: usize = 32 << 10;
+/// So many bytes of replies stay in memory too, until they have been sent.
+const UNSENT_MAX: usize = 48 << 20;
+/// The disk is set to work after each part of this size.
+const WRITTEN_AT_ONCE: usize = 1 << 20;
 
 /// Where a reply is.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -26,9 +31,14 @@ pub(crate) struct Extent {
     hash: u128,
 }
 
+/// Replies by hash, each with how many logs have yet to send it; and the sum of their lengths.
+type Unsent = (HashMap<u128, (Bytes, u32)>, usize);
+
 #[derive(Default)]
 pub(crate) struct ReplyStore {
     pub file: Option<File>,
+    /// Whether [`Self::sync`] will be called.
+    pub syncs: bool,
     end: u64,
     /// By hash, with how many logs have each.
     extents: HashMap<u128, (Extent, u32)>,
@@ -37,18 +47,40 @@ pub(crate) struct ReplyStore {
     is_unsynced: bool,
     /// The hashes of the pieces of each reply that this launcher has found whole.
     checked: RefCell<HashMap<u128, Vec<u64>>>,
+    unsent: RefCell<Unsent>,
+}
+
+fn hashes(bytes: &[u8]) -> Vec<u64> {
+    bytes.chunks(PIECE).map(XxHash3_64::oneshot).collect()
 }
 
 impl ReplyStore {
-    pub fn put(&mut self, bytes: &[u8]) -> io::Result<Extent> {
-        let (file, hash) = (self.file.as_ref().ok_or(io::ErrorKind::NotFound)?, XxHash3_128::oneshot(bytes));
-        match self.extents.get(&hash) {
-            Some((extent, _)) => Ok(*extent),
-            None => {
-                self.is_unsynced = true;
-                file.write_all_at(bytes, self.end).map(|()| Extent { at: self.end, length: bytes.len() as u64, hash })
-            }
+    pub fn put(&mut self, bytes: &Bytes) -> io::Result<Extent> {
+        let hash = XxHash3_128::oneshot(bytes);
+        let extent = match self.extents.get(&hash) {
+            Some((extent, _)) => *extent,
+            None => self.write(bytes).map(|()| Extent { at: self.end, length: bytes.len() as u64, hash })?,
+        };
+        let (unsent, total) = self.unsent.get_mut();
+        if let Some((_, logs)) = unsent.get_mut(&hash) {
+            *logs += 1;
+        } else if *total + bytes.len() <= UNSENT_MAX {
+            unsent.insert(hash, (bytes.clone(), 1));
+            *total += bytes.len();
+        } else {
+            self.checked.get_mut().entry(hash).or_insert_with(|| hashes(bytes));
         }
+        Ok(extent)
+    }
+
+    fn write(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
+        self.is_unsynced = true;
+        for (at, part) in (self.end..).step_by(WRITTEN_AT_ONCE).zip(bytes.chunks(WRITTEN_AT_ONCE)) {
+            file.write_all_at(part, at)?;
+            (self.syncs && part.len() == WRITTEN_AT_ONCE).then(|| holdfast_files::begin_writeback(file));
+        }
+        Ok(())
     }
 
     /// Makes all that was put durable.
@@ -68,19 +100,32 @@ impl ReplyStore {
         if *users == 0 {
             self.extents.remove(&extent.hash);
             self.checked.get_mut().remove(&extent.hash);
+            self.forget_unsent(extent);
             self.unused.push(extent);
         }
     }
 
-    /// Every byte is checked whenever it is read.
-    pub fn read(&self, extent: Extent, range: Range<u64>, into: &mut Vec<u8>) -> io::Result<()> {
+    fn forget_unsent(&self, extent: Extent) {
+        let (unsent, total) = &mut *self.unsent.borrow_mut();
+        *total -= unsent.remove(&extent.hash).map_or(0, |(bytes, _)| bytes.len());
+    }
+
+    /// Every byte is checked whenever it is read from the disk.
+    pub fn read(&self, extent: Extent, range: Range<u64>) -> io::Result<Bytes> {
+        let (start, end, length) = (range.start as usize, range.end as usize, extent.length as usize);
+        let held = self.unsent.borrow_mut().0.get_mut(&extent.hash).map(|(bytes, logs)| {
+            *logs -= u32::from(end == length);
+            (bytes.slice(start..end), *logs)
+        });
+        if let Some((bytes, logs)) = held {
+            (logs == 0).then(|| self.forget_unsent(extent));
+            return Ok(bytes);
+        }
         let file = self.file.as_ref().ok_or(io::ErrorKind::NotFound)?;
         let read = |range: Range<usize>| {
             let mut bytes = vec![0; range.len()];
             file.read_exact_at(&mut bytes, extent.at + range.start as u64).map(|()| bytes)
         };
-        let hashes = |bytes: &[u8]| Vec::from_iter(bytes.chunks(PIECE).map(XxHash3_64::oneshot));
-        let (start, end, length) = (range.start as usize, range.end as usize, extent.length as usize);
         let (from, bytes) = match self.checked.borrow_mut().entry(extent.hash) {
             Entry::Occupied(known) => {
                 let pieces = start / PIECE..end.div_ceil(PIECE);
@@ -93,8 +138,7 @@ impl ReplyStore {
             }
         };
         let bytes = bytes.ok_or_else(|| io::Error::other("the launcher's copy of what a rank has read is damaged"))?;
-        into.extend(&bytes[start - from..end - from]);
-        Ok(())
+        Ok(Bytes::from(bytes).slice(start - from..end - from))
     }
 
     /// Gives back the space of what was released. A file system that cannot make holes gets it back only all at once.
@@ -122,12 +166,10 @@ mod tests {
     #[test]
     fn damage_that_comes_after_a_reply_was_first_read_is_found_in_any_part_of_it() {
         let mut store = ReplyStore { file: Some(tempfile::tempfile().unwrap()), ..ReplyStore::default() };
-        let reply = Vec::from_iter((0..100_000).map(|index| (index % 251) as u8));
+        let reply = Bytes::from_iter((0..100_000).map(|index| (index % 251) as u8));
         let extent = store.put(&reply).unwrap();
-        let read = |range: Range<u64>| {
-            let mut bytes = Vec::new();
-            store.read(extent, range, &mut bytes).ok().map(|()| bytes)
-        };
+        let read = |range: Range<u64>| store.read(extent, range).ok();
+        assert_eq!(read(0..100_000).unwrap(), reply);
         assert_eq!(read(5..10).unwrap(), reply[5..10]);
         assert_eq!(read(40_000..100_000).unwrap(), reply[40_000..]);
         store.file.as_ref().unwrap().write_all_at(&[255], 99_000).unwrap();

@@ -10,6 +10,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::reply_store::{BLOCK, Extent, ReplyStore};
 
+/// Requests and replies come and go by the megabyte. Left alone, malloc gives that memory back each time and faults it in again.
+#[expect(unsafe_code, reason = "no crate at hand wraps this call")]
+pub(crate) fn keep_freed_memory() {
+    // SAFETY: these only set thresholds.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 96 << 20);
+    }
+}
+
 /// One reply in a log.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stretch {
@@ -96,19 +106,17 @@ impl MemoryTapes {
 
     fn read(&self, stream: Stream, range: Range<Offset>) -> Bytes {
         let Some(Log { replies, .. }) = self.logs.get(&stream) else { return Bytes::new() };
-        let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+        let mut parts = Vec::new();
         let first = replies.partition_point(|reply| reply.end() <= range.start);
         for reply in replies.range(first..).take_while(|reply| reply.start < range.end) {
             let part = range.start.saturating_sub(reply.start)..range.end.min(reply.end()) - reply.start;
-            match &reply.contents {
-                Contents::Here(here) => bytes.extend_from_slice(&here[part.start as usize..part.end as usize]),
+            parts.push(match &reply.contents {
+                Contents::Here(here) => here.slice(part.start as usize..part.end as usize),
                 // Other bytes must not be sent in their place, and the job outlives its launcher.
-                Contents::Stored(extent) => {
-                    self.store.read(*extent, part, &mut bytes).expect("the stored replies can be read")
-                }
-            }
+                Contents::Stored(extent) => self.store.read(*extent, part).expect("the stored replies can be read"),
+            });
         }
-        bytes.into()
+        if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
     }
 
     pub fn all_published(&self) -> impl Iterator<Item = (Stream, Offset)> {

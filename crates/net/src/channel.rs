@@ -47,6 +47,8 @@ struct Tls {
     incoming: Vec<u8>,
     opened: usize,
     plaintext: Range<usize>,
+    /// The most that `incoming` holds.
+    read_ahead: usize,
     /// Records for the socket, and how much of them it has taken.
     outgoing: Vec<u8>,
     sent: usize,
@@ -154,7 +156,8 @@ impl<S: AsFd> Channel<S> {
         if key.is_secret() {
             let mut outgoing = Vec::new();
             let session = Session::Shaking(Box::new(Handshake::begin(key, greetings, me, &mut outgoing)));
-            let tls = Tls { session, incoming: Vec::new(), opened: 0, plaintext: 0..0, outgoing, sent: 0 };
+            let (incoming, read_ahead) = (Vec::new(), READ_AHEAD);
+            let tls = Tls { session, incoming, opened: 0, plaintext: 0..0, read_ahead, outgoing, sent: 0 };
             self.tls = Some(Box::new(tls));
         }
     }
@@ -165,6 +168,18 @@ impl<S: AsFd> Channel<S> {
 
     pub fn is_handshaking(&self) -> bool {
         self.tls.as_ref().is_some_and(|tls| matches!(tls.session, Session::Shaking(_)))
+    }
+
+    pub fn set_read_ahead(&mut self, bytes: usize) {
+        self.tls.iter_mut().for_each(|tls| tls.read_ahead = bytes.max(tls.read_ahead));
+    }
+
+    /// Whether the next read goes to the socket.
+    pub fn must_receive(&self) -> bool {
+        self.tls.as_ref().is_none_or(|tls| {
+            let rest = &tls.incoming[tls.opened..];
+            tls.plaintext.is_empty() && records::needed(rest).is_ok_and(|needed| needed > rest.len())
+        })
     }
 
     pub fn needs_flush(&self) -> bool {
@@ -188,7 +203,7 @@ impl<S: AsFd> Channel<S> {
         tls.drain(&mut Quiet(self.stream.as_fd()))?;
         tls.incoming.drain(..mem::take(&mut tls.opened));
         tls.plaintext = 0..0;
-        tls.incoming.reserve_exact(READ_AHEAD - tls.incoming.len());
+        tls.incoming.reserve_exact(tls.read_ahead - tls.incoming.len());
         let count = retry_on_intr(|| rustix::io::read(&self.stream, spare_capacity(&mut tls.incoming)))?;
         Ok((count > 0).then_some(0))
     }

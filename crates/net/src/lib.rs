@@ -30,7 +30,8 @@ mod tls;
 mod worker;
 
 pub use blob_store::{
-    Base, BlobStore, Checksum, Delivery, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Source, Usage,
+    Base, BlobStore, Checksum, Delivery, Growth, Lender, Loan, Mapping, Origin, Place, PullError, Pulled, Reserve,
+    Source, Usage,
 };
 pub use bytes::Bytes;
 pub use channel::BulkStream;

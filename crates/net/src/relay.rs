@@ -37,6 +37,7 @@ struct Table {
     /// The agents that may be asked to relay, and whether they have lately answered.
     relays: Vec<SocketAddr>,
     are_answering: bool,
+    first_contact: Duration,
     /// By far end: the relay that has reached it, and when.
     routes: HashMap<SocketAddr, (SocketAddr, Instant)>,
 }
@@ -46,6 +47,15 @@ impl Routes {
         let mut table = lock(&self.0);
         (table.relays, table.are_answering) = (relays, are_answering);
         table.routes.retain(|_, (_, found)| found.elapsed() < ROUTE_LIFE);
+    }
+
+    pub(crate) fn set_first_contact(&self, wait: Duration) {
+        lock(&self.0).first_contact = wait;
+    }
+
+    /// How much longer a link without a connection waits for its direct dial, before it tries relays.
+    pub(crate) fn first_contact(&self) -> Duration {
+        lock(&self.0).first_contact
     }
 
     /// Whether a second opinion on `target` can be had.

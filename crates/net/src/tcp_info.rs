@@ -26,6 +26,11 @@ impl TcpInfo {
         Duration::from_micros(if microseconds == u32::MAX { 0 } else { microseconds.into() })
     }
 
+    /// The most that the other end is told to put in one packet.
+    pub fn largest_segment(&self) -> usize {
+        self.0[21] as usize
+    }
+
     /// For how long bytes have been on their way, while the receiver had room for more.
     pub fn time_on_the_wire(&self) -> Duration {
         let microseconds = |at: usize| u64::from(self.0[at]) | u64::from(self.0[at + 1]) << 32;

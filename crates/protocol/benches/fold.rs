@@ -76,12 +76,18 @@ fn main() {
             timed.lose(*hosts.cycle().nth(loss as usize * 37).expect("the job has machines"));
             timed.join("arrival", machines + SPARES + loss, slots);
             let (layout, slacks) = (timed.job().layout, timed.job().roster.iter().map(|id| (*id, 30)).collect());
-            let commit =
-                JobLogEntry::Commit { generation: loss, settled: loss, closed: loss, layout, image_bytes: 1 << 20 };
+            let commit = JobLogEntry::Commit {
+                generation: loss,
+                settled: loss,
+                closed: loss,
+                layout,
+                image_bytes: 1 << 20,
+                repaired: Vec::new(),
+            };
             timed.apply("commit", LogEntry::Job(JOB, commit));
             timed.apply(
                 "rebalance",
-                LogEntry::Job(JOB, JobLogEntry::Rebalance { layout, slacks, logs_are_short: true }),
+                LogEntry::Job(JOB, JobLogEntry::Rebalance { layout, slacks, logs_are_short: true, image_bytes: 0 }),
             );
         }
         let medians = timed.times.into_iter().map(|(kind, mut times)| {

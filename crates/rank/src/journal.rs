@@ -28,6 +28,8 @@ pub(crate) const NO_PORT: Port = Port { peer: u32::MAX, lane: Lane::Data };
 /// A rank that records faster than this is slowed down, since its agent must carry it all to two holders and still
 /// answer pings.
 const MOST_BYTES_A_SECOND: f64 = 16e6;
+/// More records than this between two writes are left to the agent.
+const POSTED_MAX: usize = 4 << 10;
 const PACE_STEP: u64 = 256 << 10;
 
 #[derive(Default)]
@@ -47,6 +49,8 @@ pub(crate) struct Journal {
     pub early: u64,
     /// Where the tape stood when its pace was last looked at, and when.
     pub paced: (Offset, f64),
+    /// The records since the rank's last write, as far as they may be posted.
+    pub unposted: Vec<u8>,
     pub last_turn: Option<Turn>,
 }
 
@@ -93,6 +97,9 @@ impl Runtime {
     #[inline]
     pub fn next_record(&mut self) -> Option<OutcomeHeader> {
         loop {
+            if self.following.is_follower {
+                self.await_journal();
+            }
             let (arena, mut replay) = (&self.link.arena, self.link.ticket.replay);
             let header = (replay.available(arena) > 0).then(|| OutcomeHeader::read(&mut replay, arena))?;
             if !matches!(header.kind, UNNUMBERED | FILE_CALL | INSTALLED | KEYED | TAKEOVER | LOCKED | ELAPSED)
@@ -107,6 +114,9 @@ impl Runtime {
     /// Takes a record that has no index of its own off the journal, and keeps it for whoever may ask.
     #[cold]
     fn set_aside(&mut self, header: OutcomeHeader) {
+        if self.following.is_follower && !matches!(header.kind, UNNUMBERED | ELAPSED) {
+            self.await_epoch();
+        }
         if matches!(header.kind, INSTALLED | LOCKED) {
             self.take_record(&mut vec![0; header.length as usize]);
         } else if header.kind == FILE_CALL {
@@ -170,6 +180,9 @@ impl Runtime {
 
     #[inline]
     pub fn append(&mut self, kind: u8, bytes: &[u8]) {
+        if self.following.is_follower {
+            self.await_epoch();
+        }
         let arena = &self.link.arena;
         if let Some(tape) = &mut self.link.ticket.journal {
             let header = OutcomeHeader { index: self.journal.index, kind, length: bytes.len() as u32 };
@@ -178,6 +191,10 @@ impl Runtime {
             tape.write(arena, bytes, Pressure::SlowDown);
             // The agent needs no note: it collects outcomes before it lets anything out.
             tape.publish(arena);
+            if self.journal.unposted.len() + bytes.len() < POSTED_MAX && self.link.ticket.replay.available(arena) == 0 {
+                self.journal.unposted.extend_from_slice(&header.encode());
+                self.journal.unposted.extend_from_slice(bytes);
+            }
             if tape.offset >= self.journal.paced.0 + PACE_STEP {
                 self.journal.pace(tape.offset);
             }
@@ -305,6 +322,9 @@ impl Runtime {
 
     #[inline]
     pub fn notice_end_of_replay(&mut self) {
+        if self.following.is_follower {
+            return self.show_position();
+        }
         let awaits_message = self.journal.awaits_message || !self.poll_runs.owed.is_empty();
         if self.link.process_slot().is_replaying.load(Relaxed) && !awaits_message && !self.has_more_to_replay() {
             self.link.process_slot().is_replaying.store(false, SeqCst);

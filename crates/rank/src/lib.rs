@@ -5,11 +5,13 @@
 
 mod bursts;
 mod call_sites;
+mod cipher;
 mod deadlock;
 mod demands;
 mod direct;
 mod exec;
 mod file_order;
+mod following;
 mod heap;
 mod hooks;
 mod installed;
@@ -17,9 +19,9 @@ mod journal;
 mod keyed;
 mod link;
 mod lock_order;
-mod lull;
 mod marks;
 mod merging;
+mod pieces;
 mod poll_runs;
 mod polling;
 mod readings;
@@ -36,6 +38,7 @@ mod turns;
 mod unnumbered;
 pub mod valgrind;
 mod waiting;
+mod whereabouts;
 
 pub use demands::{await_demanded_checkpoint, checkpoint_demands, demand_checkpoint, withdraw_demands};
 pub use exec::{
@@ -43,6 +46,7 @@ pub use exec::{
     leave_exec_state, note_vacancy, position, prepare_exec, resign,
 };
 pub use file_order::{FileCall, in_file_order};
+pub use following::before_effect;
 pub use heap::PrivateHeap;
 pub use holdfast_image::{
     NAME_CLOCK, entry_point, has_children, has_started_threads, limits, marked, open, parent_name, refuse_outputs,
@@ -51,6 +55,7 @@ pub use holdfast_image::{
 pub use holdfast_image_format::retrying;
 pub use holdfast_protocol::Lane;
 pub use holdfast_protocol::types::envelope::Envelope;
+pub use holdfast_protocol::types::whereabouts::Awaited;
 pub use holdfast_shm::descriptors::{EXEC_STATE, STAGED_PATH, TICKET};
 pub use holdfast_shm::{Port, tree};
 pub use hooks::{
@@ -68,6 +73,7 @@ pub use turns::{Call, allow_threads, among_threads, wait_among_threads, wait_for
 pub use unnumbered::Clock;
 pub use unnumbered::next_message;
 pub use unnumbered::unrecorded::lag;
+pub use whereabouts::show_open_receives;
 
 use holdfast_protocol::Rank;
 use holdfast_shm::{Note, descriptors};
@@ -113,7 +119,7 @@ pub fn send(port: Port, envelope: Envelope, payload: &[u8]) {
 /// Lets a snapshot be taken, for a call that would have sent or waited if another rank had a part in it.
 pub fn safe_point() {
     if under_agent() {
-        enter().safe_point();
+        enter().idle_point();
     }
 }
 

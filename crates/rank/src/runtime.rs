@@ -10,10 +10,10 @@ use std::time::Duration;
 use crate::deadlock::Elapsed;
 use crate::direct::Direct;
 use crate::file_order::FileOrder;
+use crate::following::Following;
 use crate::journal::Journal;
 use crate::keyed::Keyed;
 use crate::link::Link;
-use crate::lull::Lull;
 use crate::poll_runs::PollRuns;
 use crate::polling::BusyWait;
 use crate::readings::Readings;
@@ -43,6 +43,7 @@ pub(crate) struct Runtime {
     pub unnumbered: Unnumbered,
     pub file_order: FileOrder,
     pub keyed: Keyed,
+    pub question: crate::whereabouts::Question,
     pub call_sites: crate::call_sites::CallSites,
     pub marks: crate::marks::Marks,
     pub rerun: Option<Rerun>,
@@ -51,8 +52,7 @@ pub(crate) struct Runtime {
     pub sole_thread: SoleThread,
     pub waits: crate::demands::Waits,
     pub snapshot_wanted: bool,
-    /// What the wanted snapshot waits for.
-    pub lull: Option<Lull>,
+    pub following: Following,
     pub snapshots_barred: bool,
     pub has_abandoned_call: bool,
     pub was_captured: bool,
@@ -179,7 +179,6 @@ fn join() -> World {
         exec::close_exec_state();
     }
     unnumbered::prepare();
-    holdfast_image::scheduling::OWN_NICENESS.set(|| process_slot()?.own_niceness()).ok();
     runtime.notice_end_of_replay();
     runtime.expect_signals();
     // SAFETY: nobody looks at the runtime before `attached` is set, and the fork handler only stores a flag.
@@ -388,6 +387,7 @@ pub(crate) fn exit(code: i32) -> ! {
 
 impl Runtime {
     pub fn new(link: Link) -> Runtime {
+        holdfast_shm::instructions::note_processor();
         Runtime {
             ports: Ports::default(),
             direct: Direct::default(),
@@ -397,6 +397,7 @@ impl Runtime {
             unnumbered: Unnumbered::default(),
             file_order: FileOrder::default(),
             keyed: Keyed::default(),
+            question: crate::whereabouts::Question::None,
             call_sites: Default::default(),
             marks: Default::default(),
             rerun: Rerun::from_environment(link.ticket.rank),
@@ -405,7 +406,7 @@ impl Runtime {
             sole_thread: SoleThread::default(),
             waits: Default::default(),
             snapshot_wanted: false,
-            lull: None,
+            following: Following::default(),
             snapshots_barred: false,
             has_abandoned_call: false,
             was_captured: false,

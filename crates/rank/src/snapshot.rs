@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use crate::installed;
 use crate::link::{Link, inherited, seconds};
-use crate::lull::Lull;
 use crate::runtime::{Runtime, exit};
 use crate::{heap, hooks, lock_order};
 use rustix::time::ClockId;
@@ -43,7 +42,7 @@ impl Runtime {
 
     #[inline]
     pub fn safe_point(&mut self) {
-        if self.link.has_mail() || self.snapshot_wanted || self.loads_jobs_library {
+        if self.link.has_mail() || self.snapshot_wanted || self.following.halt_wanted || self.loads_jobs_library {
             self.attend();
         }
     }
@@ -56,13 +55,17 @@ impl Runtime {
             let _ = detach_from_files(&self.link.ticket.staged);
         }
         self.read_mail();
-        if self.snapshot_wanted && self.can_snapshot() && self.lull.as_mut().is_none_or(Lull::has_come) {
-            (self.snapshot_wanted, self.lull) = (false, None);
+        if self.can_snapshot() && std::mem::take(&mut self.following.halt_wanted) {
+            self.halt();
+        }
+        if self.snapshot_wanted && self.can_snapshot() {
+            self.snapshot_wanted = false;
             match refuse_descendants() {
                 Ok(()) => self.snapshot(),
                 Err(error) => self.give_up_snapshot(error.to_string()),
             }
         }
+        self.answer_where();
     }
 
     /// A checkpoint ends between messages, so that a log can be read as messages from there.
@@ -97,8 +100,14 @@ impl Runtime {
                     self.add_connection(peer, shared, &sealing, &opening)
                 }
                 Mail::Snapshot => self.snapshot_wanted = true,
-                Mail::SeekLull => self.lull = Some(Lull::seek()),
+                Mail::Tee(tee) => self.set_tee(tee),
+                Mail::Halt => self.following.halt_wanted = true,
+                Mail::Promoted => {
+                    self.await_journal();
+                    self.notice_end_of_replay();
+                }
                 Mail::Signal(signal, stamp) => self.hold_launchers_signal(signal, stamp),
+                Mail::Where => self.question = crate::whereabouts::Question::Asked,
                 Mail::CarryOn => self.halted = false,
             }
         }
@@ -135,7 +144,7 @@ impl Runtime {
         // The program may have loaded more code since it joined.
         let captured = detach_from_files(&self.link.ticket.staged).and_then(|()| {
             // The other threads stand still too, until the agent has noted where the output ends.
-            let taken = |length| self.stand_still(length, seconds(ClockId::ThreadCPUTime) - began);
+            let taken = |length| self.stand_still(Some(length), seconds(ClockId::ThreadCPUTime) - began);
             lock_order::set_captured(true);
             capture_then(inherited(descriptors::SNAPSHOT), &exclusions, heap::lock(), taken)
         });
@@ -167,10 +176,12 @@ impl Runtime {
     }
 
     /// Any lock but that of the private heap may be held by a thread that is stopped.
-    fn stand_still(&mut self, length: u64, took: f64) {
+    pub fn stand_still(&mut self, length: Option<u64>, took: f64) {
         let received = self.ports.sources.offsets();
         self.halted = true;
         self.direct.after_snapshot();
+        // Nobody sees a write to such a file.
+        self.link.process_slot().following.has_effect.fetch_or(holdfast_image::has_outputs(), SeqCst);
         self.link.note(&Note::Snapshotted {
             length,
             received,
@@ -185,6 +196,7 @@ impl Runtime {
     }
 
     fn rejoin(&mut self) {
+        holdfast_shm::instructions::note_processor();
         let link = Link::open(None).unwrap_or_else(|problem| {
             eprintln!("holdfast: {problem}");
             exit(RESTORE_FAILED)
@@ -193,6 +205,7 @@ impl Runtime {
         std::mem::forget(std::mem::replace(&mut self.link, link));
         (self.journal.offset, self.journal.paced) = (self.link.ticket.replay_at, Default::default());
         self.journal.early = 0;
+        self.following.is_follower = self.link.process_slot().following.is_mute();
         self.poll_runs.thread = Some(rustix::thread::gettid());
         self.read_takeovers();
         self.read_lock_order();

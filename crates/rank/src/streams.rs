@@ -11,11 +11,9 @@ use std::time::Duration;
 use crate::direct::Route;
 use crate::journal::{NO_PORT, Past};
 use crate::link::seconds;
+use crate::pieces;
 use crate::runtime::{Runtime, is_visited};
 
-/// A large payload is published in pieces, so that its reader copies alongside: eight, within these sizes.
-const PIECES: usize = 8;
-const PIECE_SIZES: (usize, usize) = (32 << 10, 128 << 10);
 /// After a wait this long, other posted receives are served too, if a synchronous send may hide behind their messages.
 const PATIENCE: Duration = Duration::from_millis(250);
 /// With this much unread, a sender may have run out of credit, so that its later messages cannot be seen.
@@ -164,9 +162,9 @@ impl Runtime {
             }
             Route::Whole(connection) => Some(connection),
         };
-        let size = (payload.len() / PIECES).clamp(PIECE_SIZES.0, PIECE_SIZES.1);
+        let whole = payload.len();
         loop {
-            let (piece, rest) = payload.split_at(payload.len().min(size));
+            let (piece, rest) = payload.split_at(pieces::next(whole, payload.len(), connection.is_some()));
             self.write_piece(index, connection, [std::mem::take(&mut header), piece]);
             payload = rest;
             if payload.is_empty() {
@@ -247,6 +245,7 @@ impl Runtime {
         while !into.is_empty() {
             if self.ports.sources.all[source].on_tape(&self.link.arena) == 0 {
                 if let count @ 1.. = self.read_directly(source, into) {
+                    self.note_input(port, &into[..count]);
                     into = &mut into[count..];
                     continue;
                 }
@@ -255,7 +254,9 @@ impl Runtime {
                     self.link.note(&Note::AwaitsReply(self.ports.sequel.clone()));
                     crate::signals::deliver_overdue(self);
                 }
-                self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0);
+                let has_awaited =
+                    |runtime: &Self| runtime.direct.has_awaited(runtime.ports.sources.all[source].connection);
+                self.wait(Some(source), PATIENCE, |runtime| runtime.available(source) > 0 || has_awaited(runtime));
                 continue;
             }
             let end = &mut self.ports.sources.all[source];
@@ -266,6 +267,7 @@ impl Runtime {
             if cursor.report_consumed(&self.link.arena) {
                 self.link.note_in_passing(&Note::Consumed(port));
             }
+            self.note_input(port, &into[..count]);
             into = &mut into[count..];
         }
     }
@@ -320,6 +322,7 @@ impl Runtime {
             }
             // Thousands of ranks wait out every recovery, and should leave the cores to those that replay.
             let timeout = (waited / 4).clamp(PATIENCE / 4, 8 * PATIENCE);
+            self.tell_source_if_asked(source);
             self.until_visited(|runtime| runtime.sleep((!watchful).then_some(source), timeout, stirred));
         }
         self.journal.awaits_message = self.available(source) == 0;

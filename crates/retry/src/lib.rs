@@ -39,6 +39,11 @@ interpose!(retry => unlink unlinkat rmdir remove rename renameat renameat2 chmod
 interpose!(retry => truncate truncate64 ftruncate ftruncate64);
 interpose!(retry => faccessat __xstat __xstat64 __lxstat __lxstat64 __fxstatat __fxstatat64);
 interpose!(retry => shmget shmat shmctl msgget msgctl semget semctl);
+interpose!(retry => socket socketpair mq_open mq_unlink fchmod chown lchown fchown fchownat);
+interpose!(retry => utime utimes lutimes futimes futimesat futimens utimensat);
+interpose!(retry => setxattr lsetxattr fsetxattr removexattr lremovexattr fremovexattr);
+interpose!(retry_flock => flock);
+interpose!(retry_fcntl => fcntl fcntl64);
 interpose!(retry_open => open open64 __open_2 __open64_2 creat creat64);
 interpose!(retry_open_at => openat openat64 __openat_2 __openat64_2);
 interpose!(retry_stream => fopen fopen64);
@@ -85,6 +90,15 @@ fn repeat(real: impl Fn() -> usize, is_due: impl Fn(usize) -> bool) -> usize {
 
 fn retry(real: impl Fn() -> usize, _: Arguments) -> usize {
     repeat(real, |result| result as c_int == -1 && is_interrupted())
+}
+
+/// A program may limit its wait for a lock by an alarm.
+fn retry_flock(real: impl Fn() -> usize, arguments: Arguments) -> usize {
+    if arguments[1] as c_int & (libc::LOCK_NB | libc::LOCK_UN) == 0 { real() } else { retry(real, arguments) }
+}
+
+fn retry_fcntl(real: impl Fn() -> usize, arguments: Arguments) -> usize {
+    if matches!(arguments[1] as c_int, libc::F_SETLKW | libc::F_OFD_SETLKW) { real() } else { retry(real, arguments) }
 }
 
 fn retry_open(real: impl Fn() -> usize, [path, ..]: Arguments) -> usize {

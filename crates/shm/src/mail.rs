@@ -65,7 +65,7 @@ pub struct Ticket {
     pub polled: u64,
     /// The job's start in Unix seconds, which `MPI_Wtime` counts from.
     pub launched: f64,
-    /// The rank's last process has done nothing since the checkpoint from which this one is restored.
+    /// The rank's last process has had no effect since the checkpoint from which this one is restored, other than by its streams.
     pub is_moved: bool,
     /// A folder for this process alone, which the agent deletes after it.
     pub scratch: PathBuf,
@@ -74,6 +74,9 @@ pub struct Ticket {
 }
 
 impl Ticket {
+    /// In the `scratch` folder, the file where a crashing process leaves its frames, one a line.
+    pub const BACKTRACE: &str = "backtrace";
+
     /// The bytes of the ticket's file.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a ticket can be encoded")
@@ -137,12 +140,18 @@ pub enum Mail {
     },
     /// Take a snapshot at the next safe point.
     Snapshot,
-    /// Put the next snapshot off until the rank would be waiting anyway.
-    SeekLull,
+    /// Copy all that is read to this tape, or no more.
+    Tee(Option<Cursor>),
+    /// Stand still at the next safe point, as for a snapshot.
+    Halt,
+    /// The follower has become the rank's process.
+    Promoted,
     /// Go on after a snapshot.
     CarryOn,
     /// The launcher has had this signal. A later one has a greater stamp.
     Signal(i32, u64),
+    /// The user wants its [`Note::Whereabouts`].
+    Where,
 }
 
 impl Mail {
@@ -178,7 +187,8 @@ pub enum Note {
     Left(TapeId),
     /// The rank stands still until [`Mail::CarryOn`], so that the agent can see where its stdout ends.
     Snapshotted {
-        length: u64,
+        /// None for [`Mail::Halt`].
+        length: Option<u64>,
         received: Vec<(Port, Offset)>,
         /// Bytes of outcomes that have been recorded or replayed.
         journal: Offset,
@@ -195,6 +205,8 @@ pub enum Note {
     Signals(i32),
     /// The process is about to exit, and the job must end with it.
     Abort { code: i32, message: String },
+    /// To [`Mail::Where`]. A better one may follow.
+    Whereabouts(holdfast_protocol::types::whereabouts::Whereabouts),
     /// A replay sends to that rank from this site, from this message on. A new site has a backtrace, and the likely cause of a difference.
     CallSite { to: u32, sequence: u64, site: u32, description: Option<(String, String)> },
 }

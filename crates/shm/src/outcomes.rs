@@ -67,6 +67,11 @@ impl ChoiceCount {
         self.latest.store(count, Release);
     }
 
+    /// What it is now.
+    pub fn latest(&self) -> u64 {
+        self.latest.load(SeqCst)
+    }
+
     /// What it was before `round`, which the arena has just begun.
     pub fn before_round(&self, round: u32) -> u64 {
         let latest = self.latest.load(SeqCst);

@@ -2,11 +2,12 @@
 
 use rustix::thread::futex;
 use serde::{Deserialize, Serialize};
-use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::*, fence};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::*, fence};
 use std::time::Duration;
 
 use crate::arena::{Arena, Line};
 use crate::demands::Demands;
+use crate::following::{Following, Role};
 use crate::installed::Comparison;
 use crate::outcomes::ChoiceCount;
 use crate::tape::{Cursor, TapeId};
@@ -36,6 +37,8 @@ pub struct ProcessSlot {
     pub waits: ChoiceCount,
     /// The process that took the process slot, or zero once that has ended.
     pub pid: AtomicU32,
+    /// That process's, for the outcomes that it posts.
+    pub epoch: AtomicU32,
     /// The rank has waited or polled in vain since the agent last took this.
     pub has_waited: AtomicBool,
     /// It shares a core, and does nothing but poll.
@@ -46,8 +49,8 @@ pub struct ProcessSlot {
     pub keeps_to_turn: AtomicBool,
     /// Its replay has opened files without libc, which its supervisor must verify before any output.
     pub has_raw_inputs: AtomicBool,
-    /// Its own nice value while the agent lets it run ahead, and otherwise [`ProcessSlot::NO_NICENESS`].
-    own_niceness: AtomicI32,
+    /// Its part in a live migration.
+    pub following: Following,
     /// For a checkpoint of it.
     pub demands: Demands,
     /// Of an installed file that it is about to read.
@@ -56,7 +59,6 @@ pub struct ProcessSlot {
 
 impl ProcessSlot {
     const ANY: u32 = u32::MAX;
-    const NO_NICENESS: i32 = i32::MIN;
 
     /// Readies it for a new process.
     pub fn reset(&self, replays: bool) {
@@ -66,19 +68,9 @@ impl ProcessSlot {
         self.is_polling.store(false, SeqCst);
         self.has_raw_inputs.store(false, SeqCst);
         self.demands.reset();
-        self.set_own_niceness(None);
+        self.following.begin(Role::Alone);
         self.is_replaying.store(replays, SeqCst);
         self.keeps_to_turn.store(replays, SeqCst);
-    }
-
-    /// The rank's own nice value, while the agent lets it run ahead with another.
-    pub fn own_niceness(&self) -> Option<i32> {
-        Some(self.own_niceness.load(SeqCst)).filter(|it| *it != ProcessSlot::NO_NICENESS)
-    }
-
-    /// Says that.
-    pub fn set_own_niceness(&self, niceness: Option<i32>) {
-        self.own_niceness.store(niceness.unwrap_or(ProcessSlot::NO_NICENESS), SeqCst);
     }
 
     /// Says where the rank spins until there is more to read, or that it has stopped.

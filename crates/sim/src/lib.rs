@@ -5,13 +5,19 @@
 
 #![expect(missing_docs, reason = "most fields are named for their types, and only the others have comments")]
 
+mod amid_commits;
+mod bursts;
 mod campaign;
 mod check;
 mod disk;
 mod host;
+mod large_pools;
+mod moves;
 mod planted;
 mod program;
+mod queued;
 mod random;
+mod scattered;
 mod scenario;
 mod world;
 

@@ -1,7 +1,7 @@
 //! Runs the simulator from the command line.
 
 use clap::{Parser, Subcommand};
-use holdfast_sim::{Bug, Outcome, Scenario, run, run_seeds};
+use holdfast_sim::{Bug, Fault, Outcome, Scenario, When, run, run_seeds};
 use std::process::ExitCode;
 use std::time::Instant;
 
@@ -25,9 +25,30 @@ struct Arguments {
     /// Draws only longer runs in which slow machines lend ranks to spares.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores"])]
     uneven: bool,
+    /// Draws only runs with drains, and with faults aimed at the ranks' followers.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven", "direct"])]
+    moves: bool,
+    /// Makes transfers hold those jobs up, so that guests stay where they have replayed.
+    #[arg(long, global = true, requires = "uneven")]
+    dear: bool,
     /// Gives the jobs of the usual, chatty and blackout runs a core for each rank, and frequent messages.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven"])]
     direct: bool,
+    /// Adds bursts, notices, third holders, lasting machines and automatic restarts to those runs.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven", "direct"])]
+    bursts: bool,
+    /// Draws only runs in which ranks are regrouped.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven", "direct", "bursts"])]
+    scattered: bool,
+    /// Jobs that wait for each other's slots
+    #[arg(long, global = true)]
+    queued: bool,
+    /// Draws only faults amid slow generations, which then leave ranks out.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven", "direct"])]
+    commits: bool,
+    /// Draws only pools of over 64 machines, in networks that are slow to set up a path.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven", "direct"])]
+    large_pools: bool,
     /// Lets the programs see the order in which their waits end.
     #[arg(long, global = true)]
     ordered: bool,
@@ -55,10 +76,39 @@ enum Command {
         #[arg(long, default_value_t = 0)]
         seed: u64,
     },
-    /// Runs one large pool, of 8 ranks a machine, through losses that come in waves.
+    /// Runs one large pool, of 8 ranks a machine and with an archive, through one burst.
+    Burst {
+        machines: usize,
+        percent: usize,
+        /// Milliseconds of notice.
+        #[arg(long)]
+        notice: Option<u64>,
+        /// Transfers take as long as for 20 GB a machine.
+        #[arg(long)]
+        real_sizes: bool,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+    /// Runs an archived job with much state on each machine, through a loss every 70 s.
+    Large {
+        machines: usize,
+        losses: u64,
+        #[arg(long, default_value_t = 20)]
+        gigabytes: u64,
+        #[arg(long, default_value_t = 8)]
+        ranks_each: u32,
+        /// Cancels and restarts the job when so many sets have been archived.
+        #[arg(long)]
+        restart_after: Vec<u64>,
+        #[arg(long, default_value_t = 0)]
+        seed: u64,
+    },
+    /// Runs one large pool through losses that come in waves.
     Waves {
         machines: usize,
         losses: u64,
+        #[arg(long, default_value_t = 8)]
+        ranks_each: u32,
         /// The losses in one wave.
         #[arg(long, default_value_t = 60)]
         together: u64,
@@ -70,16 +120,28 @@ enum Command {
     },
 }
 
-fn main() -> ExitCode {
-    let Arguments { command, bug, chatty, blackout, stores, uneven, direct, ordered } = Arguments::parse();
-    let draw = match () {
-        _ if chatty => Scenario::chatty,
-        _ if blackout => Scenario::blackout,
-        _ if stores => Scenario::stores,
-        _ if uneven => Scenario::uneven,
-        _ if direct => Scenario::direct,
+fn kind_of_run(arguments: &Arguments) -> fn(u64) -> Scenario {
+    match () {
+        _ if arguments.chatty => Scenario::chatty,
+        _ if arguments.blackout => Scenario::blackout,
+        _ if arguments.stores => Scenario::stores,
+        _ if arguments.moves => Scenario::moves,
+        _ if arguments.dear => Scenario::dear,
+        _ if arguments.uneven => Scenario::uneven,
+        _ if arguments.direct => Scenario::direct,
+        _ if arguments.bursts => Scenario::bursts,
+        _ if arguments.queued => Scenario::queued,
+        _ if arguments.scattered => Scenario::scattered,
+        _ if arguments.commits => Scenario::amid_commits,
+        _ if arguments.large_pools => Scenario::large_pool,
         _ => Scenario::random,
-    };
+    }
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let draw = kind_of_run(&arguments);
+    let Arguments { command, bug, ordered, .. } = arguments;
     let draw = |seed| {
         let mut scenario = draw(seed);
         scenario.jobs.iter_mut().for_each(|job| job.program.sees_order = ordered);
@@ -107,19 +169,35 @@ fn main() -> ExitCode {
             conclude(&outcome, began)
         }
         Command::Attrition { machines, losses, gap, seed } => {
-            let outcome = run(&Scenario { bug, ..Scenario::attrition(seed, machines, losses, gap) }, false);
-            outcome.marks.iter().for_each(|(mark, times)| println!("{times:>9} {mark}"));
-            conclude(&outcome, began)
+            conclude(&run_with_marks(&Scenario { bug, ..Scenario::attrition(seed, machines, losses, gap) }), began)
         }
-        Command::Waves { machines, losses, together, gap, seed } => {
-            let outcome = run(&Scenario { bug, ..Scenario::waves(seed, machines, losses, together, gap) }, false);
-            outcome.marks.iter().for_each(|(mark, times)| println!("{times:>9} {mark}"));
+        Command::Burst { machines, percent, notice, real_sizes, seed } => {
+            let scenario = Scenario { bug, ..Scenario::one_burst(seed, machines, percent, notice) };
+            let outcome = run_with_marks(&if real_sizes { scenario.with_real_sizes() } else { scenario });
+            conclude(&outcome, began) && outcome.endings.iter().all(|ending| ending.code == 0)
+        }
+        Command::Large { machines, losses, gigabytes, ranks_each, restart_after, seed } => {
+            let mut scenario = Scenario::large(seed, machines, ranks_each, gigabytes * 1_000_000_000, losses);
+            let archived = |count| When::After { mark: "a generation is archived", count, delay: 20 };
+            scenario.faults.extend(restart_after.into_iter().map(|count| (archived(count), Fault::Cancel(0))));
+            conclude(&run_with_marks(&scenario), began)
+        }
+        Command::Waves { machines, losses, ranks_each, together, gap, seed } => {
+            let mut scenario = Scenario::waves(seed, machines, losses, together, gap);
+            (scenario.slots, scenario.jobs[0].program.size) = (ranks_each, machines as u32 * ranks_each);
+            let outcome = run_with_marks(&Scenario { bug, ..scenario });
             println!("{} of {losses} machines were destroyed while they ran ranks", outcome.destroyed);
             let completed = outcome.endings.iter().all(|ending| ending.code == 0);
             conclude(&outcome, began) && completed && outcome.destroyed == losses
         }
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_with_marks(scenario: &Scenario) -> Outcome {
+    let outcome = run(scenario, false);
+    outcome.marks.iter().for_each(|(mark, times)| println!("{times:>9} {mark}"));
+    outcome
 }
 
 fn conclude(outcome: &Outcome, began: Instant) -> bool {

@@ -65,8 +65,12 @@ pub enum Bug {
     NoDependencyCount,
     /// They do so only if those are another machine's.
     NoSecondHandCount,
+    /// Ranks post their outcomes, and carry none.
+    NoCarriedPosts,
     /// A restored rank serves messages out of turn as soon as its journal has ended.
     OutOfTurn,
+    /// What a follower writes is not compared.
+    NoFollowerCheck,
 }
 
 /// What is sent in place of `packet`, and what its sender hears back at once.
@@ -101,6 +105,9 @@ pub(crate) fn on_send(bug: Option<Bug>, from: MachineId, mut packet: Packet) -> 
         (Bug::NoUntold, JobFrame::Untold(_)) => return (None, None),
         // A rank that reads by offset from a socket would hide the duplicates, or trip over them.
         (Bug::NoDuplicateSuppression, JobFrame::Stream { frame: StreamFrame::Connect(_), .. }) => return (None, None),
+        (Bug::NoFollowerCheck, JobFrame::FromHost { frame: HostFrame::Stretch(stretch), .. }) => {
+            stretch.written.clear()
+        }
         (Bug::NoWarning, JobFrame::Outcomes { warning, .. }) => *warning = false,
         (Bug::NoCanvassAnswers, JobFrame::PiggybacksCollected { piggybacks, .. }) => piggybacks.clear(),
         (

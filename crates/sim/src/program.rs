@@ -58,7 +58,8 @@ pub(crate) const EMPTY: u64 = u64::MAX;
 
 /// What a rank runs on. None means that it must wait.
 pub(crate) trait Runtime {
-    fn clock(&mut self) -> u64;
+    fn clock(&mut self) -> Option<u64>;
+    fn may_exit(&mut self) -> bool;
     /// A value that is not recorded.
     fn noise(&mut self) -> u64;
     /// The rank of a source that has a message, or [`EMPTY`] if not to `block`. Sources come with how far they are read.
@@ -205,6 +206,7 @@ impl Toy {
 
     fn step(&mut self, stage: Stage, runtime: &mut impl Runtime) -> (Stage, Option<Yield>) {
         match stage {
+            Stage::Compute if self.round == self.program.rounds && !runtime.may_exit() => (stage, Some(Yield::Blocked)),
             Stage::Compute if self.round == self.program.rounds => {
                 let line = format!("rank {} ends with {:016x}\n", self.rank, self.state);
                 self.write(runtime, Rank::LAUNCHER, Lane::Stdout, line.as_bytes());
@@ -216,7 +218,8 @@ impl Toy {
             }
             Stage::Clock => {
                 if self.dice(2) % 100 < self.program.clock_rate {
-                    self.see(runtime.clock());
+                    let Some(time) = runtime.clock() else { return (Stage::Clock, Some(Yield::Blocked)) };
+                    self.see(time);
                 }
                 self.expected = self.neighbours(false);
                 (Stage::Send(self.neighbours(true), None), None)

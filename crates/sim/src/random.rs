@@ -7,7 +7,7 @@ use holdfast_protocol::cluster::Protect;
 use crate::program::Program;
 use crate::scenario::*;
 
-const KINDS: u32 = 18;
+pub(crate) const KINDS: u32 = 18;
 
 /// The moments that faults are aimed at.
 const CUES: [&str; 17] = [
@@ -36,7 +36,7 @@ fn syncs_and_limits_wait(seed: u64) -> (bool, bool) {
     (seed % 3 == 1, seed / 3 % 3 == 1)
 }
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
@@ -70,6 +70,8 @@ impl Scenario {
             zones: pick(rng, &[0, 0, 2, 3]),
             unfit: (machines > 3 && rng.u32(..12) == 0).then(|| rng.usize(..machines)),
             patience: pick(rng, &[600, 800, 1_000, 2_000]),
+            grace: 0,
+            first_contact: 0,
             log_budget: pick(rng, &[1 << 30, 1 << 30, 2_000]),
             delays,
             flakiness: pick(rng, &[0, 0, 3, 15]),
@@ -199,6 +201,25 @@ fn is_fork(fault: &Fault) -> bool {
 }
 
 impl Scenario {
+    /// Uneven machines that a generation holds up, so that guests stay where they are; and the usual faults meanwhile.
+    pub fn dear(seed: u64) -> Scenario {
+        let rng = &mut Rng::with_seed(seed ^ 0xdea2_0000);
+        let (used, slots) = (rng.usize(6..9), pick(rng, &[2, 3]));
+        let plain = Scenario::plain(seed, used + rng.usize(1..3), used as u32 * slots);
+        let mut scenario = Scenario { slots, uneven: true, slowed_by_transfers: 10, calm_at: 65_000, ..plain };
+        (scenario.delays.transfer, scenario.sync_determinants) = (2_500, rng.bool());
+        let job = &mut scenario.jobs[0];
+        (job.program.rounds, job.program.pace, job.checkpoint_every) = (130, 400, Some(30_000));
+        for _ in 0..rng.usize(..4) {
+            let delay = pick(rng, &[0, 20, 1_000, 4_000, 9_000]);
+            let kind = if rng.bool() { pick(rng, &[1, 14]) } else { rng.u32(..KINDS) };
+            let when = When::After { mark: "a guest stays until it is saved", count: 1, delay };
+            scenario.faults.push((when, fault(rng, kind)));
+        }
+        let when = When::After { mark: "decree Commit", count: 1, delay: rng.u64(..3_000) };
+        scenario.with(when, Fault::Destroy(Target::Dispensable(rng.usize(..used))))
+    }
+
     /// A job that runs long enough for its slow machines to lend ranks to spares, and the usual faults from then on.
     pub fn uneven(seed: u64) -> Scenario {
         let rng = &mut Rng::with_seed(seed ^ 0x0dd5_10e5);
@@ -424,7 +445,7 @@ fn target(rng: &mut Rng) -> Target {
     }
 }
 
-fn fault(rng: &mut Rng, kind: u32) -> Fault {
+pub(crate) fn fault(rng: &mut Rng, kind: u32) -> Fault {
     let longest = pick(rng, &[500, 1_500, 1_500, 4_000, 4_000, 9_000]);
     let (one, lasting) = (target(rng), if rng.u32(..25) == 0 { 20_000 } else { rng.u64(50..longest) });
     match kind {

@@ -22,7 +22,13 @@ pub struct Scenario {
     pub cramped: Option<(usize, u64)>,
     /// Some machines are much busier than the others, and which they are changes.
     pub uneven: bool,
+    /// Ranks compute so many times as long while their machine has parcels to send.
+    pub slowed_by_transfers: u64,
     pub patience: Millis,
+    /// The silence that every machine asks for, as if it were under strain.
+    pub grace: Millis,
+    /// From the first job's start, the longest delay of a packet between two sites that have exchanged none for 30 s.
+    pub first_contact: Millis,
     pub log_budget: u64,
     /// If set, the logs may take so much of each disk, and ranks wait when they are at their limit.
     pub log_disk: Option<u64>,
@@ -45,6 +51,13 @@ pub struct Scenario {
     pub jobs: Vec<JobPlan>,
     /// Jobs have archives, and one that stops is restarted from there, up to three times.
     pub archived: bool,
+    /// Their launchers give up waiting for copies by themselves, once there is a set.
+    pub auto_restart: bool,
+    pub extra_holders: u8,
+    /// Jobs wait for slots.
+    pub queues: bool,
+    /// The machines with these numbers are marked as lasting.
+    pub lasting: std::ops::Range<usize>,
     pub faults: Vec<(When, Fault)>,
     /// No fault begins after this. From then on an operator sees to it that the pool has machines and a cluster log.
     pub calm_at: Millis,
@@ -123,6 +136,7 @@ pub enum DiskFate {
 #[derive(Clone, Debug)]
 pub enum Fault {
     KillRank(u32),
+    KillFollowers,
     /// The machine vanishes silently with its disk.
     Destroy(Target),
     /// The machine loses power, and comes back.
@@ -197,6 +211,10 @@ pub enum Fault {
     Corrupt(Target),
     Join,
     Drain(Target),
+    /// The machine is told that it has so long, and is then destroyed.
+    Notice(Target, Millis),
+    /// The machine is told that it is at risk.
+    Recommendation(Target),
     /// A job's launcher dies, and another attaches.
     ReplaceLauncher(usize, Millis),
     /// A job's launcher is lost with its computer, and a standby takes over when the pool says that it is silent.
@@ -213,6 +231,10 @@ pub enum Fault {
     ArchiveOutage(Millis),
     /// The user suspends every job, and resumes it.
     Suspend(Millis),
+    /// Every job's ranks trade places at random, so that its launcher has something to regroup.
+    Scatter,
+    /// A generation is asked for, as by `holdfast stop`. The jobs then go on, as if it could not be archived.
+    Stop,
     /// Several at once. Targets are found before any of them strikes.
     Burst(Vec<Fault>),
 }
@@ -236,7 +258,7 @@ impl Scenario {
 
     /// Whether the user lets survivors go back in advance, as in two seeds of five. Otherwise a job must halt first.
     pub fn consents_in_advance(&self) -> bool {
-        self.seed % 5 < 2
+        self.seed % 5 < 2 || self.auto_restart
     }
 
     /// In two seeds of three, a few lines use up the budget for unpublished output.
@@ -274,7 +296,10 @@ impl Scenario {
             unfit: None,
             cramped: None,
             uneven: false,
+            slowed_by_transfers: 1,
             patience: 1_000,
+            grace: 0,
+            first_contact: 0,
             log_budget: 1 << 30,
             log_disk: None,
             sync_determinants: false,
@@ -287,6 +312,10 @@ impl Scenario {
             flakiness: 0,
             jobs: vec![job],
             archived: false,
+            auto_restart: false,
+            extra_holders: 0,
+            queues: false,
+            lasting: 0..0,
             faults: Vec::new(),
             calm_at: 20_000,
             deadline: 400_000,
@@ -344,6 +373,28 @@ impl Scenario {
             let at = start + (loss / together + 1) * gap + rng.u64(..1_000);
             scenario.faults.push((When::At(at), Fault::Destroy(Target::Dispensable(rng.usize(..machines)))));
             scenario.faults.push((When::At(at + rng.u64(..1_000)), Fault::Join));
+        }
+        scenario
+    }
+
+    /// An archived job with `state` bytes on each machine, links of 3 GB/s and disks of 1 GB/s. It loses a machine in every
+    /// 70 s, which is replaced after 140 s.
+    pub fn large(seed: u64, machines: usize, ranks_each: u32, state: u64, losses: u64) -> Scenario {
+        const GAP: Millis = 70_000;
+        const GB: u64 = 1_000_000_000;
+        let (mut rng, image_bytes) = (fastrand::Rng::with_seed(seed), state / u64::from(ranks_each));
+        let rates =
+            Rates { image_bytes, bytes_a_logged_byte: 100_000, link_bytes_a_second: 3 * GB, disk_bytes_a_second: GB };
+        let plain = Scenario::plain(seed, machines, machines as u32 * ranks_each);
+        let mut scenario = Scenario { machines: machines + 4, zones: 3, rates: Some(rates), archived: true, ..plain };
+        (scenario.sync_determinants, scenario.limits_wait) = (true, false);
+        (scenario.calm_at, scenario.deadline) = ((losses + 2) * GAP, 8 * (losses + 2) * GAP);
+        let job = &mut scenario.jobs[0];
+        (job.at, job.checkpoint_every, job.program.pace, job.program.rounds) = (6_000, None, 4_000, 12 * losses as u32);
+        for loss in 0..losses {
+            let at = 6_000 + loss * GAP + rng.u64(..GAP);
+            scenario.faults.push((When::At(at), Fault::Destroy(Target::Dispensable(rng.usize(..machines)))));
+            scenario.faults.push((When::At(at + 2 * GAP), Fault::Join));
         }
         scenario
     }

@@ -3,7 +3,8 @@
 use holdfast_net::{AskError, ask};
 use holdfast_protocol::cluster::LogEntry;
 use holdfast_protocol::membership::survey::Survey;
-use holdfast_protocol::{JobId, View};
+use holdfast_protocol::types::whereabouts::Whereabouts;
+use holdfast_protocol::{JobId, Rank, View};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -41,6 +42,8 @@ pub enum Request {
     FileVersion(JobId, std::ffi::OsString),
     /// The job's launcher has had these signals, each for the last time at this stamp.
     Signals(JobId, Vec<(i32, u64)>),
+    /// Ask the job's ranks where they are, and give their answers to the last such request.
+    Where(JobId),
 }
 
 /// One machine's figures, and the pool's as it knows them.
@@ -48,6 +51,8 @@ pub enum Request {
 #[expect(missing_docs, reason = "the metrics' help texts describe them")]
 pub struct Vitals {
     pub version: String,
+    /// As [`crate::Program::rank_abi`].
+    pub rank_abi: u32,
     pub view: View,
     pub is_member: bool,
     pub in_touch: bool,
@@ -71,7 +76,9 @@ pub struct Vitals {
     pub syncs: u64,
     pub determinants: u64,
     pub pool_machines: u32,
+    pub pool_machines_wanted: u32,
     pub pool_jobs: u32,
+    pub pool_jobs_queued: u32,
     /// The jobs that make no progress, and why.
     pub pauses: Vec<(u32, String)>,
     pub pool_losses: u32,
@@ -97,6 +104,8 @@ pub enum Response {
     Upload(UploadReport),
     /// To [`Request::FileVersion`]: its size and checksum, if they can read it.
     FileVersion(Option<[u8; 16]>),
+    /// To [`Request::Where`]: each rank that has a process here.
+    Where(Vec<(Rank, Option<Whereabouts>)>),
 }
 
 /// Why a request had no useful answer.

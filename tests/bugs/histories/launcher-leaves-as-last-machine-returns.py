@@ -16,14 +16,20 @@ def main(folder):
     # The three may have most of the seats, and the job can halt only if those resume without the third.
     pool = Pool(folder, 7, "--slots 2 --cores 1 --trust-disks")
     job = Job(pool, 10, "wild", "--checkpoint-every 1s --sync-determinants")
-    if not job.goes_on():
-        raise NotLanded("the job did not start")
-    owner, *holders = job.copyset(0)
-    pool.power_off(owner, *holders)
-    time.sleep(2)
-    for holder in holders:
-        holder.start()
-    until(lambda: "--go-back" in job.state()[1], 70, 1)
+    for _ in range(3):
+        if not job.goes_on():
+            raise NotLanded("the job did not start")
+        owner, *holders = job.copyset(0)
+        pool.power_off(owner, *holders)
+        time.sleep(2)
+        moment = time.time()
+        for holder in holders:
+            holder.start()
+        until(lambda: "--go-back" in job.state()[1] or job.saved_since(moment, 2), 70, 1)
+        if not job.saved_since(moment, 2):
+            break
+        say("by chance the holders had all that was needed, and the job has gone on without the machine")
+        owner.start()
     if job.state()[0] != "paused" or job.launcher.poll() is not None:
         raise NotLanded(f"the job did not wait for the rank's machine: {job.state()}")
     say("before the machine returns:", job.state())

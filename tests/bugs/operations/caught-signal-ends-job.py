@@ -19,11 +19,13 @@ def scenario(pool):
     pool.found(6, slots=1)
     for handler in ("raise", "abort"):
         job = pool.run(2, handler, program="last-words")
+        shut_down = set()
         for earlier in range(3):
-            need("rank 1 to run", lambda: len(processes(job)) > earlier)
+            need("rank 1 to run", lambda: len(processes(job)) > earlier and job.places()[1][0] not in shut_down)
             time.sleep(0.5)
             name, pid = job.places()[1]
             if handler == "abort":
+                shut_down.add(name)
                 pool.agents[name].terminate()
                 time.sleep(0.2)
             os.kill(pid, signal.SIGTERM)

@@ -22,7 +22,8 @@ def scenario(pool):
         pool.cut(name)
     for name in holders:
         pool.destroy(name)
-    is_saved = lambda: any(e["rank"] == 0 and not holders & set(e["holders"]) for e in job.events("saved"))
+    need("both losses", lambda: (names := {machine["name"] for machine in pool.machines()}) and not holders & names)
+    is_saved = lambda: any(0 not in it["short_of_copies"] for it in pool.status()["jobs"])
     was_saved = within(30, is_saved)
     # The ranks of the two are copied meanwhile, and the seats refilled.
     pool.add()

@@ -15,7 +15,7 @@ enum { EACH = 8 };
 static atomic_int done;
 static int other;
 
-/* A replay does not repeat that counter. */
+/* A replay does not repeat that clock. */
 static void work(void) { usleep(unrecorded_time() / 64 % 1000); }
 static void *help(void *unused) { return work(), done = 1, unused; }
 

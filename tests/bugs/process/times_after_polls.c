@@ -11,7 +11,7 @@
 #include "../../programs/unrecorded.h"
 
 static atomic_int done;
-/* A replay does not repeat that counter. */
+/* A replay does not repeat that clock. */
 static void *help(void *unused) { return usleep(unrecorded_time() / 64 % 2 * 5000), done = 1, unused; }
 
 int main(int argc, char **argv) {

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug X11.
-"""deploy/slurm/agent.sbatch uses /tmp/holdfast-$SLURM_JOB_ID. Another user has made that folder first."""
+"""A batch script uses /tmp/holdfast-$SLURM_JOB_ID. Another user has made that folder first."""
 import sys; sys.dont_write_bytecode = True
 from lab import *
 

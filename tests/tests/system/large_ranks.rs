@@ -12,23 +12,28 @@ use crate::trial;
 
 const RANKS: usize = 2;
 const MIB: u64 = 24;
-const IMAGE: u64 = MIB << 20;
+pub const IMAGE: u64 = MIB << 20;
 
 /// Ranks of which little changes, each on a machine of its own.
-struct Tables {
-    job: Job,
-    pool: Pool,
+pub struct Tables {
+    pub job: Job,
+    pub pool: Pool,
     _lane: Lane,
 }
 
 impl Tables {
     fn start(rate: &str, options: &str) -> Tables {
+        Tables::start_program("tables.c", "", rate, options)
+    }
+
+    /// For any program that takes a size, and runs until it finds a file `stop`.
+    pub fn start_program(source: &str, arguments: &str, rate: &str, options: &str) -> Tables {
         let lane = Lane::take();
         let pool = trial::pool(&lane, 5, trial::hardware(&lane, 1));
         let shape = format!("tc qdisc add dev eth0 root tbf rate {rate} burst 128kb latency 20ms");
         pool.machines().iter().for_each(|machine| pool.host(machine).script(&shape));
-        let program = programs::compile("tests/programs/tables.c", &pool.site.path("work"));
-        let mut job = pool.holdfast("run", &format!("-n {RANKS} {options} {program} {MIB}"));
+        let program = programs::compile(&format!("tests/programs/{source}"), &pool.site.path("work"));
+        let mut job = pool.holdfast("run", &format!("-n {RANKS} {options} {program} {MIB} {arguments}"));
         job.until_events("every rank started", |history| history.placement().len() == RANKS);
         Tables { job, pool, _lane: lane }
     }
@@ -40,13 +45,13 @@ impl Tables {
         tables
     }
 
-    fn bytes_sent_by(&self, machine: &str) -> u64 {
+    pub fn bytes_sent_by(&self, machine: &str) -> u64 {
         let table = std::fs::read_to_string(self.pool.host(machine).path("/proc/1/net/dev")).expect("it is mounted");
         let counters = table.lines().find_map(|line| line.trim().strip_prefix("eth0:")).expect("it has a cable");
         counters.split_whitespace().nth(8).and_then(|bytes| bytes.parse().ok()).expect("the ninth column")
     }
 
-    fn finish(self) -> History {
+    pub fn finish(self) -> History {
         std::fs::write(self.pool.site.path("work").join("stop"), "").expect("the folder is ours");
         trial::judge(self.job.finish(), "right\n", &self.pool)
     }

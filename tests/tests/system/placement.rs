@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use holdfast_testbed::cores::{self, Lane};
-use holdfast_testbed::event::Kind;
+use holdfast_testbed::event::{History, Kind};
 use holdfast_testbed::pool::{Hardware, Pool};
 use holdfast_testbed::programs;
 use holdfast_testbed::site::Site;
@@ -88,4 +88,24 @@ fn a_slow_machine_lends_ranks_to_a_spare_and_has_them_back_when_that_is_lost() {
     job.until_recovered_from(&[&spare]);
     job.until_events("it was given back", |history| history.machine_of(last) == "m1");
     judge(job.finish(), &expected, &pool);
+}
+
+#[test]
+fn ranks_that_exchange_much_come_together_and_stay_so_through_a_loss() {
+    let lane = Lane::take();
+    let mut pool = Pool::found(Site::open(lane.cores()), &vec![hardware(&lane, 4); 5]);
+    let program = programs::compile("tests/programs/strided.c", &pool.site.path("work"));
+    let stop = pool.site.path("work").join("stop");
+    let mut job = pool.holdfast("run", &format!("-n 16 --regroup --checkpoint-every 14s {program} {}", stop.display()));
+    let is_grouped = |history: &History| {
+        history.incarnations().count() > 16
+            && (0..4).all(|first| history.ranks_on(&history.machine_of(first)) == [0, 4, 8, 12].map(|it| first + it))
+    };
+    job.until_events("the ranks are regrouped", is_grouped);
+    let victim = job.history().machine_of(1);
+    pool.destroy(&[&victim]);
+    job.until_recovered_from(&[&victim]);
+    job.until_events("they are together again", is_grouped);
+    std::fs::write(stop, "").unwrap();
+    judge(job.finish(), "all is as it was sent\n", &pool);
 }

@@ -3,7 +3,7 @@
 use holdfast_protocol::io::host::Report;
 use holdfast_protocol::types::manifest::Snapshot;
 use holdfast_protocol::{Lane, Rank, Stream};
-use holdfast_shm::{Note, Port};
+use holdfast_shm::{Mail, Note, Port};
 use std::os::fd::OwnedFd;
 
 use super::Job;
@@ -90,21 +90,24 @@ impl Job {
                     }
                     self.reports.push_back(Report::Running { rank, pid });
                 }
+                // It has halted before it read that this was withdrawn.
+                Note::Snapshotted { length: None, .. } if process.tee.is_none() => process.post(arena, &Mail::CarryOn),
                 Note::Snapshotted { length, received: read, journal, polled, micros } => {
-                    process.snapshot.1 = length;
+                    process.snapshot.1 = length.unwrap_or(process.snapshot.1);
                     process.end_run_to_snapshot(self.frozen);
                     self.snapshot_micros += micros;
                     // The rank stands still, so its logs end where its image has them, and its pipes can be emptied.
                     while self.read_output(rank) {}
                     let received = read.into_iter().map(|(port, offset)| (received(rank, port), offset)).collect();
                     let snapshot = Snapshot {
-                        image_bytes: Some(length),
+                        image_bytes: length,
                         sent: self.log_ends(rank).collect(),
                         received,
                         journal,
                         polled,
                     };
-                    self.reports.push_back(Report::Snapshotted(rank, snapshot));
+                    let report = if length.is_some() { Report::Snapshotted } else { Report::Halted };
+                    self.reports.push_back(report(rank, snapshot));
                 }
                 Note::CannotSnapshot(reason) => {
                     process.end_run_to_snapshot(self.frozen);
@@ -116,6 +119,7 @@ impl Job {
                 Note::CannotRun(reason) => process.unfit = Some(reason),
                 Note::Signals(signal) => process.own_signal = Some(signal),
                 note @ Note::CallSite { .. } => process.call_sites.handle(note),
+                Note::Whereabouts(answer) => process.question = super::debugging::Question::Answered(answer),
                 Note::Finalized => process.finalized = true,
                 Note::Abort { code, message } => process.abort = Some((code, message)),
             }

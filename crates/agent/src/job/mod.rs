@@ -2,6 +2,8 @@
 
 mod call_sites;
 mod connections;
+mod debugging;
+mod followers;
 mod installed;
 mod listening;
 mod overhead;
@@ -14,6 +16,7 @@ mod supervised;
 mod tapes;
 mod unsent;
 mod waiting;
+mod warming;
 
 pub(crate) use process::ProcessToken;
 pub(crate) use storage::{name as parcel_name, parse_parcel};
@@ -64,6 +67,7 @@ pub(crate) struct Job {
     inboxes: FxHashMap<Stream, Inbox>,
     stash: Stash,
     spilling: Spilling,
+    warming: warming::Warming,
     installed: installed::Installed,
     /// Tapes that a rank has been told to leave.
     abandoned: HashMap<TapeId, (Rank, Cursor)>,
@@ -102,6 +106,7 @@ impl Job {
             inboxes: FxHashMap::default(),
             stash: Stash::default(),
             spilling: Spilling::default(),
+            warming: Default::default(),
             installed: Default::default(),
             abandoned: HashMap::new(),
             graveyard: Vec::new(),
@@ -251,15 +256,17 @@ impl Job {
     /// Frees memory that is no longer used.
     pub fn tidy(&mut self) {
         self.tidy_spill();
+        self.prepare_first_snapshots();
         let Some(arena) = &self.arena else { return };
         self.waiting.sample(self.processes.values().map(|process| arena.process_slot(process.process_slot)));
         let is_transferring = !self.published.is_empty() || !self.storing.is_empty() || !self.fetches.is_empty();
         arena.set_load(self.services.cores, self.process_slots, is_transferring);
         self.stash.release(arena);
         self.inboxes.values_mut().for_each(|inbox| inbox.trim(arena));
-        self.processes.values_mut().for_each(|process| process.trim(arena));
+        self.processes.values_mut().for_each(|process| process.tidy(arena));
         if self.spawning == 0 && self.services.dying.borrow().is_empty() {
             self.graveyard.drain(..).for_each(|head| head.free(arena));
+            self.vacated.iter().for_each(|process_slot| arena.piggyback_ring().release(*process_slot));
             self.free_process_slots.append(&mut self.vacated);
         }
     }

@@ -9,7 +9,7 @@ use holdfast_shm::tree::Tree;
 use holdfast_shm::{Arena, Cursor, Mail, Note, Port, ProcessSlotId};
 use mio::Token;
 use rustix::event::{PollFd, PollFlags, poll};
-use rustix::process::{Pid, Signal, getpriority_process, setpriority_process};
+use rustix::process::{Pid, Signal};
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::os::fd::OwnedFd;
@@ -21,7 +21,6 @@ use std::time::Instant;
 
 use super::connections::Connection;
 use crate::child::{Child, Dying, signal_group};
-use crate::promptness::PRECEDENCE;
 use crate::services::Services;
 
 /// How much of the end of stderr is kept, to show with a crash.
@@ -82,6 +81,8 @@ pub(super) struct Process {
     pub state: State,
     /// Its supervisor waits for the launcher's answer.
     pub asker: Option<std::sync::mpsc::Sender<bool>>,
+    /// Its supervisor has asked for its end before the spawner has told of it, and holds it meanwhile.
+    pub early_stop: Option<crate::mailbox::FromSupervisor>,
     /// That of its start.
     pub serial: u64,
     pub process_slot: ProcessSlotId,
@@ -93,6 +94,8 @@ pub(super) struct Process {
     /// How many of the rank's have been collected.
     pub determinants: u64,
     pub replay: Cursor,
+    /// Where that grows, while it is a follower.
+    pub replay_end: Option<Cursor>,
     /// By peer. Their sockets reach the process through the channel.
     pub connections: BTreeMap<Rank, Connection>,
     pub sockets_channel: OwnedFd,
@@ -114,12 +117,14 @@ pub(super) struct Process {
     pub scratch: PathBuf,
     /// The process that attached, which under a wrapper script is not the child.
     pub pid: Option<u32>,
-    /// Set while it runs ahead of the other ranks.
-    pub usual_niceness: Option<i32>,
+    /// When it was last found to have done what a follower must not repeat.
+    pub effect_at: Option<Instant>,
+    pub tee: Option<super::followers::Tee>,
     /// It is not frozen until it has answered the request for a snapshot.
     pub runs_to_snapshot: bool,
     pub finalized: bool,
     pub call_sites: super::call_sites::CallSites,
+    pub question: super::debugging::Question,
     pub abort: Option<(i32, String)>,
     /// What it has found wrong with this machine.
     pub unfit: Option<String>,
@@ -149,25 +154,6 @@ impl Process {
         self.pid.filter(|pid| *pid == child.id() || is_ours(*pid))
     }
 
-    /// Gives it a worker thread's precedence over the other ranks. False if that is not allowed.
-    pub fn run_ahead(&mut self, arena: &Arena) -> bool {
-        let Some(pid) = self.running_as().and_then(|pid| Pid::from_raw(pid as i32)) else { return false };
-        self.usual_niceness = self.usual_niceness.or(getpriority_process(Some(pid)).ok());
-        arena.process_slot(self.process_slot).set_own_niceness(self.usual_niceness);
-        let is_ahead =
-            self.usual_niceness.is_some_and(|usual| setpriority_process(Some(pid), usual - PRECEDENCE).is_ok());
-        (!is_ahead).then(|| self.fall_back(arena));
-        is_ahead
-    }
-
-    pub fn fall_back(&mut self, arena: &Arena) {
-        let pid = self.usual_niceness.and_then(|_| Pid::from_raw(self.running_as()? as i32));
-        if let Some((pid, niceness)) = pid.zip(self.usual_niceness.take()) {
-            let _ = setpriority_process(Some(pid), niceness);
-            arena.process_slot(self.process_slot).set_own_niceness(None);
-        }
-    }
-
     /// The memory that it has touched and does not share.
     pub fn private_bytes(&self) -> Option<u64> {
         let figures = std::fs::read_to_string(format!("/proc/{}/statm", self.running_as()?)).ok()?;
@@ -183,7 +169,7 @@ impl Process {
             Note::Opened(port, head) => exists(port) && head.offset == 0,
             Note::Wrote(port) => has_log(*port),
             Note::Snapshotted { length, received, .. } => {
-                let is_in_buffer = self.snapshot.0.metadata().is_ok_and(|buffer| *length <= buffer.len());
+                let is_in_buffer = self.snapshot.0.metadata().is_ok_and(|buffer| *length <= Some(buffer.len()));
                 is_in_buffer && received.iter().all(|(port, _)| exists(port))
             }
             _ => true,
@@ -194,7 +180,8 @@ impl Process {
         self.has_output || self.notes.cursor.available(arena) > 0
     }
 
-    pub fn trim(&mut self, arena: &Arena) {
+    pub fn tidy(&mut self, arena: &Arena) {
+        self.note_effects(arena);
         self.notes.head.trim(arena, self.notes.cursor.offset);
         self.mail.head.trim(arena, self.mail.head.tape.consumed(arena));
     }
@@ -256,7 +243,8 @@ impl Process {
         let (scratch, snapshot) = (self.scratch, (self.snapshot, self.mapping));
         services.cleanup_thread.see_to(|| drop((std::fs::remove_dir_all(scratch), snapshot)));
         let shared = self.connections.values().filter_map(|connection| connection.shared);
-        shared.flat_map(|it| it.heads()).chain([self.mail.head, self.notes.head, self.journal, self.replay]).collect()
+        let own = [self.mail.head, self.notes.head, self.journal, self.replay];
+        shared.flat_map(|it| it.heads()).chain(own).chain(self.tee.map(|tee| tee.head)).collect()
     }
 
     /// What the restorer found wrong with this machine, if that is why the child ended: say, another build of a

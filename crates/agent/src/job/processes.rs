@@ -5,7 +5,7 @@ use holdfast_protocol::io::event::Overhead;
 use holdfast_protocol::io::host::{Exit, Gauges, LogLimits, Processes, Report, Space, Start};
 use holdfast_protocol::types::manifest::Snapshot;
 use holdfast_protocol::{Lane, Millis, Offset, Rank, Stream};
-use holdfast_shm::{Arena, Cursor, Demands, Mail, Port, ProcessSlotId, Ticket, collect_outcomes};
+use holdfast_shm::{Arena, Cursor, Demands, Mail, Port, ProcessSlotId, Role, Ticket, collect_outcomes};
 use holdfast_wire::encode;
 use mio::Interest;
 use mio::unix::SourceFd;
@@ -60,6 +60,11 @@ impl Job {
         let process_slot =
             self.free_process_slots.pop().ok_or_else(|| io::Error::other("too many ranks on one machine"))?;
         arena.process_slot(process_slot).reset(start.replays);
+        arena.process_slot(process_slot).epoch.store(start.epoch.0, SeqCst);
+        if start.is_follower {
+            tracing::debug!("a follower of rank {} starts", start.rank);
+            arena.process_slot(process_slot).following.begin(Role::Following);
+        }
         self.prepare_comparisons(start.rank, process_slot, start.replays);
         Ok(process_slot)
     }
@@ -90,6 +95,7 @@ impl Job {
         let mut process = Process {
             state: if start.manifest.exited { State::Exited(None) } else { State::Spawning(serial) },
             asker: None,
+            early_stop: None,
             serial,
             process_slot: self.take_process_slot(&arena, start)?,
             mail: Channel::new(&arena),
@@ -98,6 +104,7 @@ impl Job {
             journal_end: start.manifest.journal + start.replay.len() as u64,
             determinants: start.polled,
             replay: Cursor::new_tape(&arena, 0),
+            replay_end: None,
             connections: Default::default(),
             sockets_channel: sockets_channel.into(),
             sockets_are_watched: false,
@@ -112,15 +119,18 @@ impl Job {
             image: start.manifest.image,
             scratch: self.services.scratch.join(serial.to_string()),
             pid: None,
-            usual_niceness: None,
+            effect_at: None,
+            tee: None,
             runs_to_snapshot: false,
             finalized: false,
             abort: None,
             unfit: None,
             own_signal: None,
             call_sites: Default::default(),
+            question: Default::default(),
             signal_stamps: Default::default(),
         };
+        process.replay_end = start.is_follower.then_some(process.replay);
         post_logs(&arena, &mut process, &logs);
         if !start.manifest.exited {
             let ticket = self.ticket(start, &process, &runnable);
@@ -179,6 +189,7 @@ impl Job {
                 if self.frozen {
                     process.freeze(true);
                 }
+                process.early_stop.take().into_iter().for_each(|stop| self.handle_supervisor(rank, serial, stop));
             }
             (Some(rank), Err(reason)) => self.reports.push_back(Report::CannotRun(rank, reason)),
             (None, Ok(child)) => self.services.dying.borrow_mut().push(Dying::kill(child)),
@@ -218,8 +229,10 @@ impl Job {
                 let crash = process.crash(libc::SIGTERM, progress, "its machine's shutdown".into());
                 self.reports.push_back(Report::Crashed(rank, crash));
             }
-            Err(crash) => {
+            Err(mut crash) => {
                 process.state = State::Crashed;
+                let has_dumped = std::os::unix::process::ExitStatusExt::core_dumped(&ended.0);
+                crash.description += &super::debugging::post_mortem(&process.scratch, has_dumped, &self.services);
                 let is_from_outside = crash.is_from_outside || is_shutting_down;
                 self.reports.push_back(Report::Crashed(rank, Crash { is_from_outside, ..crash }));
             }
@@ -280,7 +293,7 @@ impl Processes for Job {
         self.graveyard.extend(process.kill(&self.services));
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
         self.reports
-            .retain(|report| !matches!(report, Report::Snapshotted(of, _) | Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) if *of == rank));
+            .retain(|report| !matches!(report, Report::Snapshotted(of, _) | Report::Halted(of, _) | Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) if *of == rank));
     }
 
     fn snapshot(&mut self, rank: Rank) {
@@ -304,17 +317,8 @@ impl Processes for Job {
         }
     }
 
-    fn seek_lull(&mut self, rank: Rank) {
-        let shares_a_core = self.processes.len() > self.services.cores as usize;
-        let Some(process) = self.processes.get_mut(&rank).filter(|_| shares_a_core) else { return };
-        if process.run_ahead(made(&self.arena)) {
-            process.post(made(&self.arena), &Mail::SeekLull);
-        }
-    }
-
     fn carry_on(&mut self, rank: Rank) {
         let Some(process) = self.processes.get_mut(&rank) else { return };
-        process.fall_back(made(&self.arena));
         process.post(made(&self.arena), &Mail::CarryOn);
     }
 
@@ -365,7 +369,7 @@ impl Processes for Job {
         let Some(arena) = &self.arena else { return };
         let round = arena.round().fetch_add(1, SeqCst).wrapping_add(1);
         let mut bytes = Vec::new();
-        for (rank, process) in &mut self.processes {
+        for (rank, process) in self.processes.iter_mut().filter(|(_, process)| process.replay_end.is_none()) {
             bytes.clear();
             let process_slot = arena.process_slot(process.process_slot);
             let mut polled = collect_outcomes(arena, process_slot, &mut process.journal, round, &mut bytes);
@@ -383,9 +387,7 @@ impl Processes for Job {
     }
 
     fn warm(&mut self, bytes: u64) {
-        if let Ok(arena) = self.make_arena() {
-            self.services.cleanup_thread.see_to(move || arena.warm(bytes));
-        }
+        self.warm_logs(bytes);
     }
 
     fn limit_logs(&mut self, limits: LogLimits) {

@@ -8,7 +8,7 @@ impl Job {
     /// Each process hears once of each signal and stamp, as soon as it has joined.
     pub(crate) fn pass_on_signals(&mut self, signals: &[(i32, u64)]) {
         let Some(arena) = &self.arena else { return };
-        for process in self.processes.values_mut() {
+        for process in self.processes.values_mut().filter(|process| process.replay_end.is_none()) {
             let Some(pid) = process.running_as() else { continue };
             for &(signal, stamp) in signals.iter().filter(|(signal, _)| (1..32).contains(signal)) {
                 if process.signal_stamps.insert(signal, stamp) == Some(stamp) {

@@ -74,8 +74,8 @@ impl Job {
     }
 
     /// Where each rank has a core, the thread that spills takes one rank's, and all the others wait for that rank.
-    fn working_set(&self) -> u64 {
-        let (cores, ranks) = (u64::from(self.services.cores), self.processes.len() as u64);
+    pub(super) fn working_set(&self, ranks: usize) -> u64 {
+        let (cores, ranks) = (u64::from(self.services.cores), ranks as u64);
         let large = if ranks <= cores { (self.log_budget() / 4).min(LARGE_WORKING_SET * ranks) } else { 0 };
         large.max(WORKING_SET * cores)
     }
@@ -91,7 +91,7 @@ impl Job {
         }
         // Fresh pages cost far more than writing old ones out, so the rest of the budget is for when the disk falls behind.
         let is_pressing = in_memory + 2 * batch >= budget;
-        let is_early = in_memory > self.working_set() && !self.spilling.has_found_nothing;
+        let is_early = in_memory > self.working_set(self.processes.len()) && !self.spilling.has_found_nothing;
         if (is_pressing || is_early) && self.spilling.writing.is_none() && !self.spilling.has_failed() {
             self.begin_spilling(batch, is_pressing);
         }
@@ -110,8 +110,13 @@ impl Job {
     /// The logs that have most to spill of the least needed kind: where they are spilled to, and how far they may be.
     fn choose_logs(&self, blocks: u64, is_pressing: bool) -> Vec<(Stream, Cursor, Offset)> {
         let arena = made(&self.arena);
+        // The message cache is fed only where ranks share cores, and is not worth much memory.
+        let ranks = self.processes.len();
+        let awaits_cache =
+            !is_pressing && ranks > self.services.cores as usize && arena.in_memory() < 2 * self.working_set(ranks);
         let before = |kind, stream: &Stream, log: &Log| match (kind, self.inboxes.get(stream)) {
             (Kind::Unread, _) => log.end(arena),
+            (_, Some(inbox @ Inbox::Shared(_))) if awaits_cache => inbox.consumed(arena).min(log.kept_from),
             (_, Some(inbox @ Inbox::Shared(_))) => inbox.consumed(arena),
             (Kind::Sent, _) => log.sent(),
             (Kind::ReadHere, _) => 0,

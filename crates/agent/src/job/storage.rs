@@ -379,6 +379,10 @@ impl Storage for Job {
         }
     }
 
+    fn expect_arrivals(&mut self, ranks: usize, image_bytes: u64) {
+        self.reserve_for_arrivals(ranks, image_bytes);
+    }
+
     fn favours_bases(&self) -> bool {
         self.services.blob_store.favours_bases()
     }

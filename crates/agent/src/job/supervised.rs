@@ -22,6 +22,7 @@ impl Job {
                 process.asker = Some(asker);
                 self.reports.push_back(Report::ChildAsks(rank, bytes.into()));
             }
+            FromSupervisor::Stop(..) if matches!(process.state, State::Spawning(_)) => process.early_stop = Some(news),
             FromSupervisor::Stop(reason, killed) => {
                 if let State::Alive { child, .. } = &process.state {
                     process.abort.get_or_insert((1, reason));

@@ -75,6 +75,14 @@ impl Tapes for Job {
         if start >= self.logs[&stream].disk_end() { Offset::MAX } else { self.load(stream, start) }
     }
 
+    fn keep_log_in_memory(&mut self, stream: Stream, start: Offset) -> bool {
+        self.logs.get_mut(&stream).is_some_and(|log| {
+            let is_in_memory = start >= log.disk_end();
+            log.kept_from = if is_in_memory { start } else { Offset::MAX };
+            is_in_memory
+        })
+    }
+
     fn trim_log(&mut self, stream: Stream, before: Offset) {
         let (arena, log) = (made(&self.arena), self.logs.get_mut(&stream).expect("open"));
         let shared = self.inboxes.get(&stream).filter(|inbox| matches!(inbox, Inbox::Shared(_)));

@@ -2,7 +2,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_protocol::MachineId;
-use holdfast_protocol::cluster::{LogEntry, Pool};
+use holdfast_protocol::cluster::{LogEntry, Member, Pool};
 
 use crate::console::say;
 use crate::contact::{PoolOptions, Sight};
@@ -16,6 +16,9 @@ pub struct Drain {
     /// How long to wait; the machines go on draining afterwards
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10min")]
     timeout: Duration,
+    /// The machines will be taken away after so long, so their ranks are hurried
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    within: Option<Duration>,
     /// Their names, as in `holdfast status`
     #[arg(required = true)]
     machines: Vec<String>,
@@ -33,8 +36,14 @@ impl Drain {
         let machines = self.machines.iter().map(find).collect::<Result<Vec<_>>>()?;
         let stays = sight.pool.members.live.iter().any(|(id, member)| !member.draining && !machines.contains(id));
         ensure!(stays, "no machine would be left to drain to; to end a pool, kill its agents");
+        let taken_at = self.within.map(|within| Instant::now() + within);
+        if machines.len() > 1 {
+            let drains = |pool: &Pool, id| pool.members.live.get(id).is_none_or(|member| member.draining);
+            sight
+                .enact(LogEntry::DrainTogether(machines.clone()), |pool| machines.iter().all(|id| drains(pool, id)))?;
+        }
         for machine in &machines {
-            start_draining(&mut sight, *machine)?;
+            start_draining(&mut sight, *machine, taken_at)?;
         }
         let deadline = Instant::now() + self.timeout;
         for mut machine in machines {
@@ -62,7 +71,7 @@ impl Drain {
                     Some(heir) => machine = heir,
                     None => break,
                 }
-                start_draining(&mut sight, machine)?;
+                start_draining(&mut sight, machine, taken_at)?;
             }
             let how = if was_lost(&sight, machine) { "was lost while it drained" } else { "has left the pool" };
             say(format!("{name} {how}"));
@@ -71,8 +80,11 @@ impl Drain {
     }
 }
 
-fn start_draining(sight: &mut Sight, machine: MachineId) -> Result<()> {
-    sight.enact(LogEntry::Drain(machine), |pool| pool.members.live.get(&machine).is_none_or(|it| it.draining))
+fn start_draining(sight: &mut Sight, machine: MachineId, taken_at: Option<Instant>) -> Result<()> {
+    let left = taken_at.map(|at| at.saturating_duration_since(Instant::now()).as_millis() as u64);
+    let is_told = |it: &Member| it.draining && left.is_none_or(|left| it.notice.is_some_and(|known| known <= left));
+    let log_entry = left.map_or(LogEntry::Drain(machine), |left| LogEntry::Notice(machine, left));
+    sight.enact(log_entry, |pool| pool.members.live.get(&machine).is_none_or(is_told))
 }
 
 fn was_lost(sight: &Sight, machine: MachineId) -> bool {

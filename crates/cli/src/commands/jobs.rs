@@ -1,15 +1,23 @@
 //! The verbs that list jobs and change their state.
 
-use anyhow::{Result, ensure};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use holdfast_launcher::STOPPED;
 use holdfast_protocol::JobId;
-use holdfast_protocol::cluster::{JobLogEntry, LogEntry};
+use holdfast_protocol::cluster::{Job, JobLogEntry, LauncherState, LogEntry, Pool, SchedulingEntry};
+use holdfast_wire::Program;
 use signal_hook::consts::SIGTERM;
 
 use crate::console::{print, say};
 use crate::contact::{PoolOptions, Sight};
 use crate::job_folder::JobFolder;
+use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::cancellation;
 use crate::overview::{Overview, jobs_table};
+
+/// How often `stop` looks for something new to say of its wait.
+const TELL_AFTER: Duration = Duration::from_secs(10);
 
 /// List the pool's jobs
 #[derive(clap::Args)]
@@ -71,12 +79,24 @@ impl Chosen {
                 pool.has_ended(id)
             })?;
         }
-        let unfenced =
-            jobs.iter().filter_map(|id| sight.pool.jobs.get(id)).filter(|job| !JobFolder::see_off(&job.spec));
-        if unfenced.count() > 0 {
-            std::thread::sleep(holdfast_launcher::leases_last(&sight.pool));
-        }
+        await_launchers(&sight.pool, &jobs);
         Ok(())
+    }
+
+    pub fn stop(self) -> Result<()> {
+        let (mut sight, jobs) = self.find()?;
+        for id in &jobs {
+            check_stoppable(&sight.pool.jobs[id], &sight.pool).with_context(|| format!("cannot stop job {id}"))?;
+        }
+        for &id in &jobs {
+            let after = sight.pool.jobs.get(&id).map_or(0, |job| job.generation);
+            sight.enact(LogEntry::Job(id, JobLogEntry::Scheduling(SchedulingEntry::Stop { after })), |pool| {
+                pool.has_ended(id) || pool.jobs[&id].scheduling.stop_after.is_some()
+            })?;
+        }
+        let outcomes = Vec::from_iter(jobs.iter().map(|id| await_stop(&mut sight, *id)));
+        await_launchers(&sight.pool, &jobs);
+        outcomes.into_iter().collect()
     }
 
     pub fn set_suspended(self, suspended: bool) -> Result<()> {
@@ -96,4 +116,47 @@ impl Chosen {
         }
         Ok(())
     }
+}
+
+/// Returns once the launchers of these ended jobs change no more files.
+fn await_launchers(pool: &Pool, jobs: &[JobId]) {
+    if jobs.iter().filter_map(|id| pool.jobs.get(id)).filter(|job| !JobFolder::see_off(&job.spec)).count() > 0 {
+        std::thread::sleep(holdfast_launcher::leases_last(pool));
+    }
+}
+
+fn check_stoppable(job: &Job, pool: &Pool) -> Result<()> {
+    ensure!(
+        holdfast_wire::decode::<Program>(&job.spec.program).is_some_and(|program| program.archive.is_some()),
+        "it was run without --archive, so its work would be lost; `holdfast cancel` ends it, and `holdfast suspend` holds it"
+    );
+    ensure!(!job.is_queued(), "it has not started, so `holdfast cancel` loses nothing");
+    ensure!(!job.is_suspended(), "a suspended job takes no checkpoint; `holdfast resume` it first");
+    ensure!(job.launcher_state == LauncherState::Heard, "only its launcher can archive it; `holdfast attach` first");
+    ensure!(
+        pool.members.live.len() >= MACHINES_TO_SAVE,
+        "nothing can be saved until the pool has {MACHINES_TO_SAVE} machines"
+    );
+    Ok(())
+}
+
+fn await_stop(sight: &mut Sight, id: JobId) -> Result<()> {
+    let mut told = String::new();
+    while !sight.wait(TELL_AFTER, |pool| pool.has_ended(id))? {
+        let job = &sight.pool.jobs[&id];
+        let reason = job.why_waiting(&sight.pool.members).unwrap_or_else(|| match job.launcher_state {
+            LauncherState::Heard => "its launcher warns of any trouble, as `holdfast attach` shows".into(),
+            _ => "its launcher is silent; go on with `holdfast attach`".into(),
+        });
+        if reason != std::mem::replace(&mut told, reason.clone()) {
+            say(format!("job {id} ends once it is archived, even if you interrupt this; {reason}"));
+        }
+    }
+    let ending = sight.pool.jobs.get(&id).and_then(|job| job.ending.clone()).context("the job is forgotten")?;
+    match ending.reason.unwrap_or_default() {
+        reason if reason.starts_with(STOPPED.1) => say(format!("job {id}: {reason}")),
+        _ if ending.code == 0 => say(format!("job {id} has finished meanwhile")),
+        reason => bail!("job {id} has ended with code {} meanwhile: {reason}", ending.code),
+    }
+    Ok(())
 }

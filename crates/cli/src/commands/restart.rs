@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
+use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side};
 use holdfast_files::{COMMANDS_FOLDER, end_recorded_commands};
 use holdfast_launcher::{Legacy, Task, UndoFolder, records};
 use holdfast_protocol::cluster::JobSpec;
@@ -13,20 +13,25 @@ use holdfast_protocol::{Lane, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::{CheckOrder, Object, Place, Program, Request, request};
 
+use crate::archived_jobs;
+use crate::archiving::{self, patiently};
 use crate::auto_restart::{self, AutoRestart};
 use crate::confinement::{self, Confinement};
 use crate::console::{Outlet, say};
 use crate::contact::{Contact, Sight, TIMEOUT, Token};
+use crate::earlier_release::EarlierRelease;
 use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::{Launch, Output, Telling};
 use crate::local::pool::{LocalPool, Shape};
 use crate::spool::{Reader, Spool};
-use crate::{archived_jobs, archiving, earlier_release};
+use crate::staging::Files;
 
 const CHECKED_AT_ONCE: usize = 256;
 /// In bytes a second. The launcher reads a rank itself if a machine is slower than this.
 const SLOWEST_CHECK: u64 = 4 << 20;
+/// The agent that answers may not have heard of the job's end yet.
+const NEWS_SPREADS_WITHIN: Duration = Duration::from_secs(3);
 const NAMED: usize = 3;
 const STILL_RUNS: &str = "the job's launcher still runs, or another restart; cancel the job first, or pass --force";
 
@@ -48,11 +53,15 @@ pub struct Restart {
     #[arg(long, value_enum, value_name = "WHEN", default_value_t, env = "HOLDFAST_SYNC_FILES")]
     sync_files: Syncing,
     #[command(flatten)]
+    scheduling: crate::scheduling::SchedulingOptions,
+    #[command(flatten)]
     telling: Telling,
     /// Go on although the old job's launcher still holds its lock (be sure that it will never run again), the changes of a command or child cannot be undone or told from another program's, or a rank's lock has lapsed
     #[arg(long)]
     force: bool,
     /// Vouch that the program gives the same bits on another kind of processor than it has run on
+    // That lets an archive outlast its kind of processor. It is off because another kind may give other bits. Turn it on
+    // once the old kind is gone, if the program picks no code by the processor (journal/mixed-machines.md).
     #[arg(long)]
     any_processor: bool,
     /// Go on although the program does not repeat what it did while the set was taken. Later replays may then differ unnoticed too
@@ -60,7 +69,7 @@ pub struct Restart {
     // on if a restart stops as not deterministic, and what differs does not matter (journal/replay-checksums.md).
     #[arg(long)]
     unchecked: bool,
-    /// For an archive from an earlier release: the folder with that release's bin/ and lib/, which then goes on with the job
+    /// For an archive that does not carry its release of Holdfast: the folder with that release's bin/ and lib/
     #[arg(long, value_name = "FOLDER")]
     release: Option<PathBuf>,
     #[command(flatten)]
@@ -101,10 +110,7 @@ impl Restart {
         let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
         let (format, folder) = find_undo_folder(&archive)?;
         let recorded = self.recorded_grants(&folder)?;
-        if format < holdfast_format::FORMAT {
-            self.refuse_upgraded_pool(format)?;
-            earlier_release::restart(format, self.release.as_deref(), &self.archive, &folder)?;
-        }
+        let libraries = self.under_its_release(&archive, format, &folder)?;
         let (spec, mut program) = archiving::read_job(&folder)?;
         ensure!(
             self.force || !program.allows_unsupervised,
@@ -115,11 +121,12 @@ impl Restart {
         let (local, contact) = self.pool(spec.size)?;
         // Whoever held it before has submitted its job by now, or never will.
         let lock = folder.lock();
-        let (sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
+        let (mut sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
         let earlier = earlier.map(Some).or_else(|error| if self.force { Ok(None) } else { Err(error) });
         let earlier =
             earlier.context("it is not known whether the old job still runs; if it does not, pass --force")?;
-        refuse_while_it_runs(&sight, earlier)?;
+        refuse_while_it_runs(&mut sight, earlier)?;
+        let scheduling = self.scheduling.terms(local.is_none().then_some(&sight))?;
         ensure!(lock.is_some() || self.force, STILL_RUNS);
         let data_folders = confinement::data_folders(&sight.pool).into_iter().filter(|_| local.is_none());
         grants
@@ -130,7 +137,7 @@ impl Restart {
             newest_sound_set(&archive, &folder, |set, index| self.check(&archive, set, index, &sight, &contact))?;
         auto_restart::count(&mut self.failed_from, set)?;
         self.check_rollback(&folder, set, &legacy, &policy)?;
-        archiving::read_files(&program, spec.submitter)?;
+        archiving::add_files(&folder, libraries)?;
         legacy.lock = lock;
         self.unchecked.then(|| legacy.forget_checksums());
 
@@ -143,7 +150,8 @@ impl Restart {
         // A local pool's agents are this user's. Another's take grants from anybody who has its secret.
         let claimed = if local.is_some() { Vec::new() } else { program.grants.0 };
         program.grants = Grants([claimed, grants.0.clone()].concat());
-        let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
+        let spec =
+            JobSpec { submitter, scheduling, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
         // Held until the job has its new owner, so that nobody attaches to the old one meanwhile.
         let check = || self.check_rollback(&folder, set, &legacy, &policy);
         let _records = earlier.map(|it| self.finish_old_output(&folder, it, &program, &legacy, check)).transpose()?;
@@ -184,6 +192,9 @@ impl Restart {
         // On a local pool their records lie beside the undo log.
         let has_commands =
             records.as_ref().is_some_and(JobFolder::has_commands) || folder.0.join(COMMANDS_FOLDER).exists();
+        if spool.exists() {
+            Spool::drop_unshown_end(&spool, folder.spooled_before(legacy)?)?;
+        }
         let output = records.map(|records| Output::spooled(records, true)).transpose()?;
         if output.is_none() && spool.exists() {
             Spool::open(&spool, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
@@ -198,15 +209,14 @@ impl Restart {
         Ok(output)
     }
 
-    /// An earlier release cannot talk to agents that answer this one.
-    fn refuse_upgraded_pool(&self, format: u8) -> Result<()> {
-        ensure!(
-            self.pool.is_empty() || self.pool(0)?.1.survey_best().is_err(),
-            "it is in format {format}, and goes on only under the release that launched it, which the pool does not run. Pass \
-             --release FOLDER, where FOLDER has that release's bin/ and lib/, and either name agents that were started \
-             from there, or name no pool"
-        );
-        Ok(())
+    /// Hands over to the build that has launched the job, if need be. Otherwise returns the libraries to stage for its sake.
+    fn under_its_release(&self, archive: &Archive, format: u8, folder: &UndoFolder) -> Result<Files> {
+        let Some(earlier) = EarlierRelease::of(format, folder)? else { return Ok(Files::new()) };
+        let release = match &self.release {
+            Some(named) => earlier.check(named, &self.archive)?,
+            None => earlier.unpack(archive, self.force)?,
+        };
+        earlier.go_on(&release, (!self.pool.is_empty()).then(|| self.pool(0)).transpose()?.map(|(_, contact)| contact))
     }
 
     /// What the user's own record grants the job, if there is one. It is only the archive that has named `folder`, which a
@@ -290,12 +300,6 @@ impl Restart {
     }
 }
 
-/// Waits for as long as the store is down.
-fn patiently<T>(call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    static TOLD: std::sync::Once = std::sync::Once::new();
-    through_outages(call, |error| TOLD.call_once(|| say(format!("waiting for the archive: {error}"))))
-}
-
 /// With the archive's format.
 fn find_undo_folder(archive: &Archive) -> Result<(u8, UndoFolder)> {
     let mut failure = anyhow!("it has no whole generation; run the job from its start");
@@ -310,7 +314,8 @@ fn find_undo_folder(archive: &Archive) -> Result<(u8, UndoFolder)> {
     Err(failure)
 }
 
-fn refuse_while_it_runs(sight: &Sight, submitter: Option<MachineId>) -> Result<()> {
+fn refuse_while_it_runs(sight: &mut Sight, submitter: Option<MachineId>) -> Result<()> {
+    sight.wait(NEWS_SPREADS_WITHIN, |pool| pool.running().all(|(_, job)| Some(job.spec.submitter) != submitter))?;
     match sight.pool.running().find(|(_, job)| Some(job.spec.submitter) == submitter) {
         Some((id, _)) => bail!("it is job {id}, which has not ended; attach to that, or cancel it first"),
         None => Ok(()),

@@ -10,13 +10,14 @@ use holdfast_protocol::cluster::Pool;
 
 use crate::archiving::ArchiveOptions;
 use crate::auto_restart::AutoRestart;
-use crate::confinement;
-use crate::console::Outlet;
+use crate::console::{Outlet, say};
 use crate::contact::{Contact, Sight, Token};
 use crate::detach::{self, Side};
 use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::{JobOptions, MACHINES_TO_SAVE};
 use crate::launch::{Launch, Output, Telling, exit_code};
+use crate::scheduling::{self, SchedulingOptions};
+use crate::{burst_risk, confinement};
 
 /// A pool that has had no newcomer for this long is taken to be complete.
 const SETTLING_TIME: Duration = Duration::from_millis(700);
@@ -26,7 +27,8 @@ Examples:
   holdfast run -n 8 ./model input.nml
   holdfast run -n 6 ./ocean : -n 2 --wdir io ./server
   holdfast run -n 64 --machines 8 --events run.events ./model
-  holdfast run --pool a:7400,b:7400 -n 1024 --min-machines 32 --detach ./model";
+  holdfast run --pool a:7400,b:7400 -n 1024 --min-machines 32 --detach ./model
+  holdfast run --pool a:7400 -n 64 --after spinup --time 12h --archive /shared/run7 ./model";
 
 /// Run an MPI program, print its output, and exit with its code
 ///
@@ -57,11 +59,15 @@ pub struct Run {
     #[arg(long, value_enum, value_name = "WHEN", default_value_t, env = "HOLDFAST_SYNC_FILES")]
     sync_files: Syncing,
     /// Ship the program and its own libraries to machines that share no file system with this one
+    // It is off because machines that see the program need no copy of it. Turn it on where they do not
+    // (journal/launcher.md).
     #[arg(long, requires = "pool", conflicts_with = "machines")]
     stage: bool,
     /// Ship this too, with its own libraries: the program that a script starts, or a library that is loaded by its name
     #[arg(long, value_name = "FILE", requires = "stage", conflicts_with = "machines")]
     stage_also: Vec<PathBuf>,
+    #[command(flatten)]
+    scheduling: SchedulingOptions,
     #[command(flatten)]
     archive: ArchiveOptions,
     #[command(flatten)]
@@ -100,7 +106,11 @@ impl Run {
         };
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
-            let (pool, launch) = self.job.launch_locally(program, output, progress)?;
+            let terms = self.scheduling.terms(None)?;
+            let (pool, mut launch) = self.job.launch_locally(program, output, progress)?;
+            if let Task::Submit(spec) = &mut launch.task {
+                spec.scheduling = terms;
+            }
             return auto_restart.follow(launch.run().inspect(|(code, _)| pool.finish(*code))?).map(exit_code);
         }
         if self.detach {
@@ -121,7 +131,11 @@ impl Run {
         confinement::data_folders(&sight.pool).iter().for_each(|folder| program.grants.hide(folder));
         let grants = program.all_grants();
         let policy = confinement::policy(&grants, self.token.token_file.clone())?;
-        let spec = self.job.spec(submitter, program, &policy, &processors, members.count())?;
+        let mut spec = self.job.spec(submitter, program, &policy, &processors, members.count())?;
+        (!self.telling.quiet).then(|| burst_risk::describe(&sight.pool, &spec).map(say));
+        spec.scheduling = self.scheduling.terms(Some(&sight))?;
+        // Nobody would hear the launcher say so.
+        self.detach.then(|| scheduling::forecast(&sight.pool, &spec).map(|reason| say(format!("queued: {reason}"))));
         let folder = JobFolder::create(&spec, &grants, self.sync_files)?;
         let policy = folder.policy(&grants, &self.token)?;
         let output = Output::spooled(folder, !self.detach)?;

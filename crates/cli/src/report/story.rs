@@ -127,8 +127,12 @@ impl Story {
             Event::Finished { exit_code, reason } => self.ending = Some((*exit_code, reason.clone())),
             Event::Archived { .. }
             | Event::TimeSpent(_)
+            | Event::Followed { .. }
+            | Event::Unfollowed { .. }
             | Event::Fenced { .. }
             | Event::Injected { .. }
+            | Event::Queued { .. }
+            | Event::Dequeued
             | Event::Mended { .. } => {}
         }
         self.close_stall();

@@ -3,13 +3,12 @@
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
 
-use super::pages::{PAGE, Pages};
+use super::fetching::FETCH_MIN;
+use super::leases::Standing;
+use super::pages::Pages;
 use super::{Client, Link};
 use crate::wire::{Answer, FileId, Handle, Lock, LockFamily, LockMode, Request, Status, View};
 
-/// What comes with an open, and the least that a read fetches. Each fetch that follows the last is four times larger.
-const FETCH_MIN: u64 = 128 << 10;
-const FETCH_MAX: u64 = 8 << 20;
 /// The caches are part of every checkpoint, so they are small.
 const CACHE_MAX: u64 = 8 << 20;
 /// Of a file that it has never read, a rank keeps only the start of what it writes: enough for a scratch file.
@@ -29,13 +28,14 @@ pub(super) struct Opened {
     is_beside_children: bool,
     /// For the next [`Request::SharedAppend`].
     position: Option<u64>,
+    pub standing: Standing,
 }
 
 #[derive(Default)]
 pub(super) struct Cached {
     handles: u32,
     status: Status,
-    pages: Pages,
+    pub pages: Pages,
     /// The count of messages heard at the last view; `None` if there is another reason to look again.
     pub viewed_at: Option<u64>,
     shared: bool,
@@ -53,35 +53,59 @@ pub(super) struct Cached {
     repeats: u32,
     last_read_at: Option<u64>,
     /// Where the last fetch ended, and how much it asked for.
-    last_fetch: (u64, u64),
+    pub last_fetch: (u64, u64),
 }
 
 impl<L: Link> Client<L> {
-    /// `open`.
-    pub fn open(&mut self, path: &[u8], flags: u32, mode: u32) -> Result<Handle> {
+    pub(super) fn next_handle(&mut self) -> Handle {
+        self.handles_made += 1;
+        Handle(self.handles_made)
+    }
+
+    /// An open that waits, under a new handle unless it is given one. Its view is taken out of the answer.
+    pub(super) fn open_as(
+        &mut self,
+        handle: Option<Handle>,
+        path: &[u8],
+        flags: u32,
+        mode: u32,
+    ) -> Result<(Handle, Answer)> {
         let parsed = OFlags::from_bits_retain(flags);
-        let readable = !parsed.intersects(OFlags::WRONLY | OFlags::PATH);
-        let writable = parsed.intersects(OFlags::WRONLY | OFlags::RDWR) && !parsed.contains(OFlags::PATH);
         if parsed.intersects(OFlags::CREATE | OFlags::TRUNC) {
             self.lookups.clear();
         }
         self.doubt_caches();
-        self.handles_made += 1;
-        let handle = Handle(self.handles_made);
-        let prefetch = if readable { FETCH_MIN } else { 0 };
-        let view = as_view(self.exchange(&Request::Open { handle, path, flags, mode, prefetch: prefetch as u32 })?);
-        let id = view.status.id;
-        self.handles.insert(
-            handle,
-            Opened { id, readable, writable, is_inherited: false, is_beside_children: false, position: None },
-        );
-        let cached = self.files.entry(id).or_default();
-        cached.handles += 1;
+        let is_read = !parsed.intersects(OFlags::WRONLY | OFlags::PATH) && handle.is_none();
+        let (handle, prefetch) = (handle.unwrap_or_else(|| self.next_handle()), if is_read { FETCH_MIN } else { 0 });
+        let mut answer = self.exchange(&Request::Open { handle, path, flags, mode, prefetch: prefetch as u32 })?;
+        let view = answer.take_view();
+        parsed.intersects(OFlags::ACCMODE | OFlags::TRUNC).then(|| self.leases.void(Some(view.status.id)));
+        let cached = self.add(handle, flags, view.status.id, Standing::Plain);
         cached.last_fetch = (prefetch, FETCH_MIN);
         // Something outside the job may have changed the file, and an open is where programs expect to see that.
         cached.pages.clear();
         self.accept(handle, 0, view);
-        Ok(handle)
+        Ok((handle, answer))
+    }
+
+    /// For an open that has not waited, and is known to find this `status`.
+    pub(super) fn adopt(&mut self, handle: Handle, flags: u32, status: Status, standing: Standing) {
+        let heard = self.link.heard();
+        let cached = self.add(handle, flags, status.id, standing);
+        (cached.status, cached.viewed_at, cached.is_touched) = (status, Some(heard), true);
+    }
+
+    fn add(&mut self, handle: Handle, flags: u32, id: FileId, standing: Standing) -> &mut Cached {
+        let parsed = OFlags::from_bits_retain(flags);
+        let readable = !parsed.intersects(OFlags::WRONLY | OFlags::PATH);
+        let writable = parsed.intersects(OFlags::WRONLY | OFlags::RDWR) && !parsed.contains(OFlags::PATH);
+        self.handles.insert(
+            handle,
+            Opened { id, readable, writable, is_inherited: false, is_beside_children: false, position: None, standing },
+        );
+        let cached = self.files.entry(id).or_default();
+        cached.handles += 1;
+        cached
     }
 
     /// Says that a script has the file open too, so that it is not written directly.
@@ -100,8 +124,12 @@ impl<L: Link> Client<L> {
     }
 
     /// `close`. It waits until the launcher has made the rank's changes, so the file is whole however the job ends.
+    /// For small ones there are [other ways](super::leases).
     pub fn close(&mut self, handle: Handle) {
-        self.flush_and_unlock(handle);
+        if self.cached(handle).unsettled.is_some() || !self.defer_close(handle) {
+            self.flush(handle);
+        }
+        self.unlock(handle);
         self.forget(handle);
     }
 
@@ -120,13 +148,19 @@ impl<L: Link> Client<L> {
     }
 
     fn forget(&mut self, handle: Handle) {
+        let left = self.cached(handle).status;
         let id = self.handles.remove(&handle).expect("the handle is open").id;
+        self.let_go(id);
+        self.exchange(&Request::Close { handle }).ok();
+        self.note_close(handle, left);
+    }
+
+    fn let_go(&mut self, id: FileId) {
         let cached = self.files.get_mut(&id).expect("an open file is cached");
         cached.handles -= 1;
         if cached.handles == 0 {
             self.files.remove(&id);
         }
-        self.exchange(&Request::Close { handle }).ok();
     }
 
     /// What others notice of a [`Self::close`].
@@ -164,6 +198,7 @@ impl<L: Link> Client<L> {
 
     /// For a rank that exits.
     pub fn unlock_all(&mut self) {
+        self.end_leases();
         Vec::from_iter(self.handles.keys().copied()).into_iter().for_each(|handle| self.unlock(handle));
     }
 
@@ -189,8 +224,15 @@ impl<L: Link> Client<L> {
         (self.cached(handle).changes, self.cached(handle).has_other_writer)
     }
 
-    /// `fstat`. Only the launcher knows the time of a write.
+    /// `fstat`. Only the launcher knows the time of a write, but for one under a lease.
     pub fn status_with_times(&mut self, handle: Handle) -> Result<Status> {
+        if let Standing::Reopened(Some(modified)) = self.handles[&handle].standing {
+            self.exchange(&Request::Date { handle, modified })?;
+            self.lookups.clear();
+            self.handles.entry(handle).and_modify(|it| it.standing = Standing::Reopened(None));
+            let cached = self.cached(handle);
+            (cached.status.modified, cached.status.changed, cached.is_touched) = (modified, modified, false);
+        }
         if self.cached(handle).is_touched {
             self.cached(handle).viewed_at = None;
         }
@@ -199,6 +241,12 @@ impl<L: Link> Client<L> {
 
     /// Likewise, but the times may be from before the rank's own changes.
     pub fn status(&mut self, handle: Handle) -> Result<Status> {
+        (self.leases.unknown == Some(handle)).then(|| self.refresh(handle)).transpose()?;
+        self.kind_and_size(handle)
+    }
+
+    /// Likewise, but only those two are sure to be right.
+    pub fn kind_and_size(&mut self, handle: Handle) -> Result<Status> {
         self.cached(handle).repeats += 1;
         if !self.is_fresh(handle) {
             self.refresh(handle)?;
@@ -218,16 +266,15 @@ impl<L: Link> Client<L> {
         cached.ever_read = true;
         let is_repeat = cached.last_read_at.replace(offset) == Some(offset) || offset >= cached.status.size;
         cached.repeats += u32::from(is_repeat);
-        if !self.is_fresh(handle) {
-            self.fetch(handle, offset, into.len(), true)?;
-        }
-        let mut done = 0;
+        let mut done = if self.is_fresh(handle) { 0 } else { self.fetch(handle, offset, into, true)?.unwrap_or(0) };
         loop {
             let cached = self.cached(handle);
             let end = (cached.status.size.saturating_sub(offset) as usize).clamp(done, into.len());
             done += cached.pages.read(offset + done as u64, &mut into[done..end]);
-            if done == end || self.fetch(handle, offset + done as u64, end - done, false)? == 0 {
-                return Ok(done);
+            let rest = Some(&mut into[done..end]).filter(|rest| !rest.is_empty());
+            match rest.map(|rest| self.fetch(handle, offset + done as u64, rest, false)).transpose()?.flatten() {
+                Some(filled) => done += filled,
+                None => return Ok(done),
             }
         }
     }
@@ -241,6 +288,10 @@ impl<L: Link> Client<L> {
         if offset.saturating_add(bytes.len() as u64) > i64::MAX as u64 {
             return Err(Errno::FBIG);
         }
+        let appends = offset == self.cached(handle).status.size;
+        // Something outside the job may have moved the end within the lease's term.
+        let at = at.filter(|_| !appends || !matches!(self.handles[&handle].standing, Standing::Reopened(_)));
+        self.note_change(handle, appends);
         if at.is_some()
             && !bytes.is_empty()
             && !self.handles[&handle].is_inherited
@@ -287,6 +338,7 @@ impl<L: Link> Client<L> {
         if !self.handles[&handle].writable {
             return Err(Errno::INVAL);
         }
+        self.note_change(handle, false);
         self.unanswered += 1;
         let cached = self.change(handle, &Request::Resize { handle, size, grow_only });
         cached.status.size = if grow_only { cached.status.size.max(size) } else { size };
@@ -299,7 +351,7 @@ impl<L: Link> Client<L> {
 
     /// Whether [`Self::settle`] must be called before this rank next sends a message.
     pub fn is_unsettled(&self) -> bool {
-        self.files.values().any(|cached| cached.unsettled.is_some())
+        self.has_unsettled_names() || self.files.values().any(|cached| cached.unsettled.is_some())
     }
 
     /// Waits until the launcher has made every change that this rank made to files that it shares.
@@ -308,9 +360,10 @@ impl<L: Link> Client<L> {
             // Any reply will do, even an error: it follows the writes.
             self.refresh(handle).ok();
         }
+        self.leases.unsettled.take().map(|path| self.exchange(&Request::Access { path: &path, mode: 0 }));
     }
 
-    fn cached(&mut self, handle: Handle) -> &mut Cached {
+    pub(super) fn cached(&mut self, handle: Handle) -> &mut Cached {
         self.files.get_mut(&self.handles[&handle].id).expect("an open file is cached")
     }
 
@@ -321,40 +374,34 @@ impl<L: Link> Client<L> {
     fn change(&mut self, handle: Handle, request: &Request) -> &mut Cached {
         self.lookups.clear();
         self.exchange(request).ok();
+        if let Some(Opened { standing: Standing::Reopened(time), .. }) = self.handles.get_mut(&handle) {
+            *time = None;
+        }
         let cached = self.cached(handle);
         (cached.unsettled, cached.repeats, cached.is_touched) = (cached.shared.then_some(handle), 0, true);
         cached
     }
 
     /// Gets a view, and gives its [`View::appended_to`].
-    fn refresh(&mut self, handle: Handle) -> Result<u64> {
+    pub(super) fn refresh(&mut self, handle: Handle) -> Result<u64> {
         let view = as_view(self.exchange(&Request::Read { handle, offset: 0, length: 0, if_changed: false })?);
         let appended_to = view.appended_to;
         self.accept(handle, 0, view);
         Ok(appended_to)
     }
 
-    /// Gets a view with the pages from `offset` on, and says how many bytes from `offset` came.
-    fn fetch(&mut self, handle: Handle, offset: u64, wanted: usize, unless_held: bool) -> Result<usize> {
-        let cached = self.cached(handle);
-        let if_changed = unless_held && cached.pages.has(offset);
-        let start = offset - offset % PAGE;
-        let (last_end, last_length) = cached.last_fetch;
-        let ahead = if start == last_end { last_length * 4 } else { FETCH_MIN };
-        let length = (offset - start + wanted as u64).next_multiple_of(PAGE).max(ahead).min(FETCH_MAX);
-        if !if_changed {
-            cached.last_fetch = (start + length, length);
-            self.limit_caches();
+    pub(super) fn accept(&mut self, handle: Handle, offset: u64, view: View) {
+        let (heard, opened) = (self.link.heard(), self.handles.get_mut(&handle).expect("the handle is open"));
+        // Only now is it certain which file an open that has not waited has found.
+        if opened.standing != Standing::Plain {
+            opened.standing = if opened.standing == Standing::Made { Standing::Made } else { Standing::Plain };
+            let assumed = std::mem::replace(&mut opened.id, view.status.id);
+            self.files.entry(view.status.id).or_default().handles += 1;
+            let [is_locked, has_records] = [self.files[&assumed].ever_locked, self.files[&assumed].has_record_locks];
+            self.let_go(assumed);
+            self.cached(handle).ever_locked |= is_locked;
+            self.cached(handle).has_record_locks |= has_records;
         }
-        let view =
-            as_view(self.exchange(&Request::Read { handle, offset: start, length: length as u32, if_changed })?);
-        let came = view.bytes.len().saturating_sub((offset - start) as usize);
-        self.accept(handle, start, view);
-        Ok(came)
-    }
-
-    fn accept(&mut self, handle: Handle, offset: u64, view: View) {
-        let heard = self.link.heard();
         if view.changed || view.status.size != self.cached(handle).status.size {
             self.doubt_caches();
             self.cached(handle).pages.clear();
@@ -369,16 +416,13 @@ impl<L: Link> Client<L> {
         cached.repeats = 0;
     }
 
-    fn limit_caches(&mut self) {
+    pub(super) fn limit_caches(&mut self) {
         if self.files.values().map(|cached| cached.pages.bytes_held()).sum::<u64>() >= CACHE_MAX {
             self.files.values_mut().for_each(|cached| cached.pages.clear());
         }
     }
 }
 
-fn as_view(answer: Answer) -> View {
-    match answer {
-        Answer::View(view) => view,
-        other => unreachable!("{other:?} does not answer a request for a view"),
-    }
+fn as_view(mut answer: Answer) -> View {
+    answer.take_view()
 }

@@ -6,6 +6,8 @@
 
 mod contents;
 mod direct;
+mod fetching;
+mod leases;
 mod pages;
 
 use std::collections::BTreeMap;
@@ -17,6 +19,7 @@ use crate::wire::{self, Answer, FileId, Grant, Handle, Reply, Request, Status};
 use contents::{Cached, Opened};
 use direct::Bursts;
 pub use direct::{Direct, LEASE};
+pub use leases::Moment;
 
 /// The way to the launcher.
 pub trait Link {
@@ -36,6 +39,18 @@ pub trait Link {
     fn end_grant(&mut self);
     /// A file that is mapped may have changed, which the rank's later messages must tell.
     fn mark_messages(&mut self) {}
+    /// None if the caller can record nothing.
+    fn moment(&self) -> Option<Moment> {
+        None
+    }
+    /// Makes `value` a determinant, and gives what the first run had.
+    fn record(&mut self, value: u64) -> u64 {
+        value
+    }
+    /// Whether the program has but one thread.
+    fn is_single(&self) -> bool {
+        true
+    }
 }
 
 /// How often an answer about a path is reused. A program that polls for a file must see it in the end; Python asks
@@ -59,6 +74,7 @@ pub struct Client<L> {
     settled_at: u64,
     replies: u64,
     bursts: Bursts,
+    leases: leases::Leases,
 }
 
 impl<L: Link> Client<L> {
@@ -75,6 +91,7 @@ impl<L: Link> Client<L> {
             settled_at: 0,
             replies: 0,
             bursts: Bursts::new(),
+            leases: leases::Leases::new(),
         }
     }
 
@@ -89,6 +106,7 @@ impl<L: Link> Client<L> {
         if !request.is_one_way() {
             self.doubt_caches();
         }
+        request.voids_leases().then(|| self.leases.void(None));
         self.exchange(request)
     }
 
@@ -136,19 +154,37 @@ impl<L: Link> Client<L> {
     pub fn doubt_caches(&mut self) {
         self.lookups.retain(|_, (found, _)| found.is_ok_and(|status| status.is_folder()));
         self.files.values_mut().for_each(|cached| cached.viewed_at = None);
+        self.leases.doubt_folder();
     }
 
     fn exchange(&mut self, request: &Request) -> Result<Answer> {
+        let Some(length) = self.ask(request) else { return Ok(Answer::Done) };
+        self.receive(length)
+    }
+
+    /// Gives the length of the reply, unless there will be none.
+    fn ask(&mut self, request: &Request) -> Option<usize> {
+        // Its file may be one that the rank has open already, or is about to open.
+        if let Some(unknown) = self.leases.unknown.take_if(|_| !request.is_one_way())
+            && !matches!(*request, Request::Read { handle, .. } if handle == unknown)
+        {
+            self.refresh(unknown).ok();
+        }
         self.release(false);
         self.link.send(&wire::frame(request));
         if request.is_one_way() {
-            return Ok(Answer::Done);
+            return None;
         }
         let mut header = [0; wire::HEADER];
         self.link.receive(&mut header);
-        let mut body = vec![0; u32::from_le_bytes(header) as usize];
-        self.link.receive(&mut body);
         (self.unanswered, self.replies) = (0, self.replies + 1);
+        self.leases.unsettled = None;
+        Some(u32::from_le_bytes(header) as usize)
+    }
+
+    fn receive(&mut self, length: usize) -> Result<Answer> {
+        let mut body = vec![0; length];
+        self.link.receive(&mut body);
         let (reply, is_marked): (Reply, bool) =
             postcard::from_bytes(&body).expect("the launcher's replies are well formed");
         if is_marked {

@@ -26,6 +26,8 @@ pub(super) enum ChildNews {
     Temporary(Vec<ChildEffect>),
     /// Likewise.
     Differs(crate::wire::supervisor::Difference),
+    /// One's open for writing has succeeded.
+    Opened(Change, [Option<u64>; 2]),
 }
 
 /// Those of the file and of its folder.
@@ -45,6 +47,13 @@ impl FileService {
                     _ if self.is_temporary(name) => return false,
                     _ => Event::Unseen,
                 }
+            }
+            Ok(ChildNews::Opened(change, theirs)) => {
+                let (name, follow) = change.names()[0];
+                if self.files.paths.writable(name, follow).is_none_or(|path| inodes(&path) != theirs) {
+                    return false;
+                }
+                Event::Opened(change, std::sync::mpsc::channel().0)
             }
             Ok(ChildNews::Temporary(effects)) => {
                 effects.into_iter().for_each(|it| self.judge_child(rank, it));

@@ -182,7 +182,7 @@ impl Commands {
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
         let answer = |event| {
             if let Event::Changes(_, logged) = event {
-                logged.send(()).ok();
+                logged.send(false).ok();
             }
         };
         let unlogged =

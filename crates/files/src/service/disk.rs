@@ -149,15 +149,12 @@ pub(super) fn list(folder: &File) -> Result<Answer> {
 }
 
 pub(super) fn read(file: &File, offset: u64, length: u64) -> Result<Vec<u8>> {
-    let mut bytes = vec![0; length as usize];
-    let mut filled = 0;
-    while filled < bytes.len() {
-        match file.read_at(&mut bytes[filled..], offset + filled as u64).map_err(errno)? {
-            0 => break,
-            count => filled += count,
-        }
-    }
-    bytes.truncate(filled);
+    let mut bytes = Vec::with_capacity(length as usize);
+    while let filled = bytes.len() as u64
+        && filled < length
+        && rustix::io::pread(file, rustix::buffer::spare_capacity(&mut bytes), offset + filled)? > 0
+    {}
+    bytes.truncate(length as usize);
     Ok(bytes)
 }
 

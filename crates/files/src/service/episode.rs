@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use rustix::fs::OFlags;
 use rustix::io::Errno;
 
 use super::children::{ChildNews, inodes};
@@ -18,6 +19,8 @@ pub(super) struct Episode {
     pub withheld: std::collections::HashMap<u64, bool>,
     /// The process that has started its first child. If that is a wrapper, it goes on writing beside the program.
     starter: Option<u32>,
+    /// With an archive, the files that they have opened to append to or update. The launcher counts each open of those for writing.
+    appended: std::collections::HashSet<PathBuf>,
 }
 
 /// A process whose rank has been replaced must change nothing that the undo log lacks.
@@ -36,21 +39,35 @@ impl Episode {
         self.starter.filter(|it| Path::new(&format!("/proc/{it}/cwd")).read_link().is_ok())
     }
 
-    /// `paths` are where its names lead.
+    /// `paths` are where its names lead. Gives the path of an open whose success the launcher must hear of.
     pub fn before_change(
         &mut self,
         rank: &impl SupervisedRank,
         change: Change,
         paths: &[PathBuf],
-    ) -> Result<(), Errno> {
+    ) -> Result<Option<PathBuf>, Errno> {
         self.unsynced.add_change(&change, paths);
         self.has_changed = true;
-        tell(rank, &ChildNews::Changes(change, inodes(&paths[0])))
+        let flags = if let Change::Open(_, flags) = change { Some(flags) } else { None };
+        if rank.has_archive()
+            && flags.is_some_and(|it| it.contains(OFlags::APPEND) || !it.contains(OFlags::TRUNC) && paths[0].exists())
+        {
+            self.appended.insert(paths[0].clone());
+        }
+        tell(rank, &ChildNews::Changes(change, inodes(&paths[0])))?;
+        Ok(flags.and_then(|_| self.appended.get(&paths[0]).cloned()))
+    }
+
+    /// False if the rank has been replaced.
+    pub fn after_open(rank: &impl SupervisedRank, path: &Path) -> bool {
+        let change = Change::Open(path.as_os_str().as_encoded_bytes().into(), OFlags::WRONLY);
+        tell(rank, &ChildNews::Opened(change, inodes(path))).is_ok()
     }
 
     /// The launcher has logged that already.
-    pub fn note_lent(&mut self, path: PathBuf) {
-        self.unsynced.add_change(&Change::Open(Vec::new(), rustix::fs::OFlags::WRONLY), &[path]);
+    pub fn note_lent(&mut self, rank: &impl SupervisedRank, path: PathBuf) {
+        Episode::after_open(rank, &path);
+        self.unsynced.add_change(&Change::Open(Vec::new(), OFlags::WRONLY), &[path]);
         self.has_changed = true;
     }
 

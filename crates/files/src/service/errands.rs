@@ -64,12 +64,13 @@ impl Waiting {
 }
 
 /// Waits for a command of an earlier launcher's. With an archive, the undo log goes on learning what it changes.
-fn inherit(record: Record, report: Option<Report>) -> std::io::Result<Answer> {
+fn inherit(record: Record, report: Option<Report>, policy: Policy) -> std::io::Result<Answer> {
     let follow = {
         let (record, report) = (record.clone(), report.clone());
         move || {
             report.inspect(|report| {
-                record.adopt(|socket| supervisor::relay(&socket, &**report, None)).ok();
+                let maker = |listener| super::making::Maker::new(policy, listener);
+                record.adopt(|socket, listener| supervisor::relay(&socket, &**report, listener.map(maker))).ok();
                 report(Event::Ended);
             });
             record.note_unfollowed();
@@ -167,7 +168,8 @@ impl Errands {
             Request::Run { command, .. } if let Some((record, true)) = self.records.get(&rank).cloned() => {
                 let report = self.supervise(files, command, true).map(|terms| terms.report);
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
-                self.start(rank, move || inherit(record, report));
+                let policy = self.commands.policy.clone();
+                self.start(rank, move || inherit(record, report, policy));
             }
             Request::Run { command, folder, ref variables } => {
                 let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::background::Background;
+use super::doubt::{Doubt, unmounted};
 use super::input::Position;
 use super::mappings::Mapped;
 use super::mounts::Mounts;
@@ -22,59 +23,13 @@ use super::open_files::OpenFiles;
 use super::reopening::Closed;
 use super::supervisor::Event;
 use super::undo::doubled_appends;
-use super::waiter::{Fate, Record, end_recorded_commands};
+use super::waiter::{Record, end_recorded_commands};
 use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
-use crate::wire::{self, Answer, Handle, Reply, Request};
+use crate::wire::{self, Answer, Reply, Request};
 
 /// How long the launcher's end waits for that of its commands. One that has left its process group is not killed.
 const END_TIME: Duration = Duration::from_secs(2);
-
-/// A request that would not have the same effect a second time.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the names say it all")]
-pub enum Doubt {
-    /// Can be repeated once the file is cut back to `size`.
-    Append { rank: u32, handle: Handle, size: u64 },
-    /// Has been carried out if `path` has come or gone since.
-    Name { rank: u32, path: OsString, existed: bool, renamed_to: Option<OsString> },
-    /// This rank's next request has been found to be carried out already.
-    Done(u32),
-    /// Only the user can tell. The text reads "rank 0 was running make".
-    Unrepeatable(String),
-    /// Likewise, unless the record with this `id` tells, and the `mounts` that it may write to have lasted.
-    Command { rank: u32, id: u64, text: String, mounts: Mounts },
-    /// Has been carried out if the file has these bytes at `size`.
-    SharedAppend { rank: u32, handle: Handle, size: u64, length: u64, checksum: u64 },
-}
-
-impl Doubt {
-    /// Takes out of `doubts` those that need no more thought, by the job's `records`. If only the user can tell of one, that
-    /// is the error; or with `force` its request is repeated.
-    pub fn resolve(doubts: &mut Vec<Doubt>, records: &Path, force: bool) -> Result<(), String> {
-        // Taking back a rank's appends could take a command's with them.
-        let cuts_back = doubts.iter().any(|doubt| matches!(doubt, Doubt::Append { .. }));
-        let mut unknown = None;
-        doubts.retain_mut(|doubt| {
-            let text = match doubt {
-                Doubt::Unrepeatable(text) => text,
-                Doubt::Command { id, text, mounts, .. } => match Record::at(records, *id).fate() {
-                    Fate::NotBegun => return false,
-                    Fate::Followed if !cuts_back && mounts.changed().is_none() => return true,
-                    fate => {
-                        text.extend(mounts.changed().filter(|_| fate == Fate::Followed).map(unmounted));
-                        force.then(|| Record::at(records, *id).remove());
-                        text
-                    }
-                },
-                _ => return true,
-            };
-            unknown.get_or_insert_with(|| text.clone());
-            false
-        });
-        unknown.filter(|_| !force).map_or(Ok(()), Err)
-    }
-}
 
 /// Hears that a request is about to take effect, and writes down any doubt that it leaves.
 pub(super) type Witness = Box<dyn FnMut(Option<Doubt>) -> io::Result<()>>;
@@ -89,17 +44,27 @@ struct Snapshot {
     broken_lock: Option<String>,
     /// In a checkpoint, the commands that have left something running, and that a restart will not run again.
     background: Option<Vec<OsString>>,
+    /// None if they have not changed. They follow the rest, so an earlier release's snapshot has none.
+    #[serde(skip)]
+    leases: Option<super::leases::Recorded>,
 }
 
 impl Snapshot {
+    fn encode(&self) -> Vec<u8> {
+        let bytes = postcard::to_allocvec(self).expect("plain data");
+        self.leases.iter().fold(bytes, |bytes, leases| postcard::to_extend(leases, bytes).expect("plain data"))
+    }
+
     fn sum(parts: &[impl AsRef<[u8]>]) -> Result<Snapshot, String> {
         let mut sum = Snapshot::default();
         for bytes in parts {
-            let part: Snapshot = postcard::from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
+            let (part, rest): (Snapshot, _) =
+                postcard::take_from_bytes(bytes.as_ref()).or(Err("its record of open files is damaged"))?;
             sum.files.extend(part.files);
             (sum.unanswered, sum.input, sum.mapped) = (part.unanswered, part.input, part.mapped);
             sum.broken_lock = part.broken_lock;
             sum.background = part.background;
+            sum.leases = postcard::from_bytes(rest).ok().or(sum.leases);
         }
         Ok(sum)
     }
@@ -183,9 +148,10 @@ impl FileService {
             broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
             background: None,
+            leases: self.files.leases.take_record(whole),
         };
         let doubts = self.lasting_doubts.values().cloned().collect();
-        Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
+        Commit { files: snapshot.encode(), doubts }
     }
 
     /// Whether the job can neither read nor change `path`.
@@ -207,7 +173,7 @@ impl FileService {
         // A command that is running goes on changing files.
         for (rank, stream) in &self.streams {
             let request = wire::first_frame(&stream.errand).and_then(|body| postcard::from_bytes(body).ok());
-            request.into_iter().for_each(|request| _ = self.files.log_change(*rank, &request));
+            request.into_iter().for_each(|request| _ = self.files.log_change(*rank, &request, &[]));
         }
     }
 
@@ -227,8 +193,9 @@ impl FileService {
     pub(super) fn follow_commands(&mut self) {
         while let Some((id, event)) = self.errands.poll_event() {
             self.follow_event(id, &event);
-            if let Event::Changes(_, logged) = event {
-                logged.send(()).ok();
+            if let Event::Changes(change, logged) | Event::Opened(change, logged) = event {
+                let log = self.files.undo_log.as_ref();
+                logged.send(log.is_some_and(|log| log.watched_path(&change, &self.files.paths).is_some())).ok();
             }
         }
     }
@@ -297,8 +264,9 @@ impl FileService {
             broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
             background: self.files.background().map(|it| self.errands.returned(&it)),
+            leases: Some(self.files.leases.record()),
         };
-        Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
+        Ok(snapshot.encode())
     }
 
     /// Fails unless a service could go on from a [`Self::checkpoint`] after the rollback of which this is the `dry_run`.
@@ -316,7 +284,9 @@ impl FileService {
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
     /// fed. The error is for the user.
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
-        let Snapshot { mut files, unanswered, input, mapped, broken_lock, background } = Snapshot::sum(snapshots)?;
+        let Snapshot { mut files, unanswered, input, mapped, broken_lock, background, leases } =
+            Snapshot::sum(snapshots)?;
+        self.files.leases.restore(leases.unwrap_or_default());
         self.files.locking.broken = broken_lock;
         // Only a checkpoint has a `background`, and all that came before it is durable.
         (!snapshots.is_empty() && background.is_none()).then(|| self.files.used_mounts.inherit());
@@ -355,6 +325,9 @@ impl FileService {
         self.files.keep_all_nameless();
         for doubt in doubts {
             self.resolve_shared_append(doubt)?;
+            if let Doubt::Logs(ends) = doubt {
+                ends.iter().try_for_each(|(key, end)| self.files.cut_log(*key, end))?;
+            }
             if let Doubt::Append { rank, handle, size } = *doubt {
                 self.files.cut_back((rank, handle), size)?;
                 self.files.unsynced.add_handle((rank, handle));
@@ -409,6 +382,8 @@ impl FileService {
         self.errands.records.extend(record.map(|record| (rank, (record, false))));
         if let Doubt::Append { handle, .. } | Doubt::SharedAppend { handle, .. } = doubt {
             self.files.appended.insert((rank, handle));
+        } else if let Doubt::Logs(ends) = doubt {
+            self.files.appended.extend(ends.iter().map(|(key, _)| key));
         } else if matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(_)) {
             self.lasting_doubts.insert(rank, doubt);
         }
@@ -441,6 +416,10 @@ impl FileService {
         let unrepeatable = |what: &str| Some(Doubt::Unrepeatable(format!("rank {rank} was {what}")));
         let (path, to) = match *request {
             Request::Write { handle, offset: None, .. } if !self.files.appended.contains(&(rank, handle)) => {
+                let ends = self.files.leases.is_held((rank, handle)).then(|| self.files.log_ends((rank, handle)));
+                if let Some(ends) = ends.filter(|ends| ends.iter().any(|(key, _)| *key == (rank, handle))) {
+                    return Some(Doubt::Logs(ends));
+                }
                 return self.files.size((rank, handle)).map(|size| Doubt::Append { rank, handle, size });
             }
             Request::SharedAppend { handle, position: None, bytes } => {
@@ -465,10 +444,6 @@ impl FileService {
         let path = place(path)?;
         Some(Doubt::Name { rank, existed: exists(path.as_ref()), path, renamed_to: to.and_then(place) })
     }
-}
-
-fn unmounted(place: &Path) -> String {
-    format!(", whose writes to {} may be lost, since that has been unmounted", place.display())
 }
 
 fn exists(path: &Path) -> bool {

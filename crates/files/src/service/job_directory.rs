@@ -11,7 +11,7 @@ use super::FileService;
 
 pub(super) struct JobDirectory {
     folder: File,
-    name: PathBuf,
+    pub name: PathBuf,
 }
 
 impl JobDirectory {

@@ -1,6 +1,6 @@
 //! The open files that ranks' children write by themselves, as far as the launcher knows of them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
@@ -16,13 +16,18 @@ use crate::wire::{Answer, FileId, Request, frame};
 pub(super) struct LentFiles {
     /// By file, the handle that has lent it, until anything else is asked about that file. A new launcher knows of none.
     unasked: HashMap<FileId, Key>,
-    parents: HashSet<u32>,
+    parents: BTreeSet<u32>,
 }
 
 impl LentFiles {
     /// For a launcher that goes on from another, under which any rank may have started children.
     pub fn suspect_all(&mut self) {
         self.parents.insert(u32::MAX);
+    }
+
+    /// The ranks that have started a child under this launcher.
+    pub fn known_parents(&self) -> impl Iterator<Item = &u32> {
+        self.parents.range(..u32::MAX)
     }
 
     pub fn has_other_parent(&self, rank: u32) -> bool {

@@ -149,7 +149,7 @@ pub(super) fn is_waiting(listener: &OwnedFd, call: &seccomp_notif) -> bool {
 }
 
 /// Gives this thread the umask of another. Returns what is left to take off a mode, where a thread cannot have its own.
-fn adopt_umask(thread: u32) -> Option<Mode> {
+pub(super) fn adopt_umask(thread: u32) -> Option<Mode> {
     let status = std::fs::read(format!("/proc/{thread}/status")).ok()?;
     let status = String::from_utf8_lossy(&status);
     let digits = status.lines().find_map(|line| line.strip_prefix("Umask:"))?;

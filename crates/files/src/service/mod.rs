@@ -11,6 +11,8 @@ mod claims;
 mod commands;
 mod disk;
 mod disk_errors;
+mod doubt;
+mod effects;
 mod episode;
 mod errands;
 mod grants;
@@ -20,17 +22,21 @@ mod input;
 mod job_directory;
 mod keeper;
 mod kernel_locks;
+mod leases;
 mod lent_files;
 mod lent_positions;
 mod locking;
 mod locks;
 mod logging;
+mod lookahead;
 mod making;
 mod mappings;
 mod mounts;
 mod nameless;
 mod offers;
 mod open_files;
+mod opening;
+mod order;
 mod paths;
 mod rank_filter;
 mod rank_folders;
@@ -44,9 +50,11 @@ mod second_writers;
 mod supervised_rank;
 mod supervisor;
 mod system_calls;
+mod unchecked_writes;
 mod undo;
 mod unfollowed;
 mod unsynced;
+mod unusual_names;
 mod used_mounts;
 mod waiter;
 
@@ -58,9 +66,10 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{self, Answer, FileId, Reply, Request};
+use crate::wire::{self, Answer, Reply, Request};
+pub use doubt::Doubt;
 use errands::Errands;
-pub use handover::{Commit, Doubt};
+pub use handover::Commit;
 use input::Input;
 pub use keeper::{KEEPER_ARGUMENT, keep_locks};
 pub use locking::release_kept_locks;
@@ -69,7 +78,7 @@ pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use supervised_rank::SupervisedRank;
 pub use undo::{DryRun, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, roll_back, watch_appends};
-pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
+pub use unsynced::{FileSystems, begin_writeback, may_pass, sync_file, sync_path};
 pub use used_mounts::MOUNTS_FILE;
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};
 
@@ -159,6 +168,7 @@ impl FileService {
         let mut limit = getrlimit(Resource::Nofile);
         limit.current = limit.maximum;
         setrlimit(Resource::Nofile, limit).ok();
+        unsynced::reserve_descriptors();
         let actions = policy.guarded_home().map(Action::Notice).into_iter().collect();
         let files = OpenFiles::new(policy.clone());
         Self {
@@ -197,29 +207,6 @@ impl FileService {
         if !stream.held {
             self.advance(rank);
         }
-    }
-
-    /// Answers [`Action::Flush`].
-    pub fn flushed(&mut self, rank: u32) {
-        let stream = self.streams.entry(rank).or_default();
-        stream.flushed_at = stream.flush_asked_at.take().unwrap_or(stream.flushed_at);
-        for waiter in std::mem::take(&mut stream.waiters) {
-            self.advance(waiter);
-        }
-    }
-
-    /// Asks for all that ranks have written so far to files that they still have open, for a job that is about to be cut short.
-    pub fn flush_writers(&mut self) {
-        let writers = self.files.handles.iter().filter(|(_, opened)| opened.writable).map(|((rank, _), _)| *rank);
-        for rank in BTreeSet::from_iter(writers) {
-            self.stream(rank).flush_asked_at = Some(self.now);
-            self.actions.push_back(Action::Flush { rank });
-        }
-    }
-
-    /// The ranks whose [`Action::Flush`] has not been answered.
-    pub fn unflushed(&self) -> BTreeSet<u32> {
-        self.streams.iter().filter(|(_, stream)| stream.flush_asked_at.is_some()).map(|(rank, _)| *rank).collect()
     }
 
     /// Answers [`Action::StartScript`].
@@ -272,6 +259,7 @@ impl FileService {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
             self.files.doubt_paths();
             self.files.doubt_contents();
+            self.files.unusual_names.forget();
             self.files.keep_all_nameless();
             self.files.undo_log.iter_mut().for_each(UndoLog::after_command);
         }
@@ -330,7 +318,7 @@ impl FileService {
             while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
             let (_, arrived_at) = arrivals[0];
             let concerned = self.files.concerned(rank, &request);
-            if self.hold_for_owners(rank, &concerned, arrived_at) {
+            if self.hold_for_owners(rank, &request, &concerned, arrived_at) {
                 self.stream(rank).held = true;
                 break;
             }
@@ -343,7 +331,9 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if !self.blocked.is_empty() || !self.accept_offers(&request, &concerned) || !self.carry_out(rank, &request)
+            if !self.blocked.is_empty()
+                || !self.accept_offers(&request, &concerned)
+                || !self.carry_out(rank, &request, &inbox[end..])
             {
                 self.stream(rank).held = true;
                 self.blocked.push(rank);
@@ -364,26 +354,15 @@ impl FileService {
         }
     }
 
-    /// Whether a request about these files must wait for writes that other ranks made before it and that may not be here yet.
-    fn hold_for_owners(&mut self, rank: u32, concerned: &[FileId], arrived_at: u64) -> bool {
-        let mut awaited = None;
-        for owner in self.files.other_owners(rank, concerned) {
-            let stream = self.streams.entry(owner).or_default();
-            if stream.held || stream.flushed_at >= arrived_at {
-                continue;
-            }
-            if stream.flush_asked_at.is_none() {
-                stream.flush_asked_at = Some(self.now);
-                self.actions.push_back(Action::Flush { rank: owner });
-            }
-            awaited = Some(owner);
+    /// False if the disk has no room, and the request has had no effect that repeating it would not have. The rank's
+    /// `later` requests may share its sync.
+    fn carry_out(&mut self, rank: u32, request: &Request, later: &[u8]) -> bool {
+        self.files.check_leases(rank, request);
+        // A command whose start cannot be logged must not run, nor be in doubt: its first change would cost the log.
+        let starts_command = logging::starts_command(request);
+        if starts_command && let Err(error) = self.files.log_change(rank, request, later) {
+            return self.withhold_command(rank, error);
         }
-        // Waiting on one list at a time means that a rank is never woken while it waits for something else.
-        awaited.map(|owner| self.stream(owner).waiters.insert(rank)).is_some()
-    }
-
-    /// False if the disk has no room, and the request has had no effect that repeating it would not have.
-    fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
         if let Err(error) = self.announce(rank, request) {
             self.no_room = format!("its records of the job: {error}");
             return false;
@@ -391,7 +370,7 @@ impl FileService {
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
-        let logged = self.files.log_change(rank, request);
+        let logged = if starts_command { Ok(()) } else { self.files.log_change(rank, request, later) };
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
         {
@@ -437,7 +416,8 @@ impl FileService {
                 let outcome = logged.and_then(|()| {
                     self.finish_request(rank, request).unwrap_or_else(|| self.files.carry_out(rank, request))
                 });
-                self.files.undo_log.iter_mut().for_each(UndoLog::after_request);
+                let outcome = self.files.follow_leases(rank, request, outcome);
+                self.files.undo_log.iter_mut().for_each(|log| log.after_request(outcome.is_ok()));
                 match (self.files.take_notice(), request) {
                     (Some(text), &Request::Open { path, flags, .. }) if opens_for(flags, OFlags::RDWR) => {
                         self.stream(rank).refused = Some((path.into(), text));
@@ -466,6 +446,7 @@ impl FileService {
     }
 
     fn reply(&mut self, rank: u32, reply: &Reply) {
+        self.files.leases.has_unchecked_reply = true;
         let is_marked = self.files.may_mapped_file_have_changed();
         self.actions.push_back(Action::Reply { rank, bytes: wire::frame(&(reply, is_marked)) });
     }

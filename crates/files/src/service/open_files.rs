@@ -22,11 +22,13 @@ use super::nameless::Name;
 use super::paths::{Paths, errno};
 use super::reopening::Unrecorded;
 use super::undo::UndoLog;
-use super::unsynced::Unsynced;
-use crate::wire::script::Cue;
-use crate::wire::{Answer, FileId, Handle, Inode, MAPPED, OPEN_FILES, Request, Status, Target, Timestamp, View};
+use super::unsynced::{Unsynced, begin_writeback};
+use crate::wire::{Answer, FileId, Handle, Inode, MAPPED, OPEN_FILES, Request, Status, Timestamp, View};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
+
+/// A write of this size is worth sending to the disk by itself.
+const BULK: usize = 256 << 10;
 
 /// A rank, and one of its handles.
 pub(super) type Key = (u32, Handle);
@@ -37,6 +39,8 @@ pub(super) struct OpenFiles {
     pub files: HashMap<FileId, Usage>,
     pub claims: Claims,
     pub aliases: Aliases,
+    pub leases: super::leases::Leases,
+    pub unusual_names: super::unusual_names::UnusualNames,
     pub locking: Locking,
     pub mappings: Mappings,
     pub unfollowed: super::unfollowed::Unfollowed,
@@ -120,6 +124,8 @@ impl OpenFiles {
             files: HashMap::new(),
             claims: Claims::default(),
             aliases: Aliases::default(),
+            leases: Default::default(),
+            unusual_names: Default::default(),
             locking: Locking::default(),
             mappings: Mappings::default(),
             unfollowed: Default::default(),
@@ -197,31 +203,6 @@ impl OpenFiles {
         files.iter().filter_map(|id| self.files[id].owner).filter(|&owner| owner != rank).collect()
     }
 
-    /// The open files whose contents `request` could see or overwrite.
-    pub fn concerned(&self, rank: u32, request: &Request) -> Vec<FileId> {
-        let id = match *request {
-            Request::Run { .. }
-            | Request::OpenFilter { .. }
-            | Request::Feed { .. }
-            | Request::CloseFilter { .. }
-            | Request::Script(Cue::Exit { .. })
-            | Request::Sync
-            | Request::BeforeChild
-            | Request::Settle => {
-                return self.files.keys().copied().collect();
-            }
-            Request::Open { path, .. }
-            | Request::Status { path, .. }
-            | Request::Rename { from: path, .. }
-            | Request::SetTimes { target: Target::Path { path, .. }, .. } => {
-                disk::status_at(path, true).ok().map(|status| self.aliases.id(status.id))
-            }
-            Request::Close { .. } | Request::Lock { .. } | Request::TestLock { .. } | Request::Unlock { .. } => None,
-            _ => self.opened_by(rank, request).map(|opened| opened.id),
-        };
-        id.filter(|id| self.files.contains_key(id)).into_iter().collect()
-    }
-
     /// The name under which the file of `request` was opened.
     pub fn name(&self, rank: u32, request: &Request) -> String {
         match *request {
@@ -287,6 +268,11 @@ impl OpenFiles {
             Request::Unlock { handle } => self.unlock((rank, handle)).map(|()| Answer::Done),
             Request::Open { handle, path, flags, mode, prefetch } => {
                 self.open(rank, handle, path, OFlags::from_bits_retain(flags), mode)?;
+                if request.is_one_way() {
+                    let usage = self.files.get_mut(&self.handles[&(rank, handle)].id).expect("just opened");
+                    usage.owner.get_or_insert(rank);
+                    return Ok(Answer::Done);
+                }
                 self.view(rank, handle, 0, prefetch, false).inspect_err(|_| self.close(rank, handle))
             }
             Request::Read { handle, offset, length, if_changed } => self.view(rank, handle, offset, length, if_changed),
@@ -306,7 +292,9 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
-            Request::Settle | Request::BeforeChild => Ok(Answer::Done),
+            Request::Settle | Request::BeforeChild | Request::EndLease { .. } | Request::Date { .. } => {
+                Ok(Answer::Done)
+            }
             Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
             Request::Writer(ref fact) => Ok(self.note_writer_fact(rank, fact)),
             Request::Unfollowed { handle, copied } => self.add_unfollowed((rank, handle), copied),
@@ -355,6 +343,7 @@ impl OpenFiles {
                     let end = disk::append(file, bytes, &mut self.failed_append)?;
                     self.note_append((rank, handle), end);
                 }
+                (self.syncs && bytes.len() >= BULK).then(|| begin_writeback(&self.handles[&(rank, handle)].file));
             }
             Request::Offer { offset, bytes, .. } => {
                 usage.offers.push_back(Offer { key: (rank, handle), offset, bytes: bytes.to_vec().into() })
@@ -431,6 +420,7 @@ impl OpenFiles {
         usage.last_seen = Some((usage.changes, status.modified));
         let has_other_writer = usage.users.iter().any(|(other, user)| *other != rank && user.writable_handles > 0);
         let alone = usage.users.len() == 1 && !self.unfollowed.files.contains_key(&opened.id);
+        let alone = alone && self.leases.holders(Some(opened.real_id)).all(|holder| holder == rank);
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
         let changed = user.changes_seen != usage.changes;
         let wanted = !status.is_folder() && (changed || !if_changed);

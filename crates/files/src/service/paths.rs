@@ -188,7 +188,7 @@ impl Paths {
                 return Err(Errno::NXIO);
             }
         }
-        Ok((place.open(flags, mode)?, self.access(&place.path) == Access::Write))
+        Ok((place.open(flags, mode)?, changes && !place.is_null() || self.access(&place.path) == Access::Write))
     }
 
     pub fn check(&mut self, place: &Place, usage: Use) -> Result<()> {

@@ -1,12 +1,13 @@
-//! The seccomp filter over a rank and all that it starts. It picks whatever could change a job's file, or reach the rank, unseen.
+//! The seccomp filter over a rank and all that it starts. It picks whatever could change a job's file, or reach the rank or the world, unseen.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use holdfast_image_format::supervision::{LOADER, LOOKS, POSITIONED, SIGNALS, mark};
+use holdfast_image_format::supervision::{ATTRIBUTES, LOADER, LOOKS, POSITIONED, SIGNALS, mark};
 use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, c_long, seccomp_notif};
 
 use super::bpf::*;
+use super::effects;
 use super::system_calls::{self, I386, NATIVE};
 use crate::wire::supervisor::JOIN;
 
@@ -40,7 +41,7 @@ pub(super) fn filter(is_restored: bool) -> Steps {
     ]
     .concat();
     let others = I386_OTHERS.map(|(number, _)| case(number, &[NOTIFY])).concat();
-    let i386 = [refused.clone(), system_calls::i386_changes(), others, vec![ALLOW]].concat();
+    let i386 = [refused.clone(), system_calls::i386_changes(), others, effects::i386_filter(), vec![ALLOW]].concat();
     let mut steps = [load(ARCHITECTURE), case(I386, &i386), refused].concat();
     if !is_restored {
         steps.extend(allow_static_reads());
@@ -50,11 +51,13 @@ pub(super) fn filter(is_restored: bool) -> Steps {
     picked.extend(SIGNALS.map(|(number, at)| (number, programs_signal(at))));
     picked.extend(POSITIONED.map(|number| (number, positioned(number))));
     picked.extend(LOOKS.map(|(number, _)| (number, look(number))));
+    picked.extend(ATTRIBUTES.map(|number| (number, vec![NOTIFY])));
     for (number, then) in picked {
         let marked = when(argument(5) + UPPER, BPF_JEQ, (mark(number) >> 32) as u32, &[ALLOW]);
         assert_ne!(mark(number), 0, "call {number} has a mark");
         steps.extend(case(number as u32, &[marked, then].concat()));
     }
+    steps.extend(effects::filter());
     steps.extend(case(libc::SYS_seccomp as u32, &only_if(0, BPF_JGE, JOIN)));
     steps.extend(case(libc::SYS_execve as u32, &[allow_first_exec(), vec![NOTIFY]].concat()));
     let if_static = when(INSTRUCTION + UPPER, BPF_JEQ, 0, &only_if(0, BPF_JEQ, libc::SIGCHLD as u32));

@@ -14,7 +14,7 @@ use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
 use holdfast_image_format::supervision::{LOADER, SIGNALS};
-use holdfast_sandbox::{Access, Policy};
+use holdfast_sandbox::{Access, Policy, SystemV};
 use libc::{c_long, seccomp_notif};
 use rustix::event::PollFlags;
 use rustix::fs::{self, Mode, OFlags};
@@ -34,7 +34,7 @@ use super::supervised_rank::SupervisedRank;
 use super::supervisor::{NOTIFICATION, check, close_range, install, receive, send, socket_pair};
 use super::system_calls::{Change, name_read_by};
 use super::unsynced::FileSystems;
-use super::{rank_filter, relay};
+use super::{effects, rank_filter, relay};
 use crate::wire::supervisor::*;
 
 /// As `statfs` names the file system of pipes without a name.
@@ -56,7 +56,7 @@ impl RankSupervisor {
         let ((socket, other), (report, result)) = (socket_pair()?, channel());
         let (number, policy, raw_calls) = (other.as_raw_fd(), policy.clone(), rank.repeats_since().map(RawCalls::new));
         let mut filter = rank_filter::filter(raw_calls.is_some());
-        filter.splice(..0, policy.system_v.iter().flat_map(|_| holdfast_sandbox::SystemV::filter()));
+        filter.splice(..0, SystemV::filter());
         relay::add(&socket)?;
         let supervisor = RankSupervisor { sockets: [socket, other], filter };
         std::thread::Builder::new().name("supervisor".into()).spawn(move || {
@@ -177,6 +177,13 @@ impl<Rank: SupervisedRank> Server<Rank> {
         self.reads.extend(reads);
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
+        if effects::picks(&call.data) {
+            self.before_effect(&call);
+            return self.maker.respond(&call, None);
+        }
+        if SystemV::picks(&call.data) || i64::from(call.data.nr) == libc::SYS_execve {
+            self.before_effect(&call);
+        }
         if self.maker.answer_system_v(&call, |reason| self.rank.stop_job(reason)) {
             return;
         }
@@ -196,6 +203,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
                 return self.maker.respond(&call, Some(result));
             }
             Some((number, [target, ..])) if SIGNALS.iter().any(|it| it.0 == number) => {
+                if self.rank.process().is_some_and(|(rank, _)| !is_thread_of(rank, target as u32)) {
+                    self.before_effect(&call);
+                }
                 let rank = self.rank.process().map(|it| it.0).filter(|rank| !is_thread_of(*rank, call.pid));
                 if rank.is_some_and(|rank| reaches(rank, call.pid, number, target as i32)) {
                     self.rank.demand_checkpoint();
@@ -221,6 +231,10 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
             self.serve_file_call(&call);
         }
+    }
+
+    fn before_effect(&self, call: &seccomp_notif) {
+        self.rank.before_effect(&|| self.maker.is_waiting(call));
     }
 
     /// From now on a child may change any part of a lent file.
@@ -260,7 +274,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             LEND => {
                 let name = std::fs::read_link(format!("/proc/{}/fd/{value}", call.pid)).or(Err(Errno::BADF))?;
                 let path = self.jobs_path((&self.agents_name(name.as_os_str().as_bytes()), true));
-                path.into_iter().for_each(|path| self.episode.note_lent(path));
+                path.into_iter().for_each(|path| self.episode.note_lent(&self.rank, path));
             }
             WITHHOLD => {
                 self.episode.withheld.entry(value).or_default();
@@ -349,13 +363,16 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     fn serve_file_call(&mut self, call: &seccomp_notif) {
-        let judged = match Change::of(call) {
-            Ok(Some(change)) => self.before_change(call, change),
+        let judged = match Change::of(call).inspect_err(|_| self.before_effect(call)) {
+            Ok(Some(change)) => match self.before_change(call, change) {
+                Ok(Some(path)) if self.maker.open_for(call, |_| Episode::after_open(&self.rank, &path)) => return,
+                judged => judged.map(drop),
+            },
             Ok(None) => self.before_read(call),
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 self.episode.before_unknown_change(&self.rank)
             }
-            // The call will fail, or its process is gone.
+            // It names a device, or will fail, or its process is gone.
             Err(_) => Ok(()),
         };
         match judged {
@@ -409,6 +426,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
         let find = |is_replaying| {
             let (name, opens) = name_read_by(call)?;
+            (opens && raw_calls::is_named_pipe(&self.agents_name(&name))).then(|| self.before_effect(call));
             let path = self.inputs_path(&self.agents_name(&name)).filter(|path| opens || !path.is_dir())?;
             Some((path, opens, is_replaying))
         };
@@ -421,11 +439,16 @@ impl<Rank: SupervisedRank> Server<Rank> {
         Ok(())
     }
 
-    fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<()> {
+    /// Has the result of [`Episode::before_change`].
+    fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<Option<PathBuf>> {
         self.maker.check_move(&change)?;
         self.as_raw(call).is_none().then(|| self.note_open(&change));
         change.names_mut().into_iter().for_each(|name| *name = self.agents_name(name));
         let mut paths = Vec::from_iter(change.names().into_iter().filter_map(|name| self.jobs_path(name)));
+        let is_private = |(name, follow)| {
+            self.maker.paths.writable(name, follow).is_some_and(|path| path.starts_with(self.rank.scratch()))
+        };
+        (!paths.is_empty() || !change.names().into_iter().all(is_private)).then(|| self.before_effect(call));
         paths.retain(|path| match &change {
             Change::Make(_) | Change::Open(..) if path.is_dir() => false,
             Change::Open(_, flags) => !self.is_machines_log(path, *flags) || self.as_raw(call).is_none(),
@@ -439,7 +462,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         if !paths.is_empty() && self.as_raw(call).is_none() {
             self.writers.before_change(&self.rank, &change);
         }
-        if paths.is_empty() { Ok(()) } else { self.episode.before_change(&self.rank, change, &paths) }
+        if paths.is_empty() { Ok(None) } else { self.episode.before_change(&self.rank, change, &paths) }
     }
 
     fn sync(&mut self) {

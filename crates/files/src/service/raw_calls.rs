@@ -66,6 +66,11 @@ pub(super) fn was_made_before(path: &Path, moment: Duration) -> bool {
     path.metadata().and_then(|it| it.created()).is_ok_and(|made| made < UNIX_EPOCH + moment)
 }
 
+/// Whoever reads one takes its bytes from others.
+pub(super) fn is_named_pipe(name: &[u8]) -> bool {
+    rustix::fs::stat(name).is_ok_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFIFO)
+}
+
 /// The named files that `thread` has open for writing, with their flags.
 pub(super) fn outputs_of(thread: u32) -> impl Iterator<Item = (PathBuf, OFlags)> {
     std::fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten().filter_map(move |link| {

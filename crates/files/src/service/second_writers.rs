@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
 use holdfast_sandbox::{TemporaryFolders, Tmp, resolved};
-use rustix::fs::OFlags;
+use rustix::fs::{FileType, OFlags};
 use serde::{Deserialize, Serialize};
 
 use super::claims::{Claims, Start};
 use super::open_files::{Key, OpenFiles};
+use super::paths::Place;
 use super::rank_folders::{self, RankFolders};
 use super::supervisor::{Event, Report};
 use super::system_calls::Change;
@@ -43,6 +44,10 @@ impl Watch {
         Arc::new(move |event| match event {
             Event::Changes(change, logged) => {
                 watch.admit(rank, change).into_iter().for_each(|it| report(Event::Changes(it, logged.clone())))
+            }
+            Event::Opened(mut change, logged) => {
+                RankFolders::of(&watch.folders, rank).inspect(|own| own.translate_change(&mut change));
+                report(Event::Opened(change, logged))
             }
             Event::Refused(reason) => _ = watch.ask(rank, Err(reason)),
             other => report(other),
@@ -95,7 +100,13 @@ pub(super) fn effects(folders: &TemporaryFolders, change: &Change) -> Vec<(PathB
     let named = |path: &[u8], follow: bool| {
         let path = Path::new(OsStr::from_bytes(path));
         let unfollowed = path.parent().zip(path.file_name()).filter(|_| !follow);
-        let name = unfollowed.map_or_else(|| resolved(path), |(folder, name)| resolved(folder).join(name));
+        // Most paths have no link, and `resolved` looks at each of their parts.
+        let is_no_link =
+            |it: &Place| !follow || !it.stat().is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_symlink());
+        let name = match Place::of(path).ok().filter(is_no_link) {
+            Some(place) => place.path,
+            None => unfollowed.map_or_else(|| resolved(path), |(folder, name)| resolved(folder).join(name)),
+        };
         Some(name).filter(|name| folders.root_of(name).is_some() && !(follow && name.is_dir()))
     };
     let of = |path, follow, effect| named(path, follow).map(|name| (name, effect));

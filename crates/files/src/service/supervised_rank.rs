@@ -27,6 +27,8 @@ pub trait SupervisedRank: Send + 'static {
     fn tell_launcher(&self, news: Vec<u8>) -> bool;
     /// Something has happened that no replay could repeat.
     fn demand_checkpoint(&self);
+    /// Before a call that must not be made twice. A follower's is held until it has taken over, for as long as the call `is_waiting`.
+    fn before_effect(&self, is_waiting: &dyn Fn() -> bool);
     /// Whether the rank must ask before any output.
     fn set_has_raw_inputs(&self, has_some: bool);
     /// Ends the job. The `reason` goes on from "rank 3 ".

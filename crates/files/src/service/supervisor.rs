@@ -38,8 +38,11 @@ const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 
 /// What a command does.
 pub(super) enum Event {
-    /// It waits until the sender is used or dropped. The latter means that the launcher has left.
-    Changes(Change, Sender<()>),
+    /// It waits until the sender is used or dropped. The latter means that the launcher has left. It is sent whether the
+    /// launcher must know if that open succeeds.
+    Changes(Change, Sender<bool>),
+    /// It has, and waits likewise before it gets the file.
+    Opened(Change, Sender<bool>),
     /// It has been refused something, so the job must stop. The reason goes on from "a command ".
     Refused(String),
     /// What it changes cannot be learnt.
@@ -134,6 +137,11 @@ impl Supervisor {
 /// Answers the supervisor at `socket` until it hangs up.
 pub(super) fn relay(socket: &OwnedFd, report: &dyn Fn(Event), mut maker: Option<Maker>) {
     let mut bytes = [0; NOTIFICATION];
+    let ask = |event: fn(_, _) -> Event, change| {
+        let (logged, wait) = channel();
+        report(event(change, logged));
+        wait.recv().ok()
+    };
     while retry_on_intr(|| rustix::io::read(socket, &mut bytes)) == Ok(NOTIFICATION) {
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
@@ -145,9 +153,14 @@ pub(super) fn relay(socket: &OwnedFd, report: &dyn Fn(Event), mut maker: Option<
         match Change::of(&call) {
             Ok(Some(change)) if maker.as_ref().is_some_and(|maker| refuses(maker, &change)) => {}
             Ok(Some(change)) => {
-                let (logged, wait) = channel();
-                report(Event::Changes(change, logged));
-                is_logged = wait.recv().is_ok();
+                let answer = ask(Event::Changes, change);
+                is_logged = answer.is_some();
+                if let Some((maker, true)) = maker.as_mut().zip(answer) {
+                    maker.open_for(&call, |change| {
+                        is_logged = ask(Event::Opened, change).is_some();
+                        is_logged
+                    });
+                }
             }
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => report(Event::Unseen),
             // The call will fail, or its process is gone.
@@ -276,6 +289,7 @@ fn serve(listener: OwnedFd, first: BorrowedFd, Terms { mark: (marks, mark), reco
     loop {
         let wanted = if waiting.len() < TAKEN_MAX { PollFlags::IN } else { PollFlags::empty() };
         if let Some(next) = door.and_then(|(door, record)| waiter::accept_heir(door, record)) {
+            send(&next, listener.as_fd()).ok();
             (heir, has_launcher, is_asked) = (Some(next), true, false);
         }
         let launcher = heir.as_ref().map_or(first, AsFd::as_fd);

@@ -10,12 +10,13 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::UNIX_EPOCH;
 
 use holdfast_sandbox::{Access, Policy};
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 
 use super::open_files::{Key, OpenFiles, Opened};
 use super::paths::is_the_launchers;
@@ -27,6 +28,9 @@ use crate::wire::{Request, Target};
 const AT_ONCE: usize = 32;
 /// No more names than this are remembered.
 const PATHS_MAX: usize = 4096;
+/// Nor are more closed files kept open.
+static CLOSED_MAX: LazyLock<usize> =
+    LazyLock::new(|| getrlimit(Resource::Nofile).current.map_or(PATHS_MAX, |limit| PATHS_MAX.min(limit as usize / 4)));
 /// Likewise of a rank's children, whose files may still be open and so cannot be synced early.
 const CHILDRENS_PATHS_MAX: usize = 1 << 16;
 /// As `statfs` names it.
@@ -97,8 +101,22 @@ impl Unsynced {
     }
 }
 
+/// Grows the table of descriptors for the closed files, on the side. Each doubling waits for every processor of the computer.
+pub(super) fn reserve_descriptors() {
+    let reserve = || drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), *CLOSED_MAX as i32));
+    std::thread::Builder::new().spawn(reserve).ok();
+}
+
+/// Lets the disk work while other things are done. Any error is left for the sync.
+#[expect(unsafe_code, reason = "no crate at hand wraps this call")]
+pub fn begin_writeback(file: &File) {
+    // SAFETY: it takes no pointer.
+    unsafe { libc::sync_file_range(std::os::fd::AsRawFd::as_raw_fd(file), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
 fn sync_together(all: &[(&Path, Option<&File>)]) -> Result<(), String> {
     let sync_some = |some: &[(&Path, Option<&File>)]| {
+        some.iter().skip(1).filter_map(|(_, file)| *file).for_each(begin_writeback);
         some.iter().try_for_each(|&(path, file)| named(path, file.map_or_else(|| sync_path(path), sync_file)))
     };
     std::thread::scope(|scope| {
@@ -112,7 +130,7 @@ fn sync_together(all: &[(&Path, Option<&File>)]) -> Result<(), String> {
 impl OpenFiles {
     /// Notes what `request` is about to change. An `open` notes that itself.
     pub fn note_unsynced(&mut self, rank: u32, request: &Request) {
-        if self.unsynced.paths.len() >= PATHS_MAX {
+        if self.unsynced.paths.len() >= PATHS_MAX || self.unsynced.closed.len() >= *CLOSED_MAX {
             self.sync().ok();
         }
         let (place, unsynced) = (|path, follow| self.paths.writable(path, follow), &mut self.unsynced);
@@ -248,7 +266,7 @@ pub(super) fn is_outage(error: Errno) -> bool {
 
 /// Whether a write to an open file that has met this error may work once the user has put something right.
 pub fn may_pass(error: Errno) -> bool {
-    let is_limited = || rustix::process::getrlimit(rustix::process::Resource::Fsize).current.is_some();
+    let is_limited = || getrlimit(Resource::Fsize).current.is_some();
     is_outage(error)
         || matches!(error, Errno::ROFS | Errno::ACCESS | Errno::PERM | Errno::KEYEXPIRED | Errno::NOMEM)
         || error == Errno::FBIG && is_limited()

@@ -132,16 +132,18 @@ impl Record {
     }
 
     /// Has the command's supervisor ask this launcher from now on, and `follow`s it until that hangs up.
-    pub fn adopt(&self, follow: impl FnOnce(OwnedFd)) -> io::Result<()> {
+    pub fn adopt(&self, follow: impl FnOnce(OwnedFd, Option<OwnedFd>)) -> io::Result<()> {
         let (file, socket) = (self.open()?, socket(SocketFlags::empty())?);
         let (id, mut accepted) = (std::process::id().to_ne_bytes(), [0; 4]);
         file.write_all_at(&accepted, ACCEPTED_AT).and_then(|()| file.write_all_at(&id, HEIR_AT))?;
         net::connect(&socket, &self.address()?)?;
         // Once the supervisor has ended, the job can take its name, and have us read any process's memory. It cannot write the record.
-        retry_on_intr(|| net::recv(&socket, &mut [0], RecvFlags::PEEK))?;
+        let (length, _) = retry_on_intr(|| net::recv(&socket, &mut [0; 2], RecvFlags::PEEK))?;
         file.read_exact_at(&mut accepted, ACCEPTED_AT)?;
         if accepted == id {
-            follow(socket);
+            // The filter's listener comes first, but not from an earlier release.
+            let listener = (length == 1).then(|| super::supervisor::receive(socket.as_fd(), RecvFlags::empty()).ok());
+            follow(socket, listener.flatten());
         }
         Ok(())
     }
@@ -401,7 +403,7 @@ fn a_later_launcher_follows_the_supervisor_and_no_stranger_that_has_its_name() {
                 let heir = if is_supervisor { accept_heir(&door, &file) } else { net::accept(&door).ok() };
                 net::send(heir.unwrap(), b"call", SendFlags::NOSIGNAL).unwrap();
             });
-            record.adopt(|socket| _ = rustix::io::read(socket, &mut call)).unwrap();
+            record.adopt(|socket, _| _ = rustix::io::read(socket, &mut call)).unwrap();
         });
         assert_eq!(&call == b"call", is_supervisor);
     }

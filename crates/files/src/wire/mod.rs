@@ -19,6 +19,10 @@ pub const DEVICES: [&str; 6] = ["/dev/stdin", "/dev/stdout", "/dev/stderr", "/de
 /// Among the flags of [`Request::Open`]: the rank has the file mapped. Linux has no flag there. The path may then be
 /// [`OPEN_FILES`] and the number of a handle.
 pub const MAPPED: u32 = 1 << 30;
+/// Likewise: the rank asks for [`Answer::Leased`], or has that; or with `O_TRUNC`, it asks for [`Answer::Made`].
+pub const LEASING: u32 = 1 << 28;
+/// Likewise: the request is one-way.
+pub const UNANSWERED: u32 = 1 << 27;
 /// The flags with which a rank keeps its working directory open.
 pub const AS_ENTERED: rustix::fs::OFlags = rustix::fs::OFlags::PATH.union(rustix::fs::OFlags::DIRECTORY);
 
@@ -275,6 +279,15 @@ pub enum Request<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
+    /// One-way: the rank waits again for the log that it has had under this handle.
+    EndLease {
+        handle: Handle,
+    },
+    /// One-way: the program has been told that the rank's last append to its log was made then.
+    Date {
+        handle: Handle,
+        modified: Timestamp,
+    },
 }
 
 /// What only the rank knows of its writes.
@@ -348,47 +361,6 @@ pub enum Target<'a> {
     Open(Handle),
 }
 
-impl Request<'_> {
-    /// That of the open file that it is about.
-    pub fn handle(&self) -> Option<Handle> {
-        match *self {
-            Request::Read { handle, .. }
-            | Request::Write { handle, .. }
-            | Request::Offer { handle, .. }
-            | Request::Lend { handle, .. }
-            | Request::SharedAppend { handle, .. }
-            | Request::Withdraw { handle }
-            | Request::Resize { handle, .. }
-            | Request::Lock { handle, .. }
-            | Request::TestLock { handle, .. }
-            | Request::Unlock { handle }
-            | Request::Close { handle }
-            | Request::Grant { handle }
-            | Request::Release { handle, .. }
-            | Request::Persist { handle }
-            | Request::List { handle, .. }
-            | Request::SetMode { target: Target::Open(handle), .. }
-            | Request::SetTimes { target: Target::Open(handle), .. } => Some(handle),
-            _ => None,
-        }
-    }
-
-    /// Whether the launcher sends no [`Reply`] to this.
-    pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
-        matches!(
-            self,
-            Write { .. }
-                | SharedAppend { .. }
-                | Resize { .. }
-                | Close { .. }
-                | Release { .. }
-                | Report { .. }
-                | Writer(_)
-        )
-    }
-}
-
 /// An answer or an `errno`. In its frame a `bool` follows: whether a file that is [`MAPPED`] may have changed.
 pub type Reply = Result<Answer, i32>;
 
@@ -405,13 +377,21 @@ pub enum Answer {
     Grant(Grant),
     Lock(Option<Lock>),
     Withdrawn(usize),
-    Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
+    Ran {
+        wait_status: i32,
+        stdout: ByteBuf,
+        stderr: ByteBuf,
+    },
     Script(script::Progress),
+    /// For so long from its request, the rank may open that file again without waiting.
+    Leased(View, std::time::Duration),
+    /// In that folder the rank can make or empty any file, but for those with these names.
+    Made(View, Vec<ByteBuf>),
 }
 
-/// An open file as it is now.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct View {
+/// An open file as it is now. Decoded with a number for its bytes, it has their count, and ends where they begin.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct View<B = ByteBuf> {
     /// Its attributes.
     pub status: Status,
     /// Another rank has changed it since this rank's last view.
@@ -423,7 +403,7 @@ pub struct View {
     /// Where the last append through this handle ended.
     pub appended_to: u64,
     /// What was asked for, cut short only by the end of the file.
-    pub bytes: ByteBuf,
+    pub bytes: B,
 }
 
 /// A file on any computer that has it. Its number alone could be used again.
@@ -486,10 +466,10 @@ pub const HEADER: usize = 4;
 
 /// Encodes one frame.
 pub fn frame(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(value, vec![0; HEADER]).expect("a vector has room for any value");
-    let length = u32::try_from(bytes.len() - HEADER).expect("frames are under 4 GiB");
-    bytes[..HEADER].copy_from_slice(&length.to_le_bytes());
-    bytes
+    let length = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("plain data");
+    let mut bytes = Vec::with_capacity(HEADER + length);
+    bytes.extend(u32::try_from(length).expect("frames are under 4 GiB").to_le_bytes());
+    postcard::to_io(value, bytes).expect("a vector has room for any value")
 }
 
 /// The body of the frame at the start of `bytes`, if all of it is there.

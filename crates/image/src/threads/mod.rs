@@ -82,6 +82,10 @@ impl Standstill {
         })
     }
 
+    pub fn has_pending_signals(&self) -> Result<bool, Failure> {
+        Ok(self.note_pending_signals()? != 0 || ATTENDANCE.present().any(|entry| entry.pending.load(SeqCst) != 0))
+    }
+
     /// In a restored process. Setting a signal's action may discard it, so that must come first.
     pub fn send_pending_signals(&self, for_process: u64) {
         ATTENDANCE.present().for_each(|entry| pending::send_again(entry.pending.load(SeqCst), Some(entry.tid())));

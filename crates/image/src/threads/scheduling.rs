@@ -4,10 +4,6 @@ use holdfast_image_format::syscall;
 use rustix::io::{Errno, Result};
 use rustix::process::{getpriority_process, setpriority_process};
 use std::cell::Cell;
-use std::sync::OnceLock;
-
-/// Gives the main thread's own nice value, while its agent lends it another.
-pub static OWN_NICENESS: OnceLock<fn() -> Option<i32>> = OnceLock::new();
 
 /// With its priority.
 pub type Policy = [i32; 2];
@@ -29,11 +25,7 @@ fn as_known<T: PartialEq>(real: T, refused: Option<[T; 2]>) -> T {
 }
 
 fn real_niceness() -> i32 {
-    let is_main = rustix::thread::gettid() == rustix::process::getpid();
-    let own = || OWN_NICENESS.get().filter(|_| is_main).and_then(|own| own());
-    // The loan may begin or end meanwhile.
-    let (before, real) = (own(), getpriority_process(None).unwrap_or(0));
-    before.or_else(own).unwrap_or(real)
+    getpriority_process(None).unwrap_or(0)
 }
 
 fn real_policy() -> Policy {

@@ -361,6 +361,9 @@ impl Files {
     fn operate_on_job_file(&mut self, handle: Handle, path: &[u8], operation: Operation) -> Result<usize> {
         let target = Target::Open(handle);
         let request = match operation {
+            Operation::Status(into) if super::link::IS_FOR_STDIO.take() => {
+                return Ok(into.put(self.client.kind_and_size(handle)?));
+            }
             Operation::Status(into) => return Ok(into.put(self.client.status_with_times(handle)?)),
             Operation::Space(into) => return self.at_launcher(path, NameOperation::Space(into)),
             Operation::Enter => return self.at_launcher(path, NameOperation::Enter),

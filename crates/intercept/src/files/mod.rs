@@ -14,6 +14,7 @@ mod first_seen;
 pub(crate) mod installed;
 pub(crate) mod joining;
 pub(crate) mod libraries;
+pub(crate) mod link;
 mod locks;
 mod mapping;
 mod masks;
@@ -30,16 +31,16 @@ pub(crate) mod strays;
 mod structures;
 mod walks;
 
-use holdfast_files::client::{Client, Direct, Link};
+use holdfast_files::client::Client;
 use holdfast_files::wire::script::Setting;
-use holdfast_files::wire::{Answer, Creation, Grant, Handle, Request};
+use holdfast_files::wire::{Answer, Creation, Handle, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, DerefMut};
 use std::os::unix::ffi::OsStrExt;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::*};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::*};
 use std::time::Duration;
 
 use crate::kernel::{self, Arguments};
@@ -51,49 +52,9 @@ use names::Verdict;
 use places::Places;
 
 pub(crate) use descriptors::{borrowed, is_ours};
+pub(crate) use link::Launcher;
 pub(crate) use names::SHARED_MEMORY_NOTICE;
 pub(crate) use order::enter;
-
-pub(crate) struct Launcher;
-
-impl Link for Launcher {
-    fn send(&mut self, bytes: &[u8]) {
-        children::note_request();
-        holdfast_rank::to_launcher(bytes);
-    }
-
-    fn receive(&mut self, into: &mut [u8]) {
-        holdfast_rank::from_launcher(into);
-    }
-
-    fn heard(&self) -> u64 {
-        /// Counts down, so that it never meets the true count.
-        static UNKNOWN: AtomicU64 = AtomicU64::new(u64::MAX);
-        // Scheduling decides how many messages have come when another thread looks, so that one always asks.
-        if is_other_thread() { UNKNOWN.fetch_sub(1, Relaxed) } else { holdfast_rank::heard() }
-    }
-
-    fn events(&self) -> Option<u64> {
-        holdfast_rank::events().filter(|_| direct::is_wanted())
-    }
-
-    fn claim_next_grant(&mut self) {
-        direct::claim();
-    }
-
-    fn write_directly(&mut self, grant: &Grant, offset: u64, bytes: &[u8]) -> Direct {
-        direct::write(grant, offset, bytes)
-    }
-
-    fn end_grant(&mut self) {
-        direct::close();
-    }
-
-    fn mark_messages(&mut self) {
-        mapping::IS_MARKED_BY_REPLY.store(true, Relaxed);
-        holdfast_rank::mark_messages();
-    }
-}
 
 fn is_other_thread() -> bool {
     holdfast_rank::caller() == holdfast_rank::Caller::OtherThread
@@ -158,6 +119,9 @@ unsafe impl Sync for Shared {}
 
 static SHARED: Shared = Shared { user: AtomicUsize::new(0), files: UnsafeCell::new(None) };
 
+/// As [`Client::has_unsettled_names`], without the lock.
+static HAS_UNSETTLED_NAMES: AtomicBool = AtomicBool::new(false);
+
 /// Sole use of [`Files`]. While it lasts, this thread's file calls go to the kernel.
 pub(crate) struct Entered {
     files: &'static mut Option<Files>,
@@ -217,6 +181,7 @@ impl Drop for Entered {
             Some(_) => holdfast_rank::arm_before_send(),
             None => {}
         }
+        HAS_UNSETTLED_NAMES.store(self.files.as_ref().is_some_and(|it| it.client.has_unsettled_names()), Relaxed);
         SHARED.user.store(0, Release);
         holdfast_rank::signals::deliver();
     }
@@ -289,6 +254,9 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     let is_printing = matches!((number, arguments[0]), (libc::SYS_write | libc::SYS_writev, 1));
     if is_printing || matches!(call, Some(Call::OnName(..) | Call::OnDescriptor(_, Operation::Write { .. }))) {
         before_publishing();
+    }
+    if is_printing && HAS_UNSETTLED_NAMES.load(Relaxed) && !holdfast_rank::has_started_threads() {
+        settle();
     }
     call.iter().for_each(children::before_call);
     if let Some(Call::OnDescriptor(descriptor, descriptors::Operation::Read { .. })) = call
@@ -421,6 +389,7 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
         files.report(notice());
         files.before_process();
         files.client.settle_all();
+        holdfast_rank::before_effect();
         holdfast_rank::demand_checkpoint();
     }
 }
@@ -479,6 +448,7 @@ impl Files {
             self.client.request(&Request::Report { text: &text }).ok();
             self.reported.insert(text);
         }
+        holdfast_rank::before_effect();
     }
 }
 

@@ -91,6 +91,9 @@ impl Files {
         let place = self.places.of(&path);
         let changes = operation.changes_something();
         super::joining::second_run::before_use(&path, &operation);
+        if changes && place == Place::Machine && !places::is_harmless(&path, changes) {
+            holdfast_rank::before_effect();
+        }
         match (place, operation) {
             // Every rank would write it, under one temporary name. Python carries on without.
             (Place::Job, _) if changes && places::is_bytecode(&path) => return Err(Errno::ROFS),

@@ -41,22 +41,35 @@ impl Session {
     pub(super) fn take_arrivals(&mut self) {
         let now = Instant::now();
         let arrivals = std::mem::take(&mut self.tapes.arrivals);
-        for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
+        let released = if self.launcher.may_publish() { self.withheld.release(self.millis()) } else { Vec::new() };
+        for (stream, mut bytes) in
+            [released, std::mem::take(&mut self.shortage.requests), arrivals].into_iter().flatten()
+        {
+            let cannot_serve = stream.lane == Lane::Files && (self.files.no_room().is_some() || self.writing.is_none());
+            if cannot_serve || !self.is_on_record() {
+                self.shortage.requests.push((stream, bytes));
+                continue;
+            }
+            if !self.launcher.may_publish() {
+                self.withheld.sift(stream, &mut bytes, &self.files);
+            }
             match stream.lane {
-                _ if !self.is_on_record() => self.shortage.requests.push((stream, bytes)),
-                Lane::Files if self.files.no_room().is_some() || self.writing.is_none() => {
-                    self.shortage.requests.push((stream, bytes))
-                }
+                _ if bytes.is_empty() => {}
                 Lane::Stdout => self.take_stdout(stream, bytes, now),
                 Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
                 Lane::Files => {
                     self.files.feed(stream.from.0, &bytes);
                     self.tapes.publish(stream, bytes.len() as u64);
+                    // Its sender gets credit without waiting for a commit.
+                    self.newly_published.extend(self.diary.as_ref().and_then(|it| Some((stream, it.served(stream)?))));
                 }
                 // An exit is never called published, so its rank keeps it for any later launcher.
                 Lane::Exit => self.exits.feed(stream.from, &bytes),
                 Lane::Data | Lane::Ack => unreachable!("{stream:?} runs between ranks"),
             }
+        }
+        if !self.withheld.is_empty() {
+            self.launcher.handle_withheld(self.millis());
         }
     }
 }

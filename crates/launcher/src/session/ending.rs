@@ -1,6 +1,6 @@
 //! Ends a job once all that its ranks have written is published and durable.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use holdfast_protocol::cluster::Ending;
 use holdfast_protocol::{Lane, Stream};
@@ -37,6 +37,9 @@ impl Session {
         }
         let now = Instant::now();
         self.exits.settle(published, now);
+        if self.launcher.is_output_stuck(self.millis()) {
+            self.exits.abort_without_output(now);
+        }
         self.launcher.take_failing().into_iter().for_each(|ending| self.exits.fail(ending, now));
         let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
         if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.launcher.ending().is_none())
@@ -74,7 +77,22 @@ impl Session {
             let count = ranks.len();
             self.chronicle.warn(format!("the open files of {count} ranks, such as {rank}, may lack their last writes"));
         }
-        is_late || ranks.is_empty() && self.shortage.is_over(&self.files)
+        let is_never_released = || self.exits.aborted_by.is_some_and(|rank| self.launcher.is_unchecked(rank));
+        let has_all = if self.withheld.is_empty() { ranks.is_empty() } else { is_never_released() };
+        is_late || has_all && self.shortage.is_over(&self.files)
+    }
+
+    /// For a job that has ended, perhaps before its replays were checked.
+    pub(super) fn tell_of_unchecked(&mut self) {
+        if !self.withheld.is_empty() {
+            self.chronicle.warn("the job's last output is left out, since a replay had not been checked".into());
+        }
+        if !self.launcher.may_publish() {
+            // After an `attach`, a replay may have begun at any time.
+            let earliest = self.wanted.map_or(SystemTime::now() - self.began.elapsed(), |_| SystemTime::UNIX_EPOCH);
+            let writes = self.files.unchecked_writes(self.withheld.checked_until.unwrap_or(earliest));
+            writes.into_iter().for_each(|it| self.chronicle.warn(it));
+        }
     }
 
     pub(super) fn tell_of_halt(&mut self) {

@@ -2,7 +2,10 @@
 
 mod arrivals;
 mod ending;
+mod scheduling;
 mod serving;
+
+pub use scheduling::{STOPPED, TIMED_OUT};
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -12,9 +15,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_files::{FileService, Policy};
 use holdfast_net::Links;
-use holdfast_protocol::cluster::{Ending, JobSpec, LogEntry};
-use holdfast_protocol::io::frame::Packet;
-use holdfast_protocol::io::host::Network;
+use holdfast_protocol::cluster::{Ending, JobSpec};
 use holdfast_protocol::{HistoryRelation, JobId, Lane, Launcher, LogSnapshot, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport};
 use mio::{Events, Poll, Token, Waker};
@@ -32,6 +33,8 @@ use crate::printer::{Printer, Sink};
 use crate::reply_queue::ReplyQueue;
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
+use crate::uplink::Uplink;
+use crate::withheld::Withheld;
 
 /// The protocol is polled ten times a second, unless a disk holds the launcher up or it is stopped.
 const STANDSTILL: Millis = 2_000;
@@ -77,10 +80,12 @@ pub struct Settings {
     pub keeper: Option<Vec<u8>>,
     /// The pool ends with this session, so it need not be told that the job has.
     pub owns_pool: bool,
-    /// How the user can call [`Remote::go_back`]. With this, the session stays through a halt.
+    /// How the user can call [`Remote::go_on`]. With this, the session stays through a halt.
     pub how_to_go_back: Option<String>,
     /// How a rank starts.
     pub rank_command: RankCommand,
+    /// For a job with an archive.
+    pub add_release: crate::AddRelease,
     /// Takes the job's stdout.
     pub stdout: Box<dyn Sink>,
     /// Takes the job's stderr.
@@ -108,26 +113,6 @@ pub enum Parting {
     Forked(JobId),
 }
 
-struct Uplink(Transport);
-
-impl Network for Uplink {
-    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
-        self.0.send(to, address, packet);
-    }
-
-    fn forget(&mut self, node: MachineId) {
-        self.0.forget(node);
-    }
-
-    fn is_deaf(&self, node: MachineId) -> bool {
-        self.0.links.is_deaf(node.0)
-    }
-
-    fn append(&mut self, _: LogEntry) {
-        unreachable!("a launcher holds no seat");
-    }
-}
-
 /// One launcher's time with one job.
 pub struct Session {
     me: MachineId,
@@ -150,12 +135,15 @@ pub struct Session {
     /// Without it, no file request is carried out.
     writing: Option<Writing>,
     replies: ReplyQueue,
+    replies_held_until: Option<Instant>,
     archive_publisher: Option<ArchivePublisher>,
     exits: Exits,
+    scheduling: scheduling::Scheduling,
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
     newly_published: BTreeMap<Stream, Offset>,
     shortage: Shortage,
+    withheld: Withheld,
     owns_pool: bool,
     how_to_go_back: Option<String>,
     has_told_of_halt: bool,
@@ -190,10 +178,9 @@ impl Session {
             Task::Attach { job, legacy, .. } => (None, Some(job), legacy),
         };
         let known = spec.as_ref().or_else(|| Some(&*settings.log_snapshot.pool.jobs.get(&wanted?)?.spec));
-        let program = known.and_then(|spec| holdfast_wire::decode::<holdfast_wire::Program>(&spec.program));
-        program.iter().for_each(|program| files.set_job_directory(&program.directory));
-        program.into_iter().try_for_each(|program| files.set_temporary_folders(program.temporary))?;
-        let start = |spec| ArchivePublisher::start(spec, (&mut files, &mut legacy), &settings.secret, remote.clone());
+        known.map(|spec| set_folders(&mut files, spec)).transpose()?;
+        let (secret, add_release) = (&settings.secret, settings.add_release);
+        let start = |it| ArchivePublisher::start(it, (&mut files, &mut legacy), secret, add_release, remote.clone());
         let archive_publisher = known.map(start).transpose()?.flatten();
         let (me, errand) = legacy.errand(spec, wanted);
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
@@ -207,15 +194,13 @@ impl Session {
         let lease = || Lease::start(me, settings.addresses, settings.secret, cluster_history, remote.clone());
         let lease = (!settings.owns_pool).then(lease);
         let mut launcher = Launcher::new(me, errand, settings.log_snapshot, 0).with_checksums(legacy.checksums);
-        if consents {
-            launcher.consent_to_go_back();
-        }
+        consents.then(|| launcher.consent_to_go_back());
         Ok(Session {
             me,
             wanted,
             began: Instant::now(),
             poll,
-            uplink: Uplink(Transport::new(links)),
+            uplink: Uplink::start(Transport::new(links)),
             scout,
             mail,
             launcher,
@@ -229,11 +214,14 @@ impl Session {
             lease,
             writing: None,
             replies: ReplyQueue::default(),
+            replies_held_until: None,
             archive_publisher,
             exits: Exits::default(),
+            scheduling: Default::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
             shortage: Shortage::default(),
+            withheld: Withheld::default(),
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             has_told_of_halt: false,
@@ -251,8 +239,9 @@ impl Session {
         self.remote.clone()
     }
 
-    /// Runs until the job ends or the session is asked to leave.
-    pub fn run(mut self) -> io::Result<Parting> {
+    /// Runs until the job ends or the session is asked to leave. Also gives the addresses that the coordinators have by then.
+    pub fn run(mut self) -> io::Result<(Parting, Vec<String>)> {
+        crate::tapes::keep_freed_memory();
         let mut events = Events::with_capacity(1024);
         let mut parting = loop {
             let due = self.turn();
@@ -262,6 +251,7 @@ impl Session {
             self.wait(&mut events, due)?;
         };
         if let Parting::Ended(ending) = &parting {
+            self.tell_of_unchecked();
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
         }
@@ -293,7 +283,8 @@ impl Session {
             self.chronicle.note_time_spent();
             self.chronicle.note(Event::Finished { exit_code: *code, reason: reason.clone() });
         }
-        Ok(parting)
+        let members = &self.launcher.pool().members;
+        Ok((parting, members.seats.iter().filter_map(|seat| Some(members.spec(*seat)?.address.clone())).collect()))
     }
 
     fn millis(&self) -> Millis {
@@ -334,8 +325,13 @@ impl Session {
             _ => {}
         }
         let (now, mut incoming) = (Instant::now(), Vec::new());
-        events.iter().for_each(|event| self.uplink.0.handle_event(event, now, &mut incoming));
-        self.uplink.0.links.tick(now);
+        let mut uplink = self.uplink.lock();
+        events.iter().for_each(|event| uplink.transport.handle_event(event, now, &mut incoming));
+        let first_contact = Duration::from_millis(self.launcher.pool().members.first_contact());
+        uplink.transport.links.allow_for_first_contact(first_contact);
+        uplink.transport.links.tick(now);
+        uplink.served_at = now;
+        drop(uplink);
         for incoming in incoming {
             match incoming {
                 Incoming::Packet(from, packet) => self.launcher.handle_packet(from, packet, self.millis()),
@@ -350,6 +346,7 @@ impl Session {
         let now = self.millis();
         if now > std::mem::replace(&mut self.polled_at, now) + STANDSTILL {
             self.launcher.handle_standstill(now);
+            self.withheld.woke_at = now;
         }
         let due = self.launcher.poll(now, &mut self.uplink, &mut self.tapes);
         self.lease.iter().for_each(|lease| lease.follow(&self.launcher, self.launcher.is_adrift(now)));
@@ -379,10 +376,11 @@ impl Session {
         if self.is_on_record() && has_served {
             self.follow_archive();
         }
+        self.follow_scheduling();
         // Its signal would keep a wait for the network from ever timing out.
         drop(guard);
         scripts.into_iter().for_each(|rank| self.start_script(rank));
-        if self.is_on_record() {
+        if self.is_on_record() && self.replies_held_until.is_none() {
             self.release_replies();
         }
         let now = Instant::now();
@@ -394,11 +392,12 @@ impl Session {
             self.launcher.handle_published(&published, self.millis(), &mut self.tapes);
         }
         let due = self.poll_protocol();
-        self.uplink.0.links.flush();
+        self.uplink.lock().transport.links.flush();
         if self.launcher.is_adrift(self.millis()) {
             self.scout.search(self.launcher.pool(), self.launcher.pool().view);
         }
-        let others = [self.uplink.0.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
+        let others =
+            [self.uplink.lock().transport.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
         others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
     }
 
@@ -427,10 +426,17 @@ impl Session {
                 Mail::ArchiveDue => {
                     self.archive_publisher.iter_mut().for_each(|archive_publisher| archive_publisher.is_due = true)
                 }
-                Mail::Archived(generation) => self.chronicle.note(Event::Archived { generation }),
+                Mail::Archived(set, generation) => {
+                    self.scheduling.archived = generation;
+                    self.chronicle.note(Event::Archived { generation: set })
+                }
+                Mail::Restartable => self.launcher.handle_restartable(),
                 Mail::Warning(text) => self.chronicle.warn(text),
                 Mail::End(ending) => self.end(ending),
-                Mail::GoBack => self.launcher.consent_to_go_back(),
+                Mail::GoOn if self.launcher.is_output_stuck(self.millis()) && self.launcher.why_halted().is_none() => {
+                    self.launcher.waive_checks()
+                }
+                Mail::GoOn => _ = self.owns_pool.then(|| self.launcher.consent_to_go_back()),
                 Mail::Leave => self.leaving = true,
             }
         }
@@ -454,4 +460,10 @@ impl Session {
             self.chronicle.warn(format!("a generation was not archived: {error}"));
         }
     }
+}
+
+fn set_folders(files: &mut FileService, spec: &JobSpec) -> io::Result<()> {
+    let Some(program) = holdfast_wire::decode::<holdfast_wire::Program>(&spec.program) else { return Ok(()) };
+    files.set_job_directory(&program.directory);
+    files.set_temporary_folders(program.temporary)
 }

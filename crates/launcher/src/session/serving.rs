@@ -5,7 +5,7 @@ use holdfast_protocol::cluster::Ending;
 use holdfast_protocol::{Lane, Rank, Stream};
 
 use super::Session;
-use crate::diary::{Uncommitted, take_served};
+use crate::diary::{Diary, Uncommitted, take_served};
 use crate::lease::Writing;
 
 impl Session {
@@ -22,9 +22,11 @@ impl Session {
         }
         self.shortage.retry(&mut self.files);
         while self.shortage.is_over(&self.files)
-            && let Some(rank) = self.launcher.next_flushed()
+            && let Some(rank) = self.withheld.flushed.pop().or_else(|| self.launcher.next_flushed())
         {
-            self.files.flushed(rank.0);
+            if !self.withheld.delays_flush(rank) {
+                self.files.flushed(rank.0);
+            }
         }
         while self.is_on_record()
             && self.writing.is_some()
@@ -40,7 +42,10 @@ impl Session {
                 Action::Failed(reason) => self.give_up(reason),
             }
         }
-        self.commit();
+        let is_awaited = !self.tapes.uncommitted.is_empty() || !scripts.is_empty() || self.leaving;
+        if is_awaited || !self.diary.as_ref().is_some_and(Diary::is_resting) {
+            self.commit();
+        }
         scripts
     }
 
@@ -80,7 +85,8 @@ impl Session {
             self.follow_diary(committed);
         }
         self.newly_published.extend(served);
-        if self.is_on_record() {
+        self.replies_held_until = self.files.replies_held_until();
+        if self.is_on_record() && self.replies_held_until.is_none() {
             self.tapes.uncommitted.clear();
             self.tapes.store.free();
         }
@@ -110,7 +116,8 @@ impl Session {
     }
 
     pub(super) fn release_replies(&mut self) {
-        let (roster, links) = (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.0.links);
+        let (roster, links) =
+            (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.lock().transport.links);
         for stream in self.replies.take(|| roster.iter().map(|machine| links.backlog(machine.0)).sum()) {
             self.launcher.handle_wrote(stream, self.millis());
         }

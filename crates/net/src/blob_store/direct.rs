@@ -7,9 +7,13 @@ use std::fs::File;
 use std::io;
 use std::ops::{Deref, DerefMut};
 use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
 
 use rustix::fs::OFlags;
 use rustix::mm::Advice;
+
+use super::parcel::STEP;
+use crate::worker::lock;
 
 /// What direct I/O needs of addresses, offsets and lengths on any common disk.
 const ALIGNMENT: usize = 4096;
@@ -52,6 +56,38 @@ impl DerefMut for Aligned {
     }
 }
 
+/// Huge pages between uses, since fresh ones are dear.
+#[derive(Default)]
+pub(super) struct Buffers(Mutex<Vec<Aligned>>);
+
+pub(super) struct Buffer<'a> {
+    pub bytes: Aligned,
+    home: &'a Buffers,
+}
+
+impl Buffers {
+    /// As many as a generation or a restore uses at once.
+    const KEPT_MAX: usize = 8;
+
+    /// For a parcel of this `length`. A request to a disk costs an interrupt and a wake-up whatever its size, and a huge page is
+    /// one segment of it. Otherwise a step is best, which stays in the cache.
+    pub fn for_pieces_of(&self, length: u64, is_for_disk: bool) -> Buffer<'_> {
+        let is_huge = is_for_disk && length > STEP as u64;
+        let kept = if is_huge { lock(&self.0).pop() } else { None };
+        let length = if is_huge { HUGE_PAGE } else { length.min(STEP as u64) as usize };
+        Buffer { bytes: kept.unwrap_or_else(|| Aligned::new(length)), home: self }
+    }
+}
+
+impl Drop for Buffer<'_> {
+    fn drop(&mut self) {
+        let mut kept = lock(&self.home.0);
+        if self.bytes.len() == HUGE_PAGE && kept.len() < Buffers::KEPT_MAX {
+            kept.push(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
 /// Does `transfer` directly if `bytes` are whole pages and the file system can, and else through the cache.
 fn past_the_cache(file: &File, bytes: *const [u8], mut transfer: impl FnMut() -> io::Result<()>) -> io::Result<()> {
     let aligned = bytes.len().is_multiple_of(ALIGNMENT) && bytes.cast::<u8>().align_offset(ALIGNMENT) == 0;
@@ -65,7 +101,11 @@ fn past_the_cache(file: &File, bytes: *const [u8], mut transfer: impl FnMut() ->
 
 /// Nobody else may be using this open file.
 pub(super) fn read(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
-    past_the_cache(file, bytes, || file.read_exact_at(bytes, offset))
+    let (pages, tail) = bytes.split_at_mut(bytes.len() / ALIGNMENT * ALIGNMENT);
+    if !pages.is_empty() {
+        past_the_cache(file, pages, || file.read_exact_at(pages, offset))?;
+    }
+    file.read_exact_at(tail, offset + pages.len() as u64)
 }
 
 /// Likewise.

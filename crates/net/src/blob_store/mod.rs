@@ -2,16 +2,20 @@
 
 mod bases;
 mod compression;
+mod connection;
 mod delta;
 mod direct;
 mod loan;
 mod mapping;
 mod outcome;
 mod pace;
+mod packing;
 mod parcel;
 mod protocol;
 mod puller;
 mod queue;
+mod reader;
+mod reserve;
 mod server;
 mod shelf;
 mod sink;
@@ -23,10 +27,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Instant;
 
-use rustix::fs::MemfdFlags;
-
 use self::compression::NetworkCost;
+use self::connection::{Idle, Terms};
 pub use self::delta::Base;
+use self::direct::Buffers;
 pub use self::loan::{Lender, Loan};
 pub use self::mapping::Mapping;
 pub use self::outcome::{Delivery, Origin, Place, PullError, Pulled};
@@ -36,9 +40,11 @@ pub use self::parcel::{Checksum, Source};
 use self::protocol::Order;
 use self::puller::{Remote, Supply};
 use self::queue::{Peer, Pull, State};
+use self::reserve::Reserves;
+pub use self::reserve::{Growth, Reserve};
 use self::server::Turnstiles;
 use self::shelf::{Draft, NAME_MAX, Shelf};
-use self::sink::{Buffers, Sink};
+use self::sink::Sink;
 use crate::channel::BulkStream;
 use crate::handshake::{Key, Kind};
 use crate::relay::Routes;
@@ -71,6 +77,9 @@ struct Shared {
     hasty: AtomicBool,
     shelf: Shelf,
     buffers: Buffers,
+    reserves: Reserves,
+    /// They are closed when the last pull ends.
+    idle: Mutex<Idle>,
     turnstiles: Turnstiles,
     right_of_way: RightOfWay,
     /// The same against pressed pulls too.
@@ -105,6 +114,8 @@ impl BlobStore {
             hasty: AtomicBool::new(false),
             shelf,
             buffers: Buffers::default(),
+            reserves: Reserves::default(),
+            idle: Mutex::default(),
             turnstiles: Turnstiles::default(),
             right_of_way: RightOfWay::new(),
             migration: RightOfWay::new(),
@@ -234,6 +245,11 @@ impl BlobStore {
         Usage { free, stored, spare, refused: shelf.refused.load(Ordering::Relaxed) }
     }
 
+    /// An empty reserve for this blob store's pulls.
+    pub fn reserve(&self) -> Reserve {
+        self.0.reserves.add()
+    }
+
     /// A handle for reading stored parcels on another thread.
     pub fn lender(&self) -> Lender {
         Lender(self.0.clone())
@@ -244,8 +260,9 @@ impl BlobStore {
         let shared = self.0.clone();
         // Any failure closes the connection, which tells the puller.
         worker::spawn(c"depot-serve", move || {
-            let Shared { turnstiles, right_of_way, network, .. } = &*shared;
-            let _ = server::serve(&mut stream.0, turnstiles, right_of_way, network, |name| shared.find(name));
+            let Shared { turnstiles, right_of_way, network, buffers, .. } = &*shared;
+            let find = |name: &str| shared.find(name);
+            while server::serve(&mut stream.0, turnstiles, right_of_way, network, buffers, find).is_ok() {}
         });
     }
 }
@@ -290,7 +307,10 @@ impl Shared {
                 let hasty = self.hasty.load(Ordering::Relaxed);
                 let order = Order { name: pull.name.clone(), urgent: pull.urgent, hasty, age: pull.asked.elapsed() };
                 let kind = if self.encrypted.load(Ordering::Relaxed) { Kind::Bulk } else { Kind::PlainBulk };
-                let mut remote = Remote::order(address, (&self.key, kind, &self.routes), &order, &pull.cancelled)?;
+                let terms = Terms { address: address.clone(), kind, is_quick: pull.urgent || hasty };
+                let idle = lock(&self.idle).take(&terms);
+                let connection = idle.map_or_else(|| puller::connect(terms, &self.key, &self.routes), Ok)?;
+                let mut remote = Remote::order(connection, &order, &pull.cancelled)?;
                 let base = remote.offer_base(|length| self.find_base(pull, length).filter(|_| may_use_base))?;
                 match (self.copy(pull, Supply::Remote(Box::new(remote))), base) {
                     (Err(PullError::Corrupt), Some(base)) => {
@@ -320,23 +340,27 @@ impl Shared {
             let draft = self.shelf.draft(length).map_err(PullError::writing)?;
             let (checksum, hashes) = self.drain(pull, &mut supply, &draft.file)?;
             let received = supply.received();
-            drop(supply);
+            supply.finish(&self.idle);
             draft.seal(length, checksum).map_err(PullError::writing)?;
             self.shelve(pull, draft)?;
             return Ok((Delivery { length, checksum, received, file: None, base: None }, hashes));
         }
-        let create = || rustix::fs::memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING);
+        let take_reserved = || (pull.into == Place::Memory).then(|| self.reserves.take(length)).flatten();
         let scratch = (pull.into == Place::Scratch).then(|| self.shelf.scratch(length)).flatten();
-        let memory = scratch.map_or_else(|| create().map(File::from), Ok);
-        let memory = memory.map_err(|error| PullError::Failed(error.to_string()))?;
+        let memory = scratch.or_else(|| take_reserved().filter(|file| file.set_len(length).is_ok()));
+        let memory = memory.map_or_else(reserve::memfd, Ok).map_err(|error| PullError::Failed(error.to_string()))?;
         let (checksum, hashes) = self.drain(pull, &mut supply, &memory)?;
+        let received = supply.received();
+        supply.finish(&self.idle);
+        // The process that is restored from it gets these pages.
+        drop(take_reserved());
         let (file, base) = if pull.into == Place::Base {
             let parcel = Parcel::published(Source::File { file: memory.into(), length });
             (None, Some(Base { name: pull.name.clone(), parcel, hashes: Arc::new(hashes) }))
         } else {
             (Some(memory.into()), None)
         };
-        Ok((Delivery { length, checksum, received: supply.received(), file, base }, Vec::new()))
+        Ok((Delivery { length, checksum, received, file, base }, Vec::new()))
     }
 
     /// Waits until what has been removed or cancelled is off the disk, so that it and the new parcel never add up.
@@ -398,7 +422,11 @@ impl Shared {
             }
             _ => {}
         }
+        let is_last = state.running.is_empty() && state.waiting.is_empty();
         drop(state);
+        if is_last {
+            *lock(&self.idle) = Idle::default();
+        }
         self.finished.notify_all();
         if wanted {
             (self.report)(pull.outcome(result.map(|(delivery, _)| delivery)));

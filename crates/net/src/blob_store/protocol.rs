@@ -6,7 +6,7 @@
 //!
 //! Once the puller has them all it sends one byte, and only then does the server send `Checksum`: until that moment the
 //! kernel may still read the publisher's pages, so only then can the server know that they were not withdrawn too
-//! early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer.
+//! early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer. After `Checksum` another order may follow.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
@@ -72,9 +72,9 @@ pub(super) fn read_hashes(mut stream: impl Read, length: u64) -> io::Result<Vec<
 }
 
 pub(super) fn write_delta(stream: &mut impl Write, delta: &Delta) -> io::Result<()> {
-    Answer::Delta(delta.literals.len() as u64).write(stream)?;
-    stream.write_all(&[&delta.window.to_le_bytes(), &delta.table[..]].concat())?;
-    stream.write_all(&delta.literals)?;
+    Answer::Delta(delta.length as u64).write(stream)?;
+    stream.write_all(&[&delta.window.to_le_bytes()[..], &[delta.codec as u8], &delta.table].concat())?;
+    stream.write_all(&delta.literals[..delta.length])?;
     stream.flush()
 }
 
@@ -82,7 +82,7 @@ pub(super) enum Answer {
     Queued,
     Length(u64),
     Step,
-    /// With the length of its literals. Its window, its table and those follow.
+    /// With the length of its literals. Its window, its codec, its table and those follow.
     Delta(u64),
     Checksum(u64),
     Missing,

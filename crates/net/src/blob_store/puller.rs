@@ -1,18 +1,19 @@
 //! The receiving end of a transfer: the one place where bytes are checked against their checksum.
 
-use std::io::{self, ErrorKind, Read, Write};
-use std::net::TcpStream;
-use std::os::fd::AsRawFd;
+use std::io::{self, ErrorKind, Write};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use super::PullError;
+use super::compression::{Codec, LITERALS_MAX};
+use super::connection::{Connection, Idle, Terms};
 use super::delta::{self, Base, Decoder, PAGE};
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{self, Answer, Order};
 use super::sink::Sink;
-use crate::channel::{Channel, READ_AHEAD};
-use crate::handshake::{Key, Kind};
+use crate::channel::READ_AHEAD;
+use crate::handshake::Key;
 use crate::relay::{RELAYS_MAX, Routes};
 use crate::{client, worker};
 
@@ -41,6 +42,13 @@ impl Supply<'_> {
         match self {
             Self::Local(_) => 0,
             Self::Remote(remote) => remote.received,
+        }
+    }
+
+    /// After a [`Self::drain`] that has succeeded, a connection can take another order.
+    pub fn finish(self, idle: &Mutex<Idle>) {
+        if let Self::Remote(remote) = self {
+            worker::lock(idle).put(remote.connection);
         }
     }
 
@@ -78,34 +86,32 @@ impl Supply<'_> {
 
 /// A connection on which a parcel is about to arrive.
 pub(super) struct Remote<'a> {
-    channel: Channel<TcpStream>,
+    connection: Connection,
     length: u64,
-    /// Whether the kernel wakes us only for a whole step.
-    dozing: bool,
+    /// The parcel's bytes beyond the step that is being received.
+    coming: u64,
     decoder: Decoder,
     received: u64,
     cancelled: &'a AtomicBool,
 }
 
+pub(super) fn connect(terms: Terms, key: &Key, routes: &Routes) -> Result<Connection, PullError> {
+    let reach = |target, deadline| routes.connect(target, key, RELAYS_MAX, deadline);
+    let channel = client::connect(&terms.address, key, terms.kind, Instant::now() + PATIENCE, reach);
+    let channel = channel.map_err(|error| match error {
+        client::AskError::Unreachable(cause) => PullError::Unreachable(cause.to_string()),
+        other => PullError::Unreachable(other.to_string()),
+    })?;
+    channel.stream.set_read_timeout(Some(PATIENCE / LOOKS)).map_err(broken)?;
+    channel.stream.set_write_timeout(Some(PATIENCE)).map_err(broken)?;
+    Ok(Connection::new(channel, terms))
+}
+
 impl<'a> Remote<'a> {
     /// Places the order and waits for its turn.
-    pub fn order(
-        address: &str,
-        (key, kind, routes): (&Key, Kind, &Routes),
-        order: &Order,
-        cancelled: &'a AtomicBool,
-    ) -> Result<Self, PullError> {
-        let reach = |target, deadline| routes.connect(target, key, RELAYS_MAX, deadline);
-        let mut channel =
-            client::connect(address, key, kind, Instant::now() + PATIENCE, reach).map_err(|error| match error {
-                client::AskError::Unreachable(cause) => PullError::Unreachable(cause.to_string()),
-                other => PullError::Unreachable(other.to_string()),
-            })?;
-        channel.stream.set_read_timeout(Some(PATIENCE / LOOKS)).map_err(broken)?;
-        channel.stream.set_write_timeout(Some(PATIENCE)).map_err(broken)?;
-        order.write(&mut channel).map_err(broken)?;
-        let mut remote =
-            Self { channel, length: 0, dozing: false, decoder: Decoder::default(), received: 0, cancelled };
+    pub fn order(mut connection: Connection, order: &Order, cancelled: &'a AtomicBool) -> Result<Self, PullError> {
+        order.write(&mut connection.channel).map_err(broken)?;
+        let mut remote = Self { connection, length: 0, coming: 0, decoder: Decoder::default(), received: 0, cancelled };
         loop {
             match remote.answer()? {
                 Answer::Queued => check(cancelled)?,
@@ -121,7 +127,7 @@ impl<'a> Remote<'a> {
             self.decoder.base =
                 find(self.length).filter(|base| protocol::can_be_base(base.hashes.len() as u64, self.length));
             let hashes = self.decoder.base.as_ref().map_or(&[][..], |base| &base.hashes);
-            protocol::write_hashes(&mut self.channel, hashes).map_err(broken)?;
+            protocol::write_hashes(&mut self.connection.channel, hashes).map_err(broken)?;
         }
         Ok(self.decoder.base.as_ref().map(|base| base.name.clone()))
     }
@@ -131,17 +137,18 @@ impl<'a> Remote<'a> {
         if bytes.is_empty() {
             return Ok(());
         }
+        self.coming = left - bytes.len() as u64;
         loop {
             match self.answer()? {
                 Answer::Queued => check(self.cancelled)?,
                 Answer::Step => {
                     // A wake-up costs as much as 100 kB do. A read that has taken some bytes waits for a whole step
                     // beyond them, which only a parcel that is sent as it is can promise.
-                    self.doze(left >= (2 * STEP + READ_AHEAD) as u64);
+                    self.connection.expect(if left >= (2 * STEP + READ_AHEAD) as u64 { STEP } else { 1 });
                     self.received += bytes.len() as u64;
                     return self.read(bytes, |piece| checksum.add(piece));
                 }
-                Answer::Delta(literals) if literals <= bytes.len() as u64 => {
+                Answer::Delta(literals) if literals <= LITERALS_MAX as u64 => {
                     self.read_delta(bytes.len().div_ceil(PAGE), literals as usize)?;
                     return self.decoder.decode(bytes).map(|()| checksum.add(bytes));
                 }
@@ -151,27 +158,21 @@ impl<'a> Remote<'a> {
     }
 
     fn read_delta(&mut self, pages: usize, literals: usize) -> Result<(), PullError> {
-        let (mut delta, mut window) = (std::mem::take(&mut self.decoder.delta), [0; 8]);
+        let (mut delta, mut head) = (std::mem::take(&mut self.decoder.delta), [0; 9]);
         delta.table.resize(pages, 0);
-        delta.literals.resize(literals, 0);
-        [&mut window[..], &mut delta.table, &mut delta.literals]
+        delta.literals.resize(LITERALS_MAX, 0);
+        [&mut head[..], &mut delta.table, &mut delta.literals[..literals]]
             .into_iter()
             .try_for_each(|part| self.read(part, |_| ()))?;
-        delta.window = u64::from_le_bytes(window);
+        let [window @ .., codec] = head;
+        delta.codec = *Codec::ALL.get(usize::from(codec)).ok_or(PullError::Corrupt)?;
+        (delta.window, delta.length) = (u64::from_le_bytes(window), literals);
         (self.decoder.delta, self.received) = (delta, self.received + literals as u64);
         Ok(())
     }
 
-    fn doze(&mut self, dozing: bool) {
-        if std::mem::replace(&mut self.dozing, dozing) != dozing {
-            let (socket, mark) = (self.channel.stream.as_raw_fd(), if dozing { STEP as libc::c_int } else { 1 });
-            // SAFETY: the kernel only reads the mark. If it refuses, we are woken as before.
-            unsafe { libc::setsockopt(socket, libc::SOL_SOCKET, libc::SO_RCVLOWAT, (&raw const mark).cast(), 4) };
-        }
-    }
-
     fn checksum(&mut self) -> Result<u64, PullError> {
-        self.channel.write_all(&[0]).map_err(broken)?;
+        self.connection.channel.write_all(&[0]).map_err(broken)?;
         match self.answer()? {
             Answer::Checksum(checksum) => Ok(checksum),
             other => Err(other.into_error()),
@@ -187,7 +188,7 @@ impl<'a> Remote<'a> {
     fn read(&mut self, mut buffer: &mut [u8], mut inspect: impl FnMut(&[u8])) -> Result<(), PullError> {
         let mut idle_looks = 0;
         while !buffer.is_empty() {
-            match self.channel.read(buffer) {
+            match self.connection.read(buffer, self.coming) {
                 Ok(0) => return Err(PullError::Unreachable("the connection was closed".to_owned())),
                 Ok(count) => {
                     inspect(&buffer[..count]);

@@ -8,12 +8,15 @@ use std::net::TcpStream;
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::{Duration, Instant};
 
+use rustix::net::sockopt::set_tcp_cork;
+
 use super::compression::{self, Meter, NetworkCost};
 use super::delta::{self, Encoder};
-use super::direct::Aligned;
+use super::direct::Buffers;
 use super::pace::RightOfWay;
 use super::parcel::{Checksum, Parcel, STEP};
 use super::protocol::{self, Answer, Order, QUEUED_EVERY};
+use super::reader::Reader;
 use super::{PullError, pace};
 use crate::channel::Channel;
 use crate::records::PLAINTEXT_MAX;
@@ -75,6 +78,7 @@ pub(super) fn serve(
     turnstiles: &Turnstiles,
     right_of_way: &RightOfWay,
     network: &NetworkCost,
+    buffers: &Buffers,
     find: impl FnOnce(&str) -> Result<Arc<Parcel>, PullError>,
 ) -> io::Result<()> {
     stream.stream.set_nonblocking(false)?;
@@ -101,28 +105,40 @@ pub(super) fn serve(
         true => Encoder::for_parcel(&parcel, protocol::read_hashes(&mut *stream, parcel.length)?, network),
         false => None,
     };
-    let (checksum, meter) = (Checksum::new(&order.name), Meter::new(network));
-    let mut transfer = Transfer { parcel: &parcel, offset: 0, buffer: None, checksum, encoder, meter };
-    worker::repeat(pace::polite_until(quick, parcel.is_stored(), age(), parcel.length), || {
-        if transfer.offset == parcel.length || parcel.is_withdrawn() {
-            return Ok(false);
+    let (checksum, meter) = (Checksum::new(&order.name), Meter::new(network, &stream.stream));
+    let reader = Reader::new(&parcel, buffers);
+    let transfer = Transfer { parcel: &parcel, offset: 0, reader, checksum, encoder, meter };
+    // Each write would otherwise end in a short packet.
+    set_tcp_cork(&stream.stream, true)?;
+    let (sent, checksum) = std::thread::scope(|scope| {
+        // Its reader must go before the scope waits for that one's thread.
+        let mut transfer = transfer;
+        if order.urgent {
+            transfer.reader.read_ahead(scope);
         }
-        if pace::can_wait(order.urgent, age(), parcel.length) && !parcel.is_stored() && right_of_way.wait() {
-            return Answer::Queued.write(stream).map(|()| true);
-        }
-        transfer.send_step(stream).map(|()| transfer.offset < parcel.length)
+        worker::repeat(pace::polite_until(quick, parcel.is_stored(), age(), parcel.length), || {
+            if transfer.offset == parcel.length || parcel.is_withdrawn() {
+                return Ok(false);
+            }
+            if pace::can_wait(order.urgent, age(), parcel.length) && !parcel.is_stored() && right_of_way.wait() {
+                return Answer::Queued.write(stream).map(|()| true);
+            }
+            transfer.send_step(stream).map(|()| transfer.offset < parcel.length)
+        })
+        .map(|()| (transfer.offset, transfer.checksum))
     })?;
-    if transfer.offset == parcel.length {
+    set_tcp_cork(&stream.stream, false)?;
+    if sent == parcel.length {
         stream.read_exact(&mut [0])?;
     }
-    parcel.vouch(&transfer.checksum).map_or(Answer::Missing, Answer::Checksum).write(stream)
+    parcel.vouch(&checksum).map_or(Answer::Missing, Answer::Checksum).write(stream)
 }
 
 struct Transfer<'a> {
     parcel: &'a Parcel,
     offset: u64,
     /// For bytes that do not lie in our memory in one piece.
-    buffer: Option<Aligned>,
+    reader: Reader<'a>,
     checksum: Checksum,
     encoder: Option<Encoder<'a>>,
     meter: Meter<'a>,
@@ -139,9 +155,7 @@ impl Transfer<'_> {
         let bytes = match parcel.in_place(offset, length) {
             Some(bytes) => bytes,
             None if hashing || direct.is_none() => {
-                let buffer = self.buffer.get_or_insert_with(|| Aligned::new(length));
-                parcel.read(offset, &mut buffer[..length]).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
-                &buffer[..length]
+                self.reader.step(offset, length).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?
             }
             None => &[],
         };
@@ -162,7 +176,7 @@ impl Transfer<'_> {
             }
             stream.flush()?;
         }
-        self.meter.sent(&stream.stream, delta.map_or(length, |delta| delta.literals.len()), began);
+        self.meter.sent(&stream.stream, delta.map_or(length, |delta| delta.length), began);
         if delta.is_some() || direct.is_some() {
             hash(bytes);
         }

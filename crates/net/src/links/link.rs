@@ -31,8 +31,10 @@ const BUSY_STALL_AFTER: Duration = Duration::from_secs(3);
 /// costs each end a system call.
 const ACKNOWLEDGE_AFTER: Duration = Duration::from_millis(200);
 const ACKNOWLEDGE_BYTES: u64 = 512 << 10;
-/// A node that cannot be dialled checks a quiet connection this often, since its peer cannot repair it.
-const PROBE_AFTER: Duration = Duration::from_secs(1);
+/// A node that cannot be dialled checks a quiet connection this often, since its peer cannot repair it. Within these bounds, it
+/// waits so long for each of its links.
+const PROBE_AFTER: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(16));
+const PROBE_A_LINK: Duration = Duration::from_millis(20);
 /// A peer that has been heard within this time may be asked to relay. Neighbours are pinged every second.
 const ANSWERS_WITHIN: Duration = Duration::from_millis(1500);
 
@@ -47,6 +49,8 @@ pub(super) struct Node {
     pub sockets: Sockets,
     pub buffer: BytesMut,
     pub listens: bool,
+    /// How many links it had at the last tick.
+    pub links: u32,
     /// The last serial or session that was handed out.
     pub counter: u64,
 }
@@ -121,6 +125,7 @@ impl Link {
     fn disconnect(&mut self, node: &mut Node) {
         if let Some(connection) = self.connection.take() {
             node.sockets.release(connection.socket);
+            self.dialer.has_connection = false;
         }
     }
 
@@ -196,8 +201,9 @@ impl Link {
         if let Some(connection) = &mut self.connection {
             let passed = |since: Option<Instant>, wait| since.is_some_and(|since| now >= since + wait);
             connection.writer.header_wanted |= passed(connection.owing_since, ACKNOWLEDGE_AFTER);
+            let probe_after = (PROBE_A_LINK * node.links).clamp(PROBE_AFTER.0, PROBE_AFTER.1);
             connection.writer.probe_wanted |=
-                !node.listens && connection.waiting_since.is_none() && now >= connection.heard + PROBE_AFTER;
+                !node.listens && connection.waiting_since.is_none() && now >= connection.heard + probe_after;
             let since = connection.waiting_since;
             let is_stalled = passed(since, STALL_AFTER)
                 && (connection.is_relayed || passed(since, BUSY_STALL_AFTER) || connection.is_deaf());

@@ -134,6 +134,7 @@ impl Links {
             sockets: Sockets::new(registry.try_clone()?, tokens.start + 1..tokens.end),
             buffer: BytesMut::new(),
             listens: listener.is_some(),
+            links: 0,
             counter: 0,
         };
         Ok(Self {
@@ -157,6 +158,12 @@ impl Links {
     pub fn with_routes(mut self, routes: Routes) -> Self {
         self.node.routes = routes;
         self
+    }
+
+    /// A peer that is dialled afresh may take so long to answer. Relays are tried only shortly before that, since each would ask
+    /// the network for one more path.
+    pub fn allow_for_first_contact(&self, wait: Duration) {
+        self.node.routes.set_first_contact(wait * 3 / 4);
     }
 
     /// Becomes another node: drops every link with its frames. Addresses and unanswered requests stay.
@@ -264,7 +271,7 @@ impl Links {
         if now < self.next_tick {
             return;
         }
-        self.next_tick = now + TICK;
+        (self.next_tick, self.node.links) = (now + TICK, self.links.len() as u32);
         if now >= self.next_listing {
             self.next_listing = now + LIST_RELAYS_EVERY;
             self.list_relays(now);

@@ -440,3 +440,35 @@ fn damage_to_the_last_version_does_not_pass_to_the_next() {
     assert_eq!(holder.replicate("rank.2", &bytes, &owner, owner.origin()), bytes.len());
     assert_eq!(holder.replicate("rank.3", &bytes, &owner, owner.origin()), 0);
 }
+
+#[test]
+fn a_queue_of_parcels_takes_no_more_connections_than_run_at_once() {
+    let (owner, holder) = (Machine::new(), Machine::new());
+    let (proxy, origin) = owner.behind_proxy();
+    proxy.faults().hold_at = Some(0);
+    for seed in 0..12 {
+        owner.publish(&seed.to_string(), &noise(seed, seed as usize * 200_001));
+        holder.blob_store.pull(&seed.to_string(), origin.clone(), Place::Disk, false);
+    }
+    proxy.faults().hold_at = None;
+    (0..12).for_each(|_| drop(holder.next().result.unwrap()));
+    assert_eq!(proxy.faults().connections, 2);
+}
+
+#[test]
+fn a_long_copy_that_is_read_ahead_arrives_whole_and_is_let_go_when_its_puller_leaves() {
+    let (holder, spare, bytes) = (Machine::new(), Machine::new(), noise(1, 33 * MB + 4099));
+    holder.store("image", &bytes);
+    let (proxy, origin) = holder.behind_proxy();
+    proxy.faults().hold_at = Some(MB);
+    spare.blob_store.pull("image", origin, Place::Memory, true);
+    wait_until(|| proxy.faults().forwarded >= MB);
+    spare.blob_store.cancel("image");
+    proxy.faults().hold_at = None;
+    wait_until(|| File::open(holder.path("image")).unwrap().try_lock().is_ok());
+
+    spare.blob_store.pull("image", holder.origin(), Place::Memory, true);
+    let mut delivered = Vec::new();
+    File::from(spare.next().result.unwrap().file.unwrap()).read_to_end(&mut delivered).unwrap();
+    assert!(delivered == bytes);
+}

@@ -329,6 +329,8 @@ impl Streams {
                 let pumped = out.pump(context, tapes, stream, stamp);
                 self.failure = self.failure.take().or(pumped.err());
             }
+            StreamFrame::Cover { generation, .. } if context.job.leaves_out(generation, stream.to) => {}
+            StreamFrame::Snapshotted { generation, .. } if context.job.leaves_out(generation, stream.from) => {}
             StreamFrame::Cover { generation, offset } => {
                 self.outbound(context, stream).cover = Some((generation, offset))
             }
@@ -466,8 +468,8 @@ impl Streams {
 
     /// Whether `rank` has written all that its receivers have, and each that it knows of has found it the same.
     pub fn is_abreast(&self, tapes: &mut dyn Tapes, rank: Rank) -> bool {
-        let has_matched = |out: &Outbound| out.flow.as_ref().is_some_and(|flow| flow.check.is_done());
-        self.outbound.range(sent_by(rank)).all(|(_, out)| has_matched(out)) && self.lagging(tapes, rank).is_none()
+        let has_matched = self.outbound.range(sent_by(rank)).all(|(_, out)| out.has_matched());
+        has_matched && self.failure.is_none() && self.lagging(tapes, rank).is_none()
     }
 
     /// Fails the job if `rank`, which has exited, sent less than it did before.

@@ -176,6 +176,12 @@ impl Outbound {
         Ok(())
     }
 
+    /// Whether the log has been held against the receiver's checksums. Those of cached messages are checked as they are cleared.
+    pub fn has_matched(&self) -> bool {
+        let is_cleared = |flow: &Flow| flow.cached.back().is_none_or(|last| last.end() <= self.cleared);
+        self.flow.as_ref().is_some_and(|flow| flow.check.is_done() && is_cleared(flow))
+    }
+
     /// The log must be kept from here, to be compared with what the receiver has.
     pub fn unchecked_from(&self) -> Offset {
         self.flow.as_ref().map_or(self.start, |flow| {

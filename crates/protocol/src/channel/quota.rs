@@ -7,7 +7,7 @@
 //! allows no more, the job says that it is paused. A rank that computes, and has little to read, may be waiting in its own
 //! way; it only makes the doubling slower.
 
-use crate::cluster::{COPIES, JobLogEntry, Protect};
+use crate::cluster::{JobLogEntry, Protect};
 use crate::io::event::RankEvent;
 use crate::io::frame::Call;
 use crate::io::host::{COMPUTING_AFTER, JobHost, LogLimits, Space};
@@ -95,8 +95,19 @@ impl Need {
         };
         let size = u64::from(job.spec.size);
         let each = size.div_ceil(live.len() as u64).max(spec.slots.into());
-        let held = ((COPIES as u64 + 1) * size.min(sharers as u64 * each)).min(sharers as u64 * size);
+        let held = ((job.spec.holders() as u64 + 1) * size.min(sharers as u64 * each)).min(sharers as u64 * size);
         Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
+    }
+}
+
+/// A disk is usually found to be full when it refuses a write, but a job that waits for room for own copies writes nothing.
+/// Its disks would then keep their seats and count as having room (journal/full-disks.md).
+fn notice_full_disk(context: &mut Context, space: &Space) {
+    let limits = &context.job.disk_limits;
+    let is_awaited = limits.are_exceeded && limits.of.get(&context.me).is_some_and(|limit| limit.lacking > 0);
+    // The next copies that it must hold are at least a third of all that it stores.
+    if is_awaited && space.free <= RESERVE.min(space.checkpoints / 3) {
+        context.propose_disk_full();
     }
 }
 
@@ -153,6 +164,7 @@ impl Quota {
         host.limit_logs(LogLimits { on_disk: for_logs(0).min(in_all - space.log_budget), in_all });
 
         self.tell_of_pause(context, in_all);
+        notice_full_disk(context, &space);
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);
         if usable < need.checkpoints + u64::from(on_disk == 0 && space.log_disk > 0) {
             self.warn(context, &need, usable, space.log_disk);
@@ -163,7 +175,9 @@ impl Quota {
         // Short of disks, roll calls and checkpoints may never end, so the last call is not believed.
         let call = if space.is_full && context.members.is_short_of_disks() { Call::default() } else { situation.call };
         let all_wait = space.is_full && !space.is_computing && !call.computing && !situation.paused;
-        let (is_saving, now) = (self.tries < TRIES && call.order.is_some_and(|order| order.pack), context.now);
+        // An unverified job saves nothing before its replays end, and those may be what waits for room.
+        let may_save = self.tries < TRIES && !context.job.is_unverified();
+        let (is_saving, now) = (may_save && call.order.is_some_and(|order| order.pack), context.now);
         self.tries = if all_wait { self.tries } else { 0 };
         self.is_exhausted &= space.is_full;
         self.blocked_since = (all_wait && !is_saving).then(|| self.blocked_since.unwrap_or(now));

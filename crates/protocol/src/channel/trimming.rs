@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::inbound::REPORT_EVERY;
 use super::{Streams, is_between_ranks, sent_by};
+use crate::cluster::Job;
 use crate::io::frame::StreamFrame;
 use crate::io::host::Tapes;
 use crate::membership::context::Context;
@@ -27,6 +28,12 @@ impl Streams {
         sent.iter().map(owed).collect()
     }
 
+    /// Likewise keeps all that a log still has, and says where that begins.
+    pub fn pin_whole(&mut self, stream: Stream) -> Offset {
+        let out = self.outbound.get_mut(&stream).expect("it has a log");
+        *out.pinned.insert(out.start)
+    }
+
     /// How much the logs with these `ends` hold.
     pub fn log_bytes(&self, ends: &[(Stream, Offset)]) -> u64 {
         ends.iter().map(|(stream, end)| end.saturating_sub(self.outbound[stream].start)).sum()
@@ -45,6 +52,16 @@ impl Streams {
             if let Some(inbound) = self.inbound.get(&stream) {
                 inbound.end.send_back(context, stream, StreamFrame::Cover { generation, offset });
             }
+        }
+    }
+
+    /// Nothing may count on the snapshot of a rank that its generation has left out.
+    pub fn forget_left_out(&mut self, job: &Job) {
+        for (stream, out) in &mut self.outbound {
+            out.cover.take_if(|(generation, _)| job.leaves_out(*generation, stream.to));
+        }
+        for (stream, inbound) in &mut self.inbound {
+            inbound.senders_snapshot.take_if(|(generation, _)| job.leaves_out(*generation, stream.from));
         }
     }
 

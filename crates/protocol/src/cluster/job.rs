@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::commits::Commits;
 use super::disk_limits::DiskLimits;
 use super::{
     Ending, JobLogEntry, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, ReplayFailure, Stall,
@@ -58,6 +59,9 @@ pub struct Job {
     pub(super) slacks: Slacks,
     /// The ranks that slow machines have offloaded, and those machines.
     pub(super) offloaded: BTreeMap<Rank, MachineId>,
+    /// How often its ranks have traded places.
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub(crate) regroupings: u32,
     /// What the launcher has last said that its output relies on.
     pub(crate) relied_on: Stamp,
     /// The `settled` and the `closed` of the last commit.
@@ -107,6 +111,10 @@ pub struct Job {
     pub(super) void: Vec<Range<Stamp>>,
     /// Those of global rollbacks, which leave no survivor that has outcomes from within them.
     pub(super) rolled_back: Vec<Range<Stamp>>,
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub(super) commits: Commits,
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub scheduling: super::SchedulingState,
 }
 
 impl Job {
@@ -116,11 +124,12 @@ impl Job {
             launcher_state: LauncherState::Heard,
             launcher_changes: 0,
             is_unread: false,
-            posts: vec![Post::new(); spec.size as usize].into(),
+            posts: vec![Post { extra_holders: spec.extra_holders, ..Post::new() }; spec.size as usize].into(),
             piggybacked_below: spec.sync_determinants.then_some(0),
             unsynced: BTreeSet::new(),
             unstable_since: None,
             inherited_below: 0,
+            scheduling: super::SchedulingState::new(&spec.scheduling),
             spec,
             layout: 0,
             tree_version: 0,
@@ -133,6 +142,7 @@ impl Job {
             rebalanced_in: 0,
             slacks: Slacks::default(),
             offloaded: BTreeMap::new(),
+            regroupings: 0,
             relied_on: 0,
             committed_below: (0, 0),
             short_in: None,
@@ -156,6 +166,7 @@ impl Job {
             halt: None,
             void: Vec::new(),
             rolled_back: Vec::new(),
+            commits: Commits::default(),
         }
     }
 
@@ -201,11 +212,12 @@ impl Job {
         self.switches % 2 == 1
     }
 
-    /// The ranks that should have copies on two other live machines, and do not.
+    /// The ranks that should have more copies on other live machines. A third counts only if the pool has a machine for it.
     pub fn short_of_copies(&self, members: &Members) -> impl Iterator<Item = Rank> {
-        let needs_copies = self.ending.is_none() && self.spec.protect != Protect::None;
+        let needs_copies = self.ending.is_none() && !self.is_queued() && self.spec.protect != Protect::None;
         let copies = move |post: &Post| post.sources(members).filter(|holder| post.place != Place::On(*holder)).count();
-        self.ranks().filter(move |(_, post)| needs_copies && copies(post) < super::COPIES).map(|(rank, _)| rank)
+        let wanted = members.staying().count().saturating_sub(1).clamp(super::COPIES, self.spec.holders());
+        self.ranks().filter(move |(_, post)| needs_copies && copies(post) < wanted).map(|(rank, _)| rank)
     }
 
     /// Nothing may be called durable while this is so, or a global rollback would take for whole a journal that is not.
@@ -240,6 +252,8 @@ impl Job {
             None
         } else if self.is_suspended() {
             Some("the job is suspended until `holdfast resume`".into())
+        } else if let Some(reason) = self.why_queued() {
+            Some(reason)
         } else if alive < minimum as usize {
             Some(format!("only {alive} machines are alive, and the job needs {minimum}"))
         } else if let Some(reason) = self.why_unavailable(members) {
@@ -267,7 +281,7 @@ impl Job {
         (self.posts, self.roster, self.unavailable, self.halt, self.tree_versions) = Default::default();
         (self.determinant_recoveries, self.unsynced_tails, self.disk_recovery, self.global_rollback) =
             Default::default();
-        (self.unverified, self.failure, self.disk_limits) = Default::default();
+        (self.unverified, self.failure, self.disk_limits, self.commits) = Default::default();
         (self.slacks, self.offloaded, self.unfit, self.piggyback_cache, self.stall) = Default::default();
     }
 
@@ -321,12 +335,11 @@ impl Job {
                 ranks.iter().filter_map(|(rank, epoch)| self.running(*rank, *epoch).map(arrive)).count() > 0
             }
             JobLogEntry::Secured(ref ranks) => {
-                ranks
-                    .iter()
-                    .filter(|(rank, replica_set_version, saved)| self.secure(*rank, *replica_set_version, *saved))
-                    .count()
-                    > 0
+                ranks.iter().filter(|(rank, version, saved)| self.secure(*rank, *version, *saved)).count() > 0
             }
+            JobLogEntry::Regroup { layout, ref trades } => layout == self.layout && self.regroup(trades, members),
+            JobLogEntry::LeaveOut { generation, ref ranks } => self.leave_out(generation, ranks, view),
+            JobLogEntry::Commit { .. } => self.commit(log_entry, view),
             JobLogEntry::Repair => self.begin_repairs(members),
             JobLogEntry::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members),
             JobLogEntry::Unrestorable { rank, epoch } => {
@@ -398,16 +411,8 @@ impl Job {
                 self.hear_piggybacks(piggybacks);
             }
             JobLogEntry::Stable { tree_version, settled } => self.stabilise(tree_version, settled, members),
-            JobLogEntry::Commit { generation, settled, closed, layout, image_bytes }
-                if layout == self.layout && generation > self.generation =>
-            {
-                (self.generation, self.image_bytes, self.unsynced_tails) =
-                    (generation, image_bytes, UnsyncedTails::default());
-                self.committed_below = (settled, closed);
-                self.piggybacked_below = self.piggybacked_below.map(|_| 0);
-                self.committed_in = view;
-            }
-            JobLogEntry::Rebalance { layout, ref slacks, logs_are_short } if layout == self.layout => {
+            JobLogEntry::Rebalance { layout, ref slacks, logs_are_short, image_bytes } if layout == self.layout => {
+                self.image_bytes = if self.generation == 0 { image_bytes } else { self.image_bytes };
                 (self.rebalanced_in, self.slacks) = (if logs_are_short { view } else { 0 }, slacks.clone());
             }
             JobLogEntry::Inventory { global_rollback, witness, ref claims, ref account } => {
@@ -424,6 +429,7 @@ impl Job {
                     .filter(|disk_recovery| disk_recovery.inventories.began == global_rollback);
                 current.for_each(|disk_recovery| disk_recovery.collected_piggybacks.enter(from, piece, untold));
             }
+            JobLogEntry::Scheduling(entry) => self.scheduling.apply(entry),
             JobLogEntry::Verified { tree_version } => self.verify(tree_version),
             JobLogEntry::GoBack { halted_in } if self.halted_in() == Some(halted_in) => {
                 self.halt = Some(Halt::Consented);
@@ -446,7 +452,7 @@ impl Job {
     }
 
     /// True if the holders changed.
-    fn secure(&mut self, rank: Rank, replica_set_version: u32, saved: Generation) -> bool {
+    pub(super) fn secure(&mut self, rank: Rank, replica_set_version: u32, saved: Generation) -> bool {
         let post = self.posts.get_mut(rank.0 as usize);
         let Some(post) =
             post.filter(|post| post.replica_set_version == replica_set_version && matches!(post.place, Place::On(_)))

@@ -30,6 +30,9 @@ pub struct MachineSpec {
     pub memory: u64,
     /// Its kind of processor and then the path of its data folder, which only launchers look into.
     pub processor: bytes::Bytes,
+    /// Its operator says that nobody will take it away, so it is preferred as a coordinator.
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub is_lasting: bool,
 }
 
 /// How a job is kept alive.
@@ -69,6 +72,21 @@ pub struct JobSpec {
     pub seeded: bool,
     /// What to run, which only agents look into.
     pub program: bytes::Bytes,
+    /// How many holders each rank has beyond [`super::COPIES`], if the pool has them.
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub extra_holders: u8,
+    /// Whether ranks that exchange much are moved together.
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub regroups: bool,
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub scheduling: super::Scheduling,
+}
+
+impl JobSpec {
+    /// How many holders each rank should have.
+    pub fn holders(&self) -> usize {
+        super::COPIES + usize::from(self.extra_holders)
+    }
 }
 
 /// Whether a job's machines hear from its launcher, and if not, whether the job can do without.
@@ -196,6 +214,10 @@ pub enum Stall {
     Reader,
     /// The end of a roll call, for no reason that any machine has reported; the answer of this machine, if of any.
     RollCall(Option<MachineId>),
+    /// Lost ranks, which are being restored or replay.
+    Recovery,
+    /// The launcher, which waits for the storage of the job's files.
+    LaunchersStorage,
 }
 
 /// How many of a job's ranks a machine can run, since its disk has room for copies of no more.
@@ -256,6 +278,12 @@ pub enum LogEntry {
     Left(MachineId),
     Submit(Arc<JobSpec>),
     Job(JobId, JobLogEntry),
+    /// As `Drain`, and the machine will be taken away within so long.
+    Notice(MachineId, Millis),
+    /// As `Drain`, but only if the pool can spare the machine.
+    DrainIfSpare(MachineId),
+    /// As `Drain` for each, but at once, so that no rank moves from one of them to another.
+    DrainTogether(Vec<MachineId>),
 }
 
 /// One change to a job.
@@ -300,11 +328,27 @@ pub enum JobLogEntry {
     Unfit { machine: MachineId, rank: Option<(Rank, Epoch)>, reason: String },
     /// The machine may be able to run the program by now.
     Fit(MachineId),
-    /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
-    /// in rounds below `closed`, and those rounds are over. All of their determinants are stamped below `settled`.
-    Commit { generation: Generation, settled: Stamp, closed: Stamp, layout: View, image_bytes: u64 },
+    /// The checkpoints of all ranks that this generation has not left out are at their holders, so together they are saved. All
+    /// were taken in rounds below `closed`, and those rounds are over. All of their determinants are stamped below `settled`.
+    Commit {
+        generation: Generation,
+        settled: Stamp,
+        closed: Stamp,
+        layout: View,
+        image_bytes: u64,
+        /// The ranks that are not secure, and whose wanted holders all have that checkpoint.
+        #[serde(deserialize_with = "holdfast_format::since_4")]
+        repaired: Vec<Rank>,
+    },
     /// How idle the machines have been. A rank takes its sender log along, so they migrate only if `logs_are_short`.
-    Rebalance { layout: View, slacks: Slacks, logs_are_short: bool },
+    Rebalance {
+        layout: View,
+        slacks: Slacks,
+        logs_are_short: bool,
+        /// Before the first commit, it is guessed from the ranks' memory.
+        #[serde(deserialize_with = "holdfast_format::since_4")]
+        image_bytes: u64,
+    },
     /// Find out whether the unavailable ranks alone can go back to what their holders have returned with.
     DiskRecovery { layout: View },
     /// Take every rank back to what the disks have, unless that takes a consent which the job does not have.
@@ -341,4 +385,10 @@ pub enum JobLogEntry {
     Switch { switches: u32, suspended: bool },
     /// Whether nobody reads what this launcher prints.
     Unread { launcher: MachineId, is_unread: bool },
+    /// The first rank of each pair gets the second's home and holders.
+    Regroup { layout: View, trades: Vec<(Rank, Rank)> },
+    /// The generation goes on without these ranks.
+    LeaveOut { generation: Generation, ranks: Vec<Rank> },
+    /// From the user or the launcher.
+    Scheduling(super::SchedulingEntry),
 }

@@ -3,7 +3,9 @@
 //! Every node folds the same log entries with the same code, placement included. So there is no leader to lose, and the
 //! update that a loss spreads is a few bytes.
 
+pub(crate) mod commits;
 pub(crate) mod disk_limits;
+mod fleet;
 pub(crate) mod history;
 pub(crate) mod job;
 pub(crate) mod log_entry;
@@ -11,6 +13,7 @@ pub(crate) mod log_snapshot;
 pub(crate) mod members;
 pub(crate) mod placement;
 pub(crate) mod provenance;
+mod queue;
 pub(crate) mod recovery;
 pub(crate) mod stalls;
 
@@ -20,6 +23,7 @@ pub use members::{Member, Members, SEATS};
 pub use placement::machine_index::COPIES;
 pub use placement::rank::{Holder, Origin, Place, Post};
 pub use placement::table::Posts;
+pub use queue::{CANCELLED, Dependency, Scheduling, SchedulingEntry, SchedulingState};
 pub(crate) use recovery::disk_recovery::whole;
 
 use serde::{Deserialize, Serialize};
@@ -71,6 +75,11 @@ impl Pool {
         self.jobs.iter().filter(|(_, job)| job.ending.is_none()).map(|(id, job)| (*id, job))
     }
 
+    /// Those of them that are not queued.
+    pub fn started(&self) -> impl Iterator<Item = (JobId, &Job)> {
+        self.running().filter(|(_, job)| !job.is_queued())
+    }
+
     /// Whether a job that was submitted has ended, and perhaps been forgotten.
     pub fn has_ended(&self, id: JobId) -> bool {
         self.jobs.get(&id).is_none_or(|job| job.ending.is_some())
@@ -98,6 +107,17 @@ impl Pool {
         })
     }
 
+    /// Whether the other machines that stay have a slot for every rank, and are as many as every job needs.
+    pub fn can_spare(&self, machine: MachineId) -> bool {
+        let jobs = Vec::from_iter(self.started().map(|(_, job)| job));
+        let is_fit = |id| id != machine && jobs.iter().all(|job| !job.unfit.contains_key(&id));
+        let others = self.members.staying().filter(|it| !it.disk_full && is_fit(it.spec.id));
+        let (count, slots) = others.fold((0, 0), |(count, slots), it| (count + 1, slots + u64::from(it.spec.slots)));
+        count > COPIES
+            && jobs.iter().all(|job| count > job.spec.holders() && count >= job.spec.min_machines as usize)
+            && jobs.iter().map(|job| u64::from(job.spec.size)).sum::<u64>() <= slots
+    }
+
     /// Applies the next log entry.
     pub fn apply(&mut self, log_entry: &LogEntry) -> Vec<Change> {
         self.digest = self.digest.with(self.view, log_entry);
@@ -119,8 +139,17 @@ impl Pool {
             }
             LogEntry::Resign(machine) => self.members.resign(*machine),
             LogEntry::Drain(machine) => self.update(*machine, |member| member.draining = true),
+            LogEntry::DrainIfSpare(machine) if self.can_spare(*machine) => {
+                self.update(*machine, |it| it.draining = true)
+            }
+            LogEntry::Notice(machine, left) => {
+                self.update(*machine, |it| (it.draining, it.notice) = (true, Some(*left)))
+            }
             LogEntry::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
             LogEntry::Lost(machine) if self.members.is_live(*machine) => self.remove(*machine, true, &mut changes),
+            LogEntry::DrainTogether(machines) => {
+                machines.iter().for_each(|machine| self.update(*machine, |member| member.draining = true))
+            }
             // A rank may have arrived since the machine found itself empty.
             LogEntry::Left(machine) if self.is_idle(*machine) => self.remove(*machine, false, &mut changes),
             LogEntry::Submit(spec) if self.submitted_by(spec.submitter).is_none() && spec.size <= MAX_RANKS => {
@@ -150,9 +179,10 @@ impl Pool {
         }
         self.members.fill_seats();
         self.jobs.values_mut().for_each(|job| _ = job.posts.reindex());
-        for id in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
+        for id in self.started().map(|(id, _)| id).collect::<Vec<_>>() {
             self.settle(id, true, &mut changes);
         }
+        self.review_queue(&mut changes);
         changes
     }
 
@@ -173,6 +203,7 @@ impl Pool {
         let is_in_order = |rank: &Rank| job.posts[rank.0 as usize].is_well_held();
         if regrouped || changed && !job.posts.changed().iter().all(is_in_order) || job.has_findings(members) {
             self.settle(id, !changed, &mut changes);
+            self.review_queue(&mut changes);
         } else {
             changes.push(Change::Minor { moved });
         }
@@ -204,8 +235,8 @@ impl Pool {
 
     /// Draws the consequences for one job.
     fn settle(&mut self, id: JobId, rehome: bool, changes: &mut Vec<Change>) {
-        let (mut loads, is_alone) = (placement::hosts::Loads::new(), self.running().all(|(other, _)| other == id));
-        self.running()
+        let (mut loads, is_alone) = (placement::hosts::Loads::new(), self.started().all(|(other, _)| other == id));
+        self.started()
             .filter(|(other, _)| *other != id)
             .for_each(|(_, job)| placement::hosts::count_homes(job, &mut loads));
         let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);

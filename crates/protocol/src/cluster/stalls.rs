@@ -16,9 +16,17 @@ impl Stall {
 impl Job {
     /// A job has one stall at a time, which only its reporter changes, unless it names no cause and another does.
     pub(crate) fn takes_stall(&self, by: MachineId, stall: Option<Stall>) -> bool {
-        let is_vague = |stall| matches!(stall, Stall::RollCall(_));
+        let is_vague = |stall| matches!(stall, Stall::RollCall(_) | Stall::Recovery);
         self.stall
             .is_none_or(|(reporter, old)| reporter == by || is_vague(old) && stall.is_some_and(|it| !is_vague(it)))
+    }
+
+    /// Whether it makes no progress for another reason than a recovery.
+    pub(crate) fn is_held_up(&self, members: &Members) -> bool {
+        match self.stall {
+            Some((_, Stall::Recovery)) => self.pause(members).is_some(),
+            _ => self.why_waiting(members).is_some(),
+        }
     }
 
     /// Why the job makes no progress: because it must [`Job::pause`], or because one of its machines is kept waiting.
@@ -42,6 +50,10 @@ impl Job {
                 format!("{by} waits for {} to confirm what the job has done; see that agent's log", members.name(of))
             }
             (by, Stall::RollCall(None)) => format!("{by} waits for a recovery or a write to end; see its agent's log"),
+            (_, Stall::Recovery) => "lost ranks are still being restored or replayed; it goes on by itself".into(),
+            (_, Stall::LaunchersStorage) => {
+                "the launcher waits for its storage, which is busy or does not answer".into()
+            }
             (by, Stall::Archive) => {
                 format!("{by} is still reading ranks from the archive, whose store is slow or down")
             }

@@ -47,9 +47,9 @@ impl WriteNumbers {
         self.told.clear();
     }
 
-    /// After a commit no rank needs the disk of a machine that had departed before.
+    /// No rank that a commit has saved needs the disk of a machine that had departed before.
     pub fn forget_departed(&mut self, context: &Context) {
-        self.known.retain(|machine, _| context.members.is_live(*machine));
+        self.known.retain(|it, _| context.members.is_live(*it) || context.job.has_left_out_rank_of(*it));
     }
 
     pub fn of_mates(&self) -> Writes {

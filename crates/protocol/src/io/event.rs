@@ -33,6 +33,14 @@ pub enum RankEvent {
     /// Its own agent has ended it, on learning that the pool gave the machine up.
     Fenced,
     Warning(String),
+    /// A follower of it is to start on this machine, once the launcher has answered with this number.
+    Followed {
+        number: u32,
+    },
+    /// That follower has been given up. Its `pid` is 0 if it is not known to have run.
+    Unfollowed {
+        pid: u32,
+    },
 }
 
 /// What the runtime is doing beside the program. Where several go on at once, the last of these counts.
@@ -55,6 +63,15 @@ pub struct Progress {
     pub sent: u64,
     pub activity: Activity,
     pub overhead: Overhead,
+    pub peak_load: PeakLoad,
+}
+
+/// The thousandths of the time for which the busiest machine has lately worked. It sets the job's pace.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PeakLoad {
+    pub actual: u16,
+    /// What that would be if each machine ran its own ranks: no guests, and none offloaded. It may be over 1,000.
+    pub unbalanced: u16,
 }
 
 /// For how long protection has held ranks up so far, in microseconds, summed over the ranks. It falls when a machine leaves.
@@ -72,6 +89,8 @@ impl Progress {
         self.activity = self.activity.max(other.activity);
         self.overhead.logging = self.overhead.logging.saturating_add(other.overhead.logging);
         self.overhead.determinants = self.overhead.determinants.saturating_add(other.overhead.determinants);
+        self.peak_load.actual = self.peak_load.actual.max(other.peak_load.actual);
+        self.peak_load.unbalanced = self.peak_load.unbalanced.max(other.peak_load.unbalanced);
     }
 }
 

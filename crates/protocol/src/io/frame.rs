@@ -9,6 +9,7 @@ use crate::cluster::history::ClusterHistory;
 use crate::cluster::provenance::Provenance;
 use crate::cluster::{Ending, LogEntry, MachineSpec};
 use crate::io::event::{Activity, Event, Progress};
+use crate::io::followers::FollowerNews;
 use crate::io::host::Checkpoints;
 use crate::types::checksum::Checksum;
 use crate::types::determinant_log::{Journal, Piece};
@@ -16,6 +17,7 @@ use crate::types::idle_time::Slacks;
 use crate::types::ids::*;
 use crate::types::manifest::{Manifest, Parcel};
 use crate::types::piggyback::Piggyback;
+use crate::types::traffic::RankTraffic;
 
 /// A frame, and how much of the cluster log its sender had applied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ pub enum Frame {
     Pong {
         pinged_at: Millis,
         majority_age: Millis,
+        /// The sender is under strain, and may be silent for this long.
+        grace: Millis,
     },
     /// Asks for the log entries after the packet's view.
     Behind,
@@ -79,6 +83,11 @@ pub enum Frame {
     /// To a seat: not even the kernel of this machine answers.
     Deaf(MachineId),
     Job(JobId, JobFrame),
+    /// From a seat, and back if it `wants_echo`. A link that carries only small packets is stuck behind it.
+    Padding {
+        bytes: Bytes,
+        wants_echo: bool,
+    },
 }
 
 /// A frame about one job.
@@ -139,6 +148,10 @@ pub enum JobFrame {
     Event(Event),
     /// To the launcher, again and again: this process has crashed for the last time, so fetch what ranks have written, and end the job.
     Failing { rank: Rank, epoch: Epoch, ending: Ending },
+    /// From the launcher to a machine: what have its ranks sent so far?
+    CountTraffic,
+    /// The answer, for those that do not replay.
+    Traffic(Vec<(Rank, RankTraffic)>),
 }
 
 /// What a rank's children are about to do.
@@ -243,7 +256,7 @@ pub enum HostFrame {
     /// Start on this image, which a seal will name.
     Offer(Parcel),
     /// Get the parcels from `source`, and make them and the manifest durable. With a generation, the checkpoint may be
-    /// used only once that is committed.
+    /// used only once a commit saves what was sealed under that number (`cluster/commits.rs`).
     Seal { number: u32, manifest: Box<Manifest>, source: MachineId, generation: Option<Generation> },
     /// Keep these messages to the rank in memory, until its checkpoint is past them.
     /// Each comes with the epoch of its sender.
@@ -252,9 +265,32 @@ pub enum HostFrame {
     Query,
     /// The rank wants to move here. This is its log so far; say when you have that, and have time for the rest.
     /// Most of its image will be like `base`, which its holders have.
-    Knock { number: u32, log: Box<Manifest>, base: Option<Parcel> },
-    /// The rank has halted, and this is the rest of it.
+    Knock { number: u32, log: Box<Manifest>, base: Option<Parcel>, suits_follower: bool },
+    /// The rank has halted, and this is the rest of it. A follower has the image and the logs already.
     Handover(Box<Handover>),
+    /// The rank runs on from this snapshot, whose logs go on from those of the knock. Start a follower there.
+    Follow { number: u32, manifest: Box<Manifest> },
+    /// For that follower.
+    Stretch(Box<Stretch>),
+    /// The rank stays after all.
+    CallOff,
+}
+
+/// What a rank that is followed has done next.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stretch {
+    /// What it has read, and how many more bytes of that wait to be sent.
+    pub input: Vec<(Stream, Bytes)>,
+    pub backlog: u64,
+    pub outcomes: Bytes,
+    /// Choices before this one that have no record by now came out as usual.
+    pub choices: u64,
+    pub idle_points: u64,
+    pub written: Vec<(Stream, Digest)>,
+    /// It has halted there.
+    pub is_last: bool,
+    /// Until its machine goes, if that has had notice.
+    pub time_left: Option<Millis>,
 }
 
 /// A rank as its next machine needs it. The default is one that has not started.
@@ -282,21 +318,34 @@ pub enum Reply {
     StoredReplica(Option<Box<(Manifest, Journal)>>),
     /// To the knock or handover of this number. Unless `done`, it has failed.
     Received { number: u32, done: bool },
+    /// About the follower that was asked for under this number.
+    Follower { number: u32, news: FollowerNews },
 }
 
 /// What the ranks should do about the present generation.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Order {
     pub generation: Generation,
-    /// Every rank has its snapshot, so what is still owed is known.
+    /// The layout in which it was given. Ranks join in no other, so only one process of each does.
+    pub layout: View,
+    /// Every rank has its snapshot or is left out, so what is still owed is known.
     pub pack: bool,
+    /// Most ranks are ready. Any other is left out if its snapshot, or with `pack` its seal, takes longer than this.
+    pub patience: Option<Millis>,
+}
+
+impl Order {
+    /// Whether it is too late for a rank without a snapshot, `age` after the generation was first ordered.
+    pub(crate) fn is_closed(&self, layout: View, age: Millis) -> bool {
+        self.layout != layout || self.patience.is_some_and(|patience| age >= patience)
+    }
 }
 
 /// Goes down the tree of a job's machines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub number: Stamp,
-    /// The layout in which it was made. Its order holds in no other.
+    /// The layout in which it was made.
     pub layout: View,
     /// Holders have every outcome stamped below this, and are to put them on disk.
     pub settled: Stamp,
@@ -323,6 +372,8 @@ pub struct Call {
     pub activity: Activity,
     /// Each machine is to say how idle it has been.
     pub wants_slacks: bool,
+    /// The thousandths of the time for which the busiest machine works.
+    pub peak_load: u16,
 }
 
 /// Comes back up the tree. Each field is the most that any machine says.
@@ -342,12 +393,14 @@ pub struct RoundReply {
     pub insecure: bool,
     /// A rank is being restored from the only replica of its determinant log, which it will give to a second.
     pub unreplicated: bool,
-    /// A rank has no snapshot for the ordered generation.
-    pub unpledged: bool,
-    /// And has failed to take one.
+    /// How many ranks have done what the order asks. It is summed.
+    pub ready: u32,
+    /// The ranks that the generation should go on without.
+    pub absent: Vec<Rank>,
+    /// As in a [`Commit`](crate::cluster::JobLogEntry::Commit).
+    pub repaired: Vec<Rank>,
+    /// A rank has no snapshot for the ordered generation, and has failed to take one.
     pub unsavable: bool,
-    /// A rank's checkpoint of that generation is not at its holders yet.
-    pub unsealed: bool,
     /// A log is filling, or a snapshot is left over from a generation that a loss broke off.
     pub wants_generation: bool,
     /// A rank needs no other for now, or is being restored or repaired. So the job is not deadlocked.
@@ -389,9 +442,10 @@ impl RoundReply {
         self.unsettled |= other.unsettled;
         self.insecure |= other.insecure;
         self.unreplicated |= other.unreplicated;
-        self.unpledged |= other.unpledged;
+        self.ready += other.ready;
+        self.absent.extend(&other.absent);
+        self.repaired.extend(&other.repaired);
         self.unsavable |= other.unsavable;
-        self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;
         self.computing |= other.computing;
         self.backlogged |= other.backlogged;

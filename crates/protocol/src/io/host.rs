@@ -8,10 +8,12 @@ use std::sync::Arc;
 use crate::cluster::provenance::Provenance;
 use crate::cluster::{Change, Crash, JobSpec, LogEntry, MachineSpec, Pool};
 use crate::io::event::Overhead;
+use crate::io::followers::Followers;
 use crate::io::frame::{Digest, Invitation, Packet};
 use crate::types::determinant_log::Piece;
 use crate::types::ids::*;
 use crate::types::manifest::{Manifest, Parcel, Seed, Snapshot};
+use crate::types::piggyback::{Piggyback, PostingTerms};
 use crate::types::rope::Rope;
 
 /// Links to other nodes, and the cluster log.
@@ -56,6 +58,16 @@ pub trait Connections {
     }
     /// Ranks may come to depend on something new. The next bytes of each stream must go through the agent.
     fn count_dependency(&mut self) {}
+    /// Gives the piggybacks that have been posted since the last call, in order (`shard/posting.rs`).
+    fn take_posts(&mut self, _take: &mut dyn FnMut(&Piggyback)) {}
+    /// Posts all of these, or else none.
+    fn post(&mut self, _piggybacks: &[Piggyback]) -> bool {
+        false
+    }
+    /// Ends the terms, and fails any post that a rank has begun. [`Self::resume_posts`] must follow at once.
+    fn pause_posts(&mut self) {}
+    /// The `terms` may be ignored. They end when a rank does not post outcomes that have not been collected.
+    fn resume_posts(&mut self, _terms: Option<PostingTerms>) {}
 }
 
 /// The memory that holds one job's streams on one node: logs at their sending ends, inboxes at their receiving ends.
@@ -73,6 +85,10 @@ pub trait Tapes: Connections {
     /// Where in its program a replay has sent these messages, if that is known.
     fn call_sites(&mut self, _stream: Stream, _messages: std::ops::RangeInclusive<u64>) -> Option<String> {
         None
+    }
+    /// Asks that the log stay in memory from `start` on, until this is next called. False if some of that is on disk already.
+    fn keep_log_in_memory(&mut self, _stream: Stream, _start: Offset) -> bool {
+        true
     }
     /// No receiver will need the earlier bytes again.
     fn trim_log(&mut self, stream: Stream, before: Offset);
@@ -107,8 +123,10 @@ pub struct Start<'a> {
     /// The rank has run before, so its receive buffers may hold what it has yet to cause again. It must then serve no
     /// message out of turn, other than as its journal says, before [`Processes::end_replay`].
     pub replays: bool,
-    /// Its last process was handed over alive, and so has done nothing since this checkpoint.
+    /// Its last process was handed over alive, and has had no effect since this checkpoint other than by its streams.
     pub is_moved: bool,
+    /// That process still runs. See [`Followers`].
+    pub is_follower: bool,
 }
 
 /// One job's processes on one machine.
@@ -127,8 +145,6 @@ pub trait Processes {
     fn stop(&mut self, rank: Rank);
     /// Asks for [`Report::Snapshotted`], after which the rank stands still. This overwrites its last snapshot.
     fn snapshot(&mut self, rank: Rank);
-    /// A hint that the rank will stand still for a while after its next snapshot, so it should choose the moment.
-    fn seek_lull(&mut self, _rank: Rank) {}
     /// Lets a rank go on after its snapshot.
     fn carry_on(&mut self, rank: Rank);
     /// Whether the rank has come to the end of the journal that it was started with.
@@ -300,6 +316,8 @@ pub trait Storage {
     fn give_way(&mut self) {}
     /// A hint whether the transfers that start from now on should take what they need, and not wait for idle time.
     fn hasten(&mut self, _haste: bool) {}
+    /// A hint that a machine which is lost or leaves has about so many ranks, with images of this size.
+    fn expect_arrivals(&mut self, _ranks: usize, _image_bytes: u64) {}
     /// Like `fetch`, from the archive that the job was restarted from.
     fn fetch_seed(&mut self, rank: Rank);
     /// What that got, once it has succeeded.
@@ -311,9 +329,9 @@ pub trait Storage {
 }
 
 /// All that one job needs of a machine.
-pub trait JobHost: Tapes + Processes + Storage {}
+pub trait JobHost: Tapes + Processes + Followers + Storage {}
 
-impl<T: Tapes + Processes + Storage> JobHost for T {}
+impl<T: Tapes + Processes + Followers + Storage> JobHost for T {}
 
 /// All that a machine's protocol needs.
 pub trait Host: Network {
@@ -368,6 +386,8 @@ pub enum Report {
     Running { rank: Rank, pid: u32 },
     /// The rank stands still until [`Processes::carry_on`].
     Snapshotted(Rank, Snapshot),
+    /// Likewise, but it has made no image.
+    Halted(Rank, Snapshot),
     /// The rank has state that no image can hold. The text says which.
     CannotSnapshot(Rank, String),
     /// The process has ended by itself, and its [`Exit`] is on its exit lane.
@@ -382,4 +402,18 @@ pub enum Report {
     Fetched(Rank, Result<(), TransferError>),
     /// Answers [`Storage::persist`]. Unless `done`, the write failed.
     Persisted { ticket: u64, done: bool },
+}
+
+impl Report {
+    /// The rank whose process it is about.
+    pub fn process(&self) -> Option<Rank> {
+        use Report::*;
+        match *self {
+            Wrote(Stream { from: rank, .. }) | Consumed(Stream { to: rank, .. }) => Some(rank),
+            Running { rank, .. } | Exited { rank, .. } | Crashed(rank, _) | CannotRun(rank, _) => Some(rank),
+            Snapshotted(rank, _) | Halted(rank, _) | CannotSnapshot(rank, _) => Some(rank),
+            AwaitsReply(rank, _) | ChildAsks(rank, _) => Some(rank),
+            LogsGrew | Stored(..) | Fetched(..) | Persisted { .. } => None,
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! The protocol's edges: its host, the frames between nodes, and the events that it reports.
 
 pub mod event;
+pub mod followers;
 pub mod frame;
 pub mod host;

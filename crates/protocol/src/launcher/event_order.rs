@@ -8,6 +8,9 @@ use std::ops::RangeBounds;
 
 use crate::cluster::{Job, Origin};
 use crate::io::event::{Event, RankEvent};
+use crate::io::followers::FollowerNews;
+use crate::io::frame::{JobFrame, Reply};
+use crate::membership::context::Context;
 use crate::types::ids::*;
 
 /// A process that died before it ran is never reported, so it is not waited for longer than this.
@@ -52,6 +55,8 @@ pub(crate) struct News {
     replaying: BTreeMap<Rank, (Epoch, MachineId)>,
     held: BTreeMap<(Rank, Epoch), (Millis, MachineId, Vec<RankEvent>)>,
     rollback: Rollback,
+    /// The followers that have been told of, and have neither taken over nor been given up, with the epochs that they follow.
+    followers: BTreeMap<(Rank, MachineId), Epoch>,
 }
 
 impl News {
@@ -69,6 +74,7 @@ impl News {
             let known = &mut self.places[rank.0 as usize];
             if let Some(place) = job.locate(rank).filter(|place| known.replace(*place) != Some(*place)) {
                 self.unstarted.insert((rank, place.0), (place.1, post.origin));
+                (post.origin == Origin::Move).then(|| self.followers.remove(&(rank, place.1)));
             }
         }
     }
@@ -111,7 +117,40 @@ impl News {
         }
     }
 
-    pub fn report(&mut self, rank: Rank, epoch: Epoch, machine: MachineId, what: RankEvent, now: Millis) {
+    /// Takes in what the machine `from` says of a process.
+    pub fn handle_event(
+        &mut self,
+        context: &mut Context,
+        from: MachineId,
+        (rank, epoch, machine): (Rank, Epoch, MachineId),
+        what: RankEvent,
+    ) {
+        let superseded = context.job.post(rank).is_none_or(|post| post.epoch > epoch);
+        match what {
+            // News from a process that has since been replaced would come out of order.
+            RankEvent::Saved { .. } | RankEvent::Followed { .. } if superseded || !context.members.is_live(from) => {}
+            RankEvent::Followed { number } => {
+                self.followers.insert((rank, machine), epoch);
+                self.ready.push_back(Event::Rank { rank, epoch, machine, what });
+                let frame = Reply::Follower { number, news: FollowerNews::Announced };
+                context.send(from, JobFrame::ToHost { rank, epoch, frame });
+            }
+            RankEvent::Unfollowed { .. } => {
+                let told = self.followers.remove(&(rank, machine));
+                self.ready.extend(told.map(|epoch| Event::Rank { rank, epoch, machine, what }));
+            }
+            what => self.report(rank, epoch, machine, what, context.now),
+        }
+    }
+
+    /// The followers on these machines have ended, and no word of that may come.
+    pub fn abandon_followers(&mut self, is_on: impl Fn(MachineId) -> bool) {
+        for ((rank, machine), epoch) in self.followers.extract_if(.., |(_, machine), _| is_on(*machine)) {
+            self.ready.push_back(Event::Rank { rank, epoch, machine, what: RankEvent::Unfollowed { pid: 0 } });
+        }
+    }
+
+    fn report(&mut self, rank: Rank, epoch: Epoch, machine: MachineId, what: RankEvent, now: Millis) {
         if matches!(what, RankEvent::Moved { .. }) && self.presumed.remove(&(rank, epoch)) {
             return;
         }

@@ -4,7 +4,10 @@ pub mod archive;
 mod errand;
 pub(crate) mod event_order;
 pub(crate) mod flush_barriers;
+mod giving_up;
 mod last_replays;
+mod pings;
+mod traffic_watch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,10 +32,8 @@ use crate::types::ids::*;
 pub use errand::Errand;
 
 const TICK: Millis = 100;
-/// Agents cannot dial a launcher, so it keeps a link open to each of the job's machines.
-const PING: Millis = 1_000;
 /// After a standstill of its own, a launcher has this long to hear of a majority again before it says that there is none.
-const CATCHING_UP: Millis = 3 * PING;
+const CATCHING_UP: Millis = 3 * pings::PING;
 /// It gets that after so many in a row without such news. The answer to a ping may be read only two standstills later.
 const STANDSTILLS_EXCUSED: u32 = 3;
 const NO_MAJORITY: &str = "no majority of the coordinators can be reached";
@@ -49,6 +50,8 @@ pub struct Launcher {
     streams: Streams,
     flush_barriers: FlushBarriers,
     last_replays: last_replays::LastReplays,
+    giving_up: giving_up::GivingUp,
+    traffic_watch: traffic_watch::TrafficWatch,
     children: Answering,
     news: News,
     ending: Option<Ending>,
@@ -70,6 +73,8 @@ pub struct Launcher {
     /// What the driver cannot write for now.
     no_room: Option<String>,
     is_unread: bool,
+    /// What the driver wants entered now.
+    pub scheduling: Option<crate::cluster::SchedulingEntry>,
     passed_over: BTreeSet<MachineId>,
     /// The machines whose disks have been said to be full.
     full: BTreeSet<MachineId>,
@@ -77,7 +82,7 @@ pub struct Launcher {
     full_seats: BTreeMap<MachineId, Millis>,
     /// The links that have been said to be relayed, by their lower and higher end.
     relayed: BTreeSet<(Option<MachineId>, Option<MachineId>)>,
-    pinged: BTreeMap<MachineId, Millis>,
+    pings: pings::Pings,
     next_tick: Millis,
 }
 
@@ -98,6 +103,8 @@ impl Launcher {
             streams,
             flush_barriers: FlushBarriers::default(),
             last_replays: Default::default(),
+            giving_up: Default::default(),
+            traffic_watch: Default::default(),
             children: Answering::default(),
             news: News::default(),
             ending: None,
@@ -112,11 +119,12 @@ impl Launcher {
             standstills: (None, 0),
             no_room: None,
             is_unread: false,
+            scheduling: None,
             passed_over: BTreeSet::new(),
             full: BTreeSet::new(),
             full_seats: BTreeMap::new(),
             relayed: BTreeSet::new(),
-            pinged: BTreeMap::new(),
+            pings: Default::default(),
             next_tick: now,
         }
     }
@@ -215,29 +223,6 @@ impl Launcher {
         }
     }
 
-    /// The user agrees that survivors go back, if the job is halted now, or when this launcher takes it over. No later halt counts.
-    pub fn consent_to_go_back(&mut self) {
-        match self.job() {
-            Some((_, job)) => self.consents_to = job.halted_in(),
-            None => self.offers_consent = true,
-        }
-    }
-
-    /// Why the job is halted, once that has been told and if this launcher has nothing more to ask of the pool.
-    pub fn why_halted(&self) -> Option<String> {
-        let (_, job) = self.job().filter(|(_, job)| job.halted_in() != self.consents_to && self.ending.is_none())?;
-        let reason = job.why_halted().filter(|_| self.pause == job.pause(&self.node.pool.members))?;
-        // A machine that is still away may bring what is missing, and then the job must find its launcher.
-        if job.spec.wait_for_copies.is_none() && !job.absent(&self.node.pool.members).is_empty() {
-            return None;
-        }
-        if job.awaits_verdict(&self.node.pool.members) {
-            return None;
-        }
-        // After a power cut the cluster log has survivors for some seconds more, and then the job goes on by itself.
-        self.heard.iter().any(|machine| !job.posts.hosted_by(*machine).is_empty()).then_some(reason)
-    }
-
     /// Log entries from an agent, which are taken only if they continue this launcher's.
     pub fn handle_survey(
         &mut self,
@@ -281,16 +266,6 @@ impl Launcher {
         }
     }
 
-    /// Asks for all that `rank` has written to the file service so far. [`Launcher::next_flushed`] says when it is here.
-    pub fn flush(&mut self, rank: Rank) {
-        self.flush_barriers.begin(rank);
-    }
-
-    /// A rank whose [`Launcher::flush`] is complete: the tapes have been given all of those bytes.
-    pub fn next_flushed(&mut self) -> Option<Rank> {
-        self.flush_barriers.next_complete(&self.streams)
-    }
-
     /// What a rank's children wait with, until [`Launcher::answer_child`].
     pub fn next_child_request(&mut self) -> Option<ChildRequest> {
         self.children.next(self.node.pool.jobs.get(&self.job?)?)
@@ -323,22 +298,23 @@ impl Launcher {
                         self.provenance = Provenance::of(context.job);
                     }
                 }
-                (JobFrame::Event(Event::Rank { rank, epoch, machine, what }), Some(context)) => {
-                    // News from a process that has since been replaced would come out of order.
-                    let superseded = context.job.post(rank).is_none_or(|post| post.epoch > epoch);
-                    if !matches!(what, RankEvent::Saved { .. }) || !superseded && context.members.is_live(from) {
-                        self.news.report(rank, epoch, machine, what, now);
-                    }
+                (JobFrame::Event(Event::Rank { rank, epoch, machine, what }), Some(mut context)) => {
+                    matches!(what, RankEvent::CaughtUp).then(|| self.last_replays.ask_now(&mut context, rank));
+                    self.news.handle_event(&mut context, from, (rank, epoch, machine), what);
                 }
                 (JobFrame::Event(Event::Relayed(from, peer)), Some(_)) => self.handle_relayed(from, peer),
                 (JobFrame::Event(Event::DiskFull(_)), _) => _ = self.full_seats.insert(from, now),
-                (JobFrame::Event(event @ Event::Progress(_)), Some(_)) => self.news.ready.push_back(event),
+                (JobFrame::Event(Event::Progress(progress)), Some(_)) => {
+                    self.last_replays.handle_progress(&progress, now);
+                    self.news.ready.push_back(Event::Progress(progress));
+                }
                 (JobFrame::Failing { rank, epoch, ending }, Some(context)) if context.is_current(rank, epoch, from) => {
                     self.failing = Some(ending);
                 }
                 (JobFrame::ChildRequest(request), Some(mut context)) => {
                     self.children.handle_request(&mut context, *request)
                 }
+                (JobFrame::Traffic(ranks), Some(mut context)) => self.traffic_watch.handle_answer(&mut context, ranks),
                 (JobFrame::Sounded { rank, epoch, serial: last_replays::SERIAL, .. }, _) => {
                     self.last_replays.handle_checked(rank, epoch)
                 }
@@ -350,12 +326,14 @@ impl Launcher {
         }
         if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
             self.flush_barriers.ask(&mut context);
+            self.traffic_watch.advance(&mut context);
             for (stream, end) in self.streams.take_written(&mut context, tapes) {
                 self.streams.clear(&mut context, tapes, stream, end);
             }
             self.last_replays.advance(&mut context).into_iter().for_each(|ending| self.end(ending));
         }
         if now >= self.next_tick {
+            self.give_up_if_due(now);
             self.next_tick = now + TICK;
             self.tick(now);
         }
@@ -368,11 +346,10 @@ impl Launcher {
             match *change {
                 Change::Departed { machine, lost } => {
                     network.forget(machine);
-                    self.pinged.remove(&machine);
+                    self.pings.forget(machine);
                     self.heard.remove(&machine);
-                    if lost {
-                        self.news.lost(machine, now);
-                    }
+                    lost.then(|| self.news.lost(machine, now));
+                    self.news.abandon_followers(|at| at == machine);
                 }
                 Change::DeterminantRecoveryConcluded { job, lost, .. } if self.job == Some(job) => {
                     self.news.concluded(lost)
@@ -386,6 +363,7 @@ impl Launcher {
         let me = self.node.me;
         self.job =
             self.job.or_else(|| self.node.pool.jobs.iter().find(|(_, job)| job.launcher.1 == me).map(|(id, _)| *id));
+        self.job().is_some_and(|(_, job)| job.ending.is_some()).then(|| self.news.abandon_followers(|_| true));
         let view = self.node.pool.view;
         let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) else { return };
         if let Some(cause) = context.job.cause_of_rollback(view) {
@@ -402,6 +380,8 @@ impl Launcher {
             // No stream resumes, or a rank would find its output changed and blame the program.
             return self.disowned = true;
         }
+        self.errand.is_some().then(|| self.last_replays.take_over(context.job));
+        self.last_replays.follow_layout(context.job);
         match self.errand.take() {
             Some(Errand::Submit(_)) => self.streams.open_rank(&mut context, tapes, Rank::LAUNCHER, &[], &[]),
             Some(Errand::Attach { sent, received, .. } | Errand::Restart { sent, received, .. }) => {
@@ -444,6 +424,7 @@ impl Launcher {
         let missed = job.filter(|job| job.launcher.1 == me && job.launcher_state != LauncherState::Heard);
         let present = |job: &Job| JobLogEntry::Launcher { changes: job.launcher_changes, state: LauncherState::Heard };
         let request = request.or(missed.filter(|job| job.ending.is_none()).map(present));
+        let request = request.or(self.scheduling.map(JobLogEntry::Scheduling));
         let wish = match (&self.errand, self.job) {
             (Some(Errand::Submit(spec) | Errand::Restart { spec, .. }), None) => {
                 Some(LogEntry::Submit(Arc::new(JobSpec { submitter: me, ..spec.clone() })))
@@ -466,6 +447,8 @@ impl Launcher {
         };
         // The job may end before the cluster log has heard that there is room again.
         let pause = pause.filter(|it| self.no_room.is_some() || job.and_then(|job| job.no_room.get(&me)) != Some(it));
+        let is_held_up = self.node.lacks_majority(now) || job.is_some_and(|job| job.is_held_up(&pool.members));
+        let pause = self.last_replays.why_waiting(is_held_up, now).or(pause);
         if pause != self.pause && job.is_none_or(|job| job.ending.is_none()) {
             self.news.ready.push_back(pause.clone().map_or(Event::Resumed, Event::Paused));
             self.pause = pause;
@@ -475,20 +458,7 @@ impl Launcher {
                 self.news.ready.push_back(Event::DiskFull(machine));
             }
         }
-        // A machine that was given up and came back is in no roster, but has news of the processes that it ended.
-        let others = pool
-            .members
-            .live
-            .values()
-            .filter(|member| member.spec.process != member.spec.id)
-            .map(|member| &member.spec.id);
-        let peers = pool.members.seats.iter().chain(job.into_iter().flat_map(|job| &job.roster)).chain(others);
-        // While it waits for a log entry of its own, it asks the seats at every tick.
-        let period = |peer| if wish.is_some() && pool.members.seats.contains(peer) { 0 } else { PING };
-        let due: Vec<_> =
-            peers.filter(|peer| self.pinged.get(peer).is_none_or(|at| now >= at + period(peer))).copied().collect();
-        for peer in due {
-            self.pinged.insert(peer, now);
+        for peer in self.pings.take_due(&pool.members, job, wish.is_some(), now) {
             self.node.ping(peer, now);
         }
         self.node.outbox.proposals.extend(wish);

@@ -95,8 +95,22 @@ impl Copies {
         self.copies.values_mut().for_each(|copy| (copy.seal, copy.failures, copy.retry_at) = (None, 0, 0));
     }
 
+    /// Whether the holder has acknowledged the present target.
+    pub fn has_sealed(&self, holder: MachineId) -> bool {
+        self.copies.get(&holder).is_some_and(|copy| matches!(copy.seal, Some((_, true))))
+    }
+
     pub fn failing(&self) -> impl Iterator<Item = MachineId> + '_ {
         self.copies.iter().filter(|(_, copy)| copy.failures_in_a_row > 1).map(|(holder, _)| *holder)
+    }
+
+    pub fn is_sealing(&self, holder: MachineId) -> bool {
+        self.copies.get(&holder).is_some_and(|copy| copy.seal.is_some())
+    }
+
+    /// Whether any holder has taken the target, or failed to.
+    pub fn has_answers(&self) -> bool {
+        self.copies.values().any(|copy| matches!(copy.seal, Some((_, true))) || copy.failures > 0)
     }
 
     pub fn most_failures(&self) -> u32 {

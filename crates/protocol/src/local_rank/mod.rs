@@ -2,9 +2,14 @@
 
 pub(crate) mod admission;
 pub(crate) mod copies;
+mod doomed;
+pub(crate) mod follower;
+mod forwarding;
+pub(crate) mod generation;
 pub(crate) mod migration;
 pub(crate) mod restore;
 pub(crate) mod save;
+mod snapshots;
 
 pub(crate) use restore::Restore;
 
@@ -17,7 +22,6 @@ use crate::determinants::gate::Gate;
 use crate::io::event::{Activity, Progress, RankEvent};
 use crate::io::frame::{Call, JobFrame, Reply, RoundReply};
 use crate::io::host::JobHost;
-use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::replica::ReplicaStore;
 use crate::types::determinant_log::{Journal, Piece};
@@ -28,8 +32,6 @@ use copies::Copies;
 use migration::Move;
 use save::Packed;
 
-const SNAPSHOT_RETRY: Millis = 1_000;
-const REPLAY_RETRY: Millis = 200;
 /// How long a crash that ends the job is left to the launcher, and how often that is told.
 const FAILING_TIME: Millis = 15_000;
 const FAILING_RETRY: Millis = 100;
@@ -42,10 +44,15 @@ pub(crate) struct ShardContext<'a> {
     pub keep: &'a ReplicaStore,
     pub call: Call,
     pub durable: Stamp,
-    /// Some rank of this machine has yet to catch up.
+    /// Some rank of this machine has yet to catch up, and the others' snapshots wait for that.
     pub replaying: bool,
     /// A generation has been ordered, in this layout or an earlier one, and none committed since.
     pub in_generation: bool,
+    pub ordered_at: Millis,
+    /// Some rank of this machine is doomed, and is getting its first copy.
+    pub has_doomed: bool,
+    /// Guests go home only once they have been saved.
+    pub keeps_guests: bool,
     /// Set by a rank that waits for roll calls.
     pub hurry: bool,
     /// Set by a rank that has just been saved.
@@ -108,6 +115,8 @@ pub(crate) struct LocalRank {
     pub journal: Journal,
     /// The most choices that this process has said its messages may depend on.
     vouched: u64,
+    /// How far the rank has itself put its journal and its choices in the machine's text.
+    posted: (Offset, u64),
     /// Where the journal ended when this process began. A holder may have a checkpoint of an earlier epoch that is as far
     /// on as that, and no outcomes from before it.
     replay_end: Offset,
@@ -115,17 +124,21 @@ pub(crate) struct LocalRank {
     base: Manifest,
     /// When that was saved, or else when this process began.
     pub saved_at: Millis,
-    /// The replica-set version whose wanted holders have that checkpoint, if it was saved in a generation.
-    committed_in: Option<u32>,
+    /// What the launcher is to hear of that, once two other live machines have it.
+    untold: Option<RankEvent>,
     copies: Copies,
     /// None while a snapshot has been asked for; otherwise, when one may be.
     snapshot_after: Option<Millis>,
     draft: Option<Draft>,
-    /// The generation that this rank has a snapshot for, and whether that is at its holders.
+    /// The generation that this rank has a snapshot for, and whether that has been saved alone.
     pledge: Option<(Generation, bool)>,
     moving: Option<Move>,
     /// The machine to which a move has last failed, and when that one may be tried again.
     failed_move: Option<(MachineId, Millis)>,
+    /// When it could first have left this machine, which is being drained.
+    leaving_since: Option<Millis>,
+    /// A follower has failed to repeat this process, so it stands still for its move.
+    is_unrepeatable: bool,
     /// It has been saved since it was given another home, so its log is as short as it will get.
     saved_away: bool,
     parcels: u32,
@@ -156,15 +169,18 @@ impl LocalRank {
             copies: Copies::new(context, rank, epoch, &journal),
             replay_end: journal.end(),
             journal,
+            posted: (0, 0),
             vouched: 0,
             base,
             saved_at: context.now,
-            committed_in: None,
+            untold: None,
             snapshot_after: Some(0),
             draft: None,
             pledge: None,
             moving: None,
             failed_move: None,
+            leaving_since: None,
+            is_unrepeatable: false,
             saved_away: false,
             parcels: 0,
             image_bytes: context.job.image_bytes,
@@ -214,11 +230,8 @@ impl LocalRank {
 
     /// Whether this process has done all that any survivor has seen the rank do.
     pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
-        self.epoch == Epoch(0) || self.failing.is_some() || self.caught_up && streams.is_abreast(host, self.rank)
-    }
-
-    pub fn is_saving(&self) -> bool {
-        self.draft.is_some()
+        let is_original = self.epoch == Epoch(0) && !self.keeps_to_turn;
+        is_original || self.failing.is_some() || self.caught_up && streams.is_abreast(host, self.rank)
     }
 
     /// Whether no snapshot exists or is asked for that could need messages which the rank has read.
@@ -234,7 +247,9 @@ impl LocalRank {
     pub fn record(&mut self, gate: &mut Gate, stamp: Stamp, bytes: &[u8], polled: u64) -> bool {
         let (rank, epoch, start) = (self.rank, self.epoch, self.journal.end());
         let is_news = self.journal.record(stamp, bytes, polled);
-        if is_news {
+        let posted = self.posted.0.clamp(start, self.journal.end());
+        let (start, bytes) = (posted, &bytes[(posted - start) as usize..]);
+        if is_news && (!bytes.is_empty() || polled > self.posted.1) {
             gate.record(Entry { rank, epoch, stamp, start, bytes, polled }, self.copies.holders());
         }
         // The journal may have the same from a snapshot, but only now do others come to depend on it.
@@ -243,23 +258,17 @@ impl LocalRank {
         is_news || is_vouched
     }
 
+    pub fn note_posted(&mut self, entry: Entry) {
+        self.posted = (entry.start.saturating_add(entry.bytes.len() as u64), entry.polled);
+    }
+
     pub fn fill_batch(&mut self, batch: Batch, pieces: &mut BTreeMap<MachineId, Vec<(Rank, Epoch, Piece)>>) {
         self.copies.fill_batch(&self.journal, batch, pieces);
     }
 
     pub fn follow_layout(&mut self, context: &Context, around: &mut ShardContext) {
         self.copies.follow_layout(context, around.gate);
-        self.break_off_generation(context, around);
-    }
-
-    /// No generation outlasts a change of layout, but the snapshot is kept for the next.
-    pub fn break_off_generation(&mut self, context: &Context, around: &mut ShardContext) {
-        self.pledge = None;
         self.saved_away &= self.destination(context).is_some();
-        if !self.is_sealing_alone() {
-            self.unpack(around);
-            self.draft.iter_mut().for_each(|draft| draft.waiting_since = context.now);
-        }
     }
 
     pub fn close(mut self, around: &mut ShardContext) {
@@ -297,71 +306,11 @@ impl LocalRank {
         self.life = Life::Crashed(log_entry, gate.barrier(), 0);
     }
 
-    fn request_snapshot(&mut self, context: &Context, around: &mut ShardContext) {
-        let can_stop = matches!(self.life, Life::Running | Life::Exited { aborted: false })
-            && !around.keep.is_storing_fetched(self.rank);
-        if self.snapshot_after.take_if(|after| can_stop && *after <= context.now).is_some() {
-            around.host.snapshot(self.rank);
-        }
-    }
-
-    /// The rank's outcomes must have been collected.
-    pub fn handle_snapshotted(&mut self, context: &mut Context, around: &mut ShardContext, snapshot: Snapshot) {
-        if self.journal.record_snapshot(around.streams.stamp, snapshot.polled, around.streams.depends) {
-            self.piggyback_from(self.journal.end(), around);
-        }
-        if self.moving.is_none() && snapshot.journal < self.replay_end {
-            mark("a snapshot is dropped since its rank has outcomes to replay");
-            self.snapshot_after = Some(context.now + REPLAY_RETRY);
-            return around.host.carry_on(self.rank);
-        }
-        around.streams.note_snapshot(context, around.host, &snapshot);
-        around.streams.cache_from(&snapshot.sent);
-        let image = snapshot.image_bytes.map(|_| self.next_parcel());
-        image.into_iter().for_each(|image| around.host.publish_image(image));
-        self.has_snapshotted = true;
-        (self.snapshot_after, self.image_bytes) = (Some(0), snapshot.image_bytes.unwrap_or(0));
-        let (barrier, stamp, waiting_since) = (around.gate.barrier(), around.streams.stamp, context.now);
-        let draft = Draft {
-            snapshot,
-            image,
-            barrier,
-            stamp,
-            depends: around.streams.depends,
-            demands: around.host.demands(self.rank),
-            pledged: None,
-            packed: None,
-            sealed: false,
-            sealed_at: Vec::new(),
-            taken_at: context.now,
-            waiting_since,
-        };
-        match &mut self.moving {
-            Some(moving) if moving.is_halting() => moving.draft = Some(draft),
-            // It was asked for before the move began, and the logs are pinned for that now.
-            Some(_) => {
-                image.into_iter().for_each(|image| around.host.withdraw(image));
-                around.host.carry_on(self.rank);
-            }
-            None => {
-                self.draft = Some(draft);
-                around.host.carry_on(self.rank);
-            }
-        }
-    }
-
-    pub fn handle_cannot_snapshot(&mut self, context: &mut Context, reason: String) {
-        self.snapshot_after = Some(context.now + SNAPSHOT_RETRY);
-        if self.warned.replace(reason.clone()).as_ref() != Some(&reason) {
-            let warning = format!("cannot be checkpointed now, and would replay from its last checkpoint: {reason}");
-            context.tell_launcher(self.rank, self.epoch, RankEvent::Warning(warning));
-        }
-    }
-
     pub fn handle_reply(&mut self, around: &mut ShardContext, from: MachineId, reply: Reply, now: Millis) {
         match reply {
             Reply::Sealed { number, done } => self.copies.handle_sealed(from, number, done, now),
             Reply::Received { number, done } => self.handle_received(around, number, done, now),
+            Reply::Follower { number, news } => self.handle_follower(around, number, news),
             Reply::Cached(_) | Reply::StoredReplica(_) => {}
         }
     }
@@ -482,14 +431,15 @@ impl LocalRank {
             owes_messages: self.keeps_to_turn && around.streams.owes_messages(around.host, self.rank),
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
             insecure: !post.is_secure() && !self.needs_generation(context, around),
-            unpledged: pledge.is_none(),
             unsavable: pledge.is_none() && self.warned.is_some(),
-            unsealed: pledge.is_none_or(|(_, kept)| !kept),
             wants_generation: self.needs_generation(context, around)
                 || self.needs_trim(context, around)
-                || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
+                || self
+                    .draft
+                    .as_ref()
+                    .is_some_and(|draft| draft.packed.is_none() && !context.job.has_left_out(self.rank)),
             image_bytes: self.image_bytes,
-            ..RoundReply::default()
+            ..self.readiness(context, around)
         }
     }
 }

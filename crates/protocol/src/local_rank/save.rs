@@ -1,15 +1,14 @@
 //! From a snapshot to a saved checkpoint.
 //!
-//! A checkpoint is saved only with the log that it still owes. There are two ways to get there. *Alone*, it takes along
-//! all that its receivers' saved checkpoints lack, which can be more than the image. *In a generation*, every rank takes
-//! its snapshot at about the same moment, and each takes along only what the others' snapshots lack; then all are saved
-//! by one log entry. A rank that is kept waiting by a generation goes on alone, so none depends on another to be saved.
+//! A checkpoint is saved only with the log that it still owes: all that its receivers' saved checkpoints lack, which can be
+//! more than the image. But in a generation it counts on their snapshots, which one log entry saves with it, and owes
+//! only what those lack. A rank that cannot wait for that entry goes *alone*: it counts on nobody.
 
 use super::copies::Target;
 use super::{Draft, Life, LocalRank, ShardContext};
 use crate::cluster::{COPIES, Holder, Origin, Protect};
 use crate::io::event::RankEvent;
-use crate::io::frame::Unsaved;
+use crate::io::frame::{Order, Unsaved};
 use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::replica::Original;
@@ -28,6 +27,10 @@ pub(super) struct Packed {
     pub manifest: Manifest,
     /// None if alone.
     pub generation: Option<Generation>,
+    /// Its [`seal_number`](crate::cluster::Job::seal_number) in that generation.
+    pub number: Option<Generation>,
+    /// The layout and the time in which it was packed.
+    pub since: (View, Millis),
 }
 
 impl LocalRank {
@@ -42,11 +45,10 @@ impl LocalRank {
     /// Whether new holders can be given the checkpoint that the old ones have.
     fn can_repair(&self, context: &Context, around: &ShardContext) -> bool {
         let post = context.post(self.rank);
-        // Where no fresh snapshot could be saved alone, this machine's own copy is passed on.
-        let needs_own = !context.job.unavailable.is_empty() || context.job.spec.protect == Protect::Global;
-        let has_source =
-            post.sources(context.members).next().is_some() || self.committed_in == Some(post.replica_set_version);
-        let has_source = has_source || needs_own && around.keep.has_parcels(&self.base);
+        // Where the rank must not run on to a fresh snapshot, or none could be saved alone, this machine's own copy is passed on.
+        let needs_own = || context.job.pause(context.members).is_some() || context.job.spec.protect == Protect::Global;
+        let has_source = post.sources(context.members).next().is_some();
+        let has_source = has_source || needs_own() && around.keep.has_parcels(&self.base);
         (has_source || self.base.parcels().next().is_none()) && self.copies.most_failures() < REPAIR_TRIES
     }
 
@@ -80,20 +82,24 @@ impl LocalRank {
             is_due,
             is_overdue,
             image: draft.and_then(|draft| draft.image),
-            sealing: draft.and_then(|draft| draft.packed.as_ref()).map(|packed| (&packed.manifest, packed.generation)),
+            sealing: draft.and_then(|draft| draft.packed.as_ref()).map(|packed| (&packed.manifest, packed.number)),
         }
     }
 
-    pub fn is_sealing_alone(&self) -> bool {
-        self.draft.as_ref().and_then(|draft| draft.packed.as_ref()).is_some_and(|packed| packed.generation.is_none())
+    pub(super) fn packed(&self) -> Option<&Packed> {
+        self.draft.as_ref()?.packed.as_ref()
     }
 
-    pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut ShardContext) {
+    pub fn is_sealing_alone(&self) -> bool {
+        self.packed().is_some_and(|packed| packed.generation.is_none())
+    }
+
+    /// Has new holders copy the saved checkpoint, unless they are getting the next. True if only a fresh one would do.
+    fn repair(&mut self, context: &mut Context, around: &mut ShardContext) -> bool {
         let post = context.post(self.rank);
-        let may_go_alone = context.job.spec.protect != Protect::Global;
         let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context, around);
         let exposed = unrepaired && !self.can_repair(context, around);
-        if unrepaired && !exposed {
+        if unrepaired && !exposed && self.packed().is_none() {
             let mut sources: Vec<_> = post.sources(context.members).collect();
             // A machine that is leaving needs its network for its own ranks.
             let stays = |holder: &MachineId| !context.members.live[holder].draining;
@@ -105,25 +111,41 @@ impl LocalRank {
             let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
             let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
             let target = Target { manifest: &self.base, sources: &sources, generation: None };
-            if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
+            if around.has_doomed {
+                mark("a doomed rank is copied first");
+                let first = self.first_holder(context);
+                self.copies.seal(context, around.gate, first.into_iter(), target);
+            } else if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
                 around.secured.push((self.rank, post.replica_set_version, 0));
             }
         }
+        exposed
+    }
+
+    pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let may_go_alone = context.job.spec.protect != Protect::Global;
+        self.review_terms(context, around);
+        let exposed = self.repair(context, around);
+        self.tell_saved(context);
         if self.moving.is_some() {
             return;
         }
         let order = around.call.order;
-        let ordered = order.is_some_and(|order| self.pledge.is_none_or(|(of, _)| of != order.generation));
+        let is_new = |order: Order| self.pledge.is_none_or(|(of, _)| of != order.generation);
+        let ordered = order.is_some_and(|order| order.layout == context.job.layout && is_new(order));
         let interval = around.call.interval;
         // Going alone takes a log entry, which every machine must hear, so the ranks of a large job wait longer.
         let grace = context.job.turn_at_cluster_log();
         // Nobody is said to have caught up until all have, which is never while losses come faster than replays end.
         let is_late = interval > 0 && context.now >= self.saved_at + 2 * interval + 2_000 + grace;
         let is_awaited = self.review_wait(context, around);
-        let overdue =
-            (is_late || is_awaited) && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
+        // A machine that hosts a replay leaves that the cores, for half of the time that the generation waits.
+        let patience = order.and_then(|order| order.patience);
+        let is_pressed = ordered && patience.is_some_and(|it| context.now >= around.ordered_at + it / 2);
+        let overdue = (is_late || is_awaited || is_pressed)
+            && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
         let Some(draft) = &mut self.draft else {
-            if ordered && !around.replaying || overdue && may_go_alone || exposed {
+            if ordered && self.caught_up && !around.replaying || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
             }
             return self.snapshot_despite_pause(context, around, exposed && may_go_alone);
@@ -145,14 +167,14 @@ impl LocalRank {
         if !around.call.all_caught_up && draft.packed.is_none() {
             draft.waiting_since = context.now;
         }
-        let waited = (context.now - draft.waiting_since).saturating_sub(grace);
-        let impatient = match &draft.packed {
-            None => waited >= interval.max(2_000) || overdue && (order.is_none() || !around.call.all_caught_up),
-            Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
-        };
+        let is_in_no_generation = !around.in_generation || is_awaited && order.is_none();
+        let is_kept_waiting =
+            is_awaited && (!around.call.all_caught_up || order.map(|it| it.generation) != draft.pledged);
+        let cannot_wait = overdue && (is_in_no_generation || is_kept_waiting);
         let unpacked = draft.packed.is_none();
         // A checkpoint that is on its way alone stands in for a generation only if its manifest says so.
         let mislabelled = draft.packed.as_ref().is_some_and(|packed| Some(packed.manifest.generation) < draft.pledged);
+        let impatient = cannot_wait || self.has_waited_in_vain(context, around);
         if mislabelled || (exposed || impatient && may_go_alone) && !self.is_sealing_alone() {
             match () {
                 _ if mislabelled => mark("a checkpoint that goes alone joins a generation"),
@@ -160,9 +182,7 @@ impl LocalRank {
                 _ => mark("a rank stops waiting for its generation"),
             }
             self.pack(context, around, None);
-        } else if let Some(order) =
-            order.filter(|order| order.pack && unpacked && self.pledge == Some((order.generation, false)))
-        {
+        } else if let Some(order) = order.filter(|order| order.pack && unpacked && self.is_counted_on(context, order)) {
             self.pack(context, around, Some(order.generation));
         }
         self.seal_draft(context, around);
@@ -176,8 +196,8 @@ impl LocalRank {
         around.host.awaits_checkpoint(self.rank)
     }
 
-    /// A pause may last for days, and the process of an exposed rank is all that there is of it. No snapshot could be saved
-    /// while another rank is unavailable.
+    /// A pause may last for days, and without a sound own copy the process of an exposed rank is all that there is of it.
+    /// No snapshot could be saved while another rank is unavailable.
     fn snapshot_despite_pause(&self, context: &Context, around: &mut ShardContext, is_exposed: bool) {
         let is_asked = self.snapshot_after.is_none() && matches!(self.life, Life::Running);
         if is_exposed && is_asked && context.job.unavailable.is_empty() {
@@ -187,13 +207,16 @@ impl LocalRank {
 
     fn pack(&mut self, context: &Context, around: &mut ShardContext, generation: Option<Generation>) {
         self.unpack(around);
+        // New holders get this checkpoint now, in place of the last.
+        self.untold = None;
         let id = CheckpointId(self.base.id.0 + 1);
         let mut draft = self.draft.take().expect("only a draft is packed");
         let Snapshot { sent, received, .. } = &draft.snapshot;
         if let Some(checksums) = around.streams.checksums_for_snapshot(around.host, self.rank, received, generation) {
             let sent = around.streams.pin_owed(sent, generation);
             let manifest = Manifest { checksums, ..self.manifest(context, around, &draft, id, sent) };
-            draft.packed = Some(Packed { manifest, generation });
+            let number = generation.map(|generation| context.job.seal_number(generation, &manifest));
+            draft.packed = Some(Packed { manifest, generation, number, since: (context.job.layout, context.now) });
         }
         self.draft = Some(draft);
         self.copies.forget_seals();
@@ -221,8 +244,8 @@ impl LocalRank {
     fn seal_draft(&mut self, context: &mut Context, around: &mut ShardContext) {
         let post = context.post(self.rank);
         let Some(draft) = &mut self.draft else { return };
-        let Some(Packed { manifest, generation }) = &draft.packed else { return };
-        let target = Target { manifest, sources: &[], generation: *generation };
+        let Some(Packed { manifest, generation, number, .. }) = &draft.packed else { return };
+        let target = Target { manifest, sources: &[], generation: *number };
         if !self.copies.seal(context, around.gate, post.wanted_holders(), target)
             || !draft.sealed && around.keep.awaits_own_copy(context, self.rank, manifest)
         {
@@ -231,9 +254,6 @@ impl LocalRank {
         draft.sealed_at = post.wanted_holders().collect();
         if !std::mem::replace(&mut draft.sealed, true) {
             draft.waiting_since = context.now;
-        }
-        if let Some((_, kept)) = self.pledge.as_mut().filter(|(of, _)| draft.pledged == Some(*of)) {
-            *kept = true;
         }
         match generation {
             // A holder that is on its way out has an older checkpoint, and must be struck off first. And the cluster log
@@ -246,32 +266,47 @@ impl LocalRank {
         }
     }
 
-    pub fn committed(&mut self, context: &mut Context, around: &mut ShardContext, generation: Generation) {
-        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
-        if packed.is_some_and(|packed| packed.generation == Some(generation)) {
-            let post = context.post(self.rank);
-            let has_it = |holder| self.draft.as_ref().is_some_and(|draft| draft.sealed_at.contains(&holder));
-            self.committed_in = post.wanted_holders().all(has_it).then_some(post.replica_set_version);
+    pub fn committed(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let is_saved = |it: &Packed| it.number.is_some_and(|at| context.job.has_committed(self.rank, at, &it.manifest));
+        if self.packed().is_some_and(is_saved) {
             self.saved(context, around);
         }
+        self.draft.iter_mut().for_each(|draft| draft.waiting_since = context.now);
     }
 
     fn saved(&mut self, context: &mut Context, around: &mut ShardContext) {
-        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
-        self.base = packed.expect("only what is packed is saved").manifest.clone();
-        let Draft { snapshot, demands, taken_at, sealed_at: mut holders, .. } =
+        self.base = self.packed().expect("only what is packed is saved").manifest.clone();
+        let Draft { snapshot, demands, taken_at, pledged, sealed_at: holders, .. } =
             self.drop_draft(around).expect("seen above");
+        self.pledge = pledged.map(|generation| (generation, true)).or(self.pledge);
         self.journal.trim(self.base.journal, self.base.stamp);
         around.streams.announce_saved(context, &snapshot.sent, &snapshot.received);
         (self.saved_at, self.saved_away) = (context.now, self.destination(context).is_some());
         around.saved = true;
         around.host.meet_demands(self.rank, demands);
-        holders.retain(|holder| *holder != context.me);
-        if holders.len() >= 2 && !matches!(self.life, Life::Crashed(..)) {
-            let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
-            let age = context.now - taken_at;
-            let saved = RankEvent::Saved { checkpoint: self.base.id, holders, image_bytes, logged_bytes, age };
-            context.tell_launcher(self.rank, self.epoch, saved);
+        let (image_bytes, logged_bytes) = (self.image_bytes, snapshot.sent.iter().map(|(_, end)| end).sum());
+        let (checkpoint, age) = (self.base.id, context.now - taken_at);
+        self.untold = Some(RankEvent::Saved { checkpoint, holders, image_bytes, logged_bytes, age });
+        self.tell_saved(context);
+    }
+
+    /// A holder may have been lost between its seal and the commit. The user then hears of the checkpoint after its repair.
+    fn tell_saved(&mut self, context: &mut Context) {
+        let Some(RankEvent::Saved { holders, age, .. }) = &mut self.untold else { return };
+        let post = context.post(self.rank);
+        if !holders.iter().all(|holder| context.members.is_live(*holder)) {
+            mark("a checkpoint is committed after one of its holders was lost");
+            if !post.is_secure() || post.sources(context.members).count() < 2 {
+                return;
+            }
+            (*holders, *age) = (post.sources(context.members).collect(), *age + context.now - self.saved_at);
         }
+        holders.retain(|holder| *holder != context.me);
+        let is_told = holders.len() >= 2 && !self.has_crashed();
+        self.untold
+            .take()
+            .filter(|_| is_told)
+            .into_iter()
+            .for_each(|it| context.tell_launcher(self.rank, self.epoch, it));
     }
 }

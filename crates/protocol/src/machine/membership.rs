@@ -62,7 +62,6 @@ impl Machine {
         }
         let has_seat = pool.members.seats.contains(&me);
 
-        self.draining |= member.draining;
         if member.disk_full {
             let last = self.disk_retry.filter(|(at, _)| now < at + DISK_RETRY.1);
             let factor = if self.disk_full_since.is_none() { 2 } else { 1 };
@@ -74,11 +73,11 @@ impl Machine {
             && self.shares.values().all(|share| share.keep.can_write() && share.quota.has_room(now));
         let wishes = [
             (*serving && has_seat && !member.seated, LogEntry::Seated(me)),
-            (self.draining && !member.draining, LogEntry::Drain(me)),
             (may_leave && pool.is_idle(me), LogEntry::Left(me)),
             (has_room, LogEntry::DiskFull(me, false)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, log_entry)| log_entry));
+        self.tend_drain(&member, now);
         self.review_seat(&member, now);
         self.tend_unavailable_jobs(now);
         self.count_machines(now);
@@ -144,8 +143,7 @@ impl Machine {
             // A halted job is never overdue, whichever machines come and go. Its wait begins again with the user's word.
             // Nor is one that has no limit, until every rank has a copy again.
             let limit = job.spec.wait_for_copies;
-            let lacks_copy = || !job.can_revive(&pool.members) || job.rollback_would_wait();
-            let is_open_ended = job.halted_in().is_some() || limit.is_none() && lacks_copy();
+            let is_open_ended = job.halted_in().is_some() || limit.is_none() && job.lacks_a_copy(&pool.members);
             if is_open_ended && job.rollback_would_wait() {
                 mark("a global rollback would wait");
             }

@@ -3,6 +3,7 @@
 pub mod coordinator_lifecycle;
 pub(crate) mod corruption;
 pub(crate) mod departure;
+mod drain;
 pub(crate) mod handoff;
 pub(crate) mod membership;
 pub(crate) mod retention;
@@ -50,6 +51,8 @@ pub struct Machine {
     stalls: Stalls,
     shares: BTreeMap<JobId, JobShard>,
     draining: bool,
+    /// It should drain as soon as the pool can spare it.
+    is_at_risk: bool,
     voting: bool,
     /// Its cluster log is embedded, and begins with whoever joins first.
     needs_no_founder: bool,
@@ -90,6 +93,7 @@ impl Machine {
             stalls: Stalls::default(),
             shares: BTreeMap::new(),
             draining: false,
+            is_at_risk: false,
             voting: false,
             needs_no_founder: false,
             fenced: Vec::new(),
@@ -147,6 +151,11 @@ impl Machine {
     /// Gives others up after about this much silence from now on.
     pub fn set_patience(&mut self, patience: Millis) {
         self.detector.patience = patience;
+    }
+
+    /// Has others allow this machine so much silence, whatever their patience.
+    pub fn ask_for_grace(&mut self, grace: Millis) {
+        self.node.grace = grace;
     }
 
     /// Remembers this many log entries instead of [`crate::LOG_ENTRIES_KEPT`].
@@ -217,11 +226,6 @@ impl Machine {
         self.needs_no_founder = true;
     }
 
-    /// Has this machine emptied, and then leave.
-    pub fn drain(&mut self) {
-        self.draining = true;
-    }
-
     /// Puts a command's log entry to the coordinators, once.
     pub fn propose(&mut self, log_entry: LogEntry) {
         self.node.outbox.proposals.push(log_entry);
@@ -247,10 +251,14 @@ impl Machine {
     pub fn start_over(&mut self, id: MachineId, now: Millis, host: &mut dyn Host) {
         self.shares.keys().for_each(|job| host.close_job(*job));
         let spec = MachineSpec { id, process: id, ..MachineSpec::clone(&self.spec) };
-        let (kept, needs_no_founder) = (self.node.kept, self.needs_no_founder);
-        *self =
-            Machine { draining: self.draining, needs_no_founder, ..Machine::new(spec, self.detector.patience, now) };
-        self.node.kept = kept;
+        let (kept, deadline, needs_no_founder) = (self.node.kept, self.node.deadline, self.needs_no_founder);
+        *self = Machine {
+            draining: self.draining,
+            is_at_risk: self.is_at_risk,
+            needs_no_founder,
+            ..Machine::new(spec, self.detector.patience, now)
+        };
+        (self.node.kept, self.node.deadline) = (kept, deadline);
     }
 
     /// Whether it cannot join, because a live machine of another name has a disk with the same id. Either this disk has
@@ -321,8 +329,8 @@ impl Machine {
             self.detector.heard(&mut self.node, from);
         }
         match packet.frame {
-            Frame::Ping { .. } => self.stalls.pinged_by(from),
-            Frame::Pong { .. } => self.detector.answered(from),
+            Frame::Ping { sent_at } => self.stalls.pinged_by(from, sent_at),
+            Frame::Pong { grace, .. } => self.detector.answered(from, grace),
             Frame::Job(_, JobFrame::Stock(ref stock)) if self.node.cluster_history.admits(packet.era, packet.view) => {
                 stock.unjoined.iter().for_each(|spec| self.hear_of(spec.clone(), now))
             }
@@ -468,7 +476,7 @@ impl Machine {
             pool.running().for_each(|(id, _)| _ = self.shares.entry(id).or_default());
         }
         for (id, share) in &mut self.shares {
-            pool.jobs.get(id).into_iter().for_each(|job| share.keep.commit(job.generation));
+            pool.jobs.get(id).into_iter().for_each(|job| share.keep.commit(job));
         }
         self.delete_ended_jobs(host);
         if is_member {

@@ -14,7 +14,9 @@ use crate::types::ids::*;
 const STALLED_AFTER: Millis = 8_000;
 /// A roll call that does not end is reported this much later, so that a machine which knows the cause comes first.
 const CAUSE_WITHIN: Millis = 4_000;
-/// A launcher pings once a second. After this long without, a standby may take over.
+/// A recovery is no fault, so it is reported only when it has lasted this much longer.
+const RECOVERY_WITHIN: Millis = 12_000;
+/// A launcher pings the tree's root once a second. After this long without, a standby may take over.
 const SILENT_AFTER: Millis = 5_000;
 /// No more than this counts of the time between two ticks, since this machine may have stood still itself.
 const TICK_MAX: Millis = 200;
@@ -26,6 +28,8 @@ struct Waits {
     launcher: (MachineId, Millis),
     /// The same, but no longer than since the last change of its [`LauncherState`].
     silence: (u32, Millis),
+    /// The sender and time of its last ping, and for how long that has been repeated, as it is while storage holds a launcher up.
+    ping: ((MachineId, Millis), Millis),
     /// The write that the disk is at, and for how long it has been.
     write: (Option<u64>, Millis),
     /// The same for the write or read of message logs.
@@ -41,6 +45,8 @@ struct Waits {
     reader: (bool, Millis),
     /// At the root: the last roll call, while the job has no reason to pause.
     roll_call: (Option<Stamp>, Millis),
+    /// Likewise whether ranks are being restored or replay.
+    recovery: (bool, Millis),
 }
 
 #[derive(Default)]
@@ -50,9 +56,11 @@ pub(super) struct Stalls {
 }
 
 impl Stalls {
-    pub fn pinged_by(&mut self, node: MachineId) {
-        let its_jobs = self.waits.values_mut().filter(|waits| waits.launcher.0 == node);
-        its_jobs.for_each(|waits| (waits.launcher.1, waits.silence.1) = (0, 0));
+    pub fn pinged_by(&mut self, node: MachineId, sent_at: Millis) {
+        for waits in self.waits.values_mut().filter(|waits| waits.launcher.0 == node) {
+            prolong(&mut waits.ping, (node, sent_at), waits.launcher.1);
+            (waits.launcher.1, waits.silence.1) = (0, 0);
+        }
     }
 }
 
@@ -71,13 +79,15 @@ impl Waits {
         job: &Job,
         (me, members): (MachineId, &Members),
         elapsed: Millis,
-    ) -> [Option<(Millis, Stall)>; 6] {
+    ) -> [Option<(Millis, Stall)>; 7] {
         let (reads, stopped, restore) = (share.reads_archive(job), share.quota.stopped, share.failing_restore());
         let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder));
         let is_tree_root = job.roster.first() == Some(&me) && job.spec.protect != Protect::None;
         let (call, awaited) = share.last_call();
         let call = (is_tree_root && job.pause(members).is_none()).then_some(call);
         let unanswered = prolong(&mut self.roll_call, call, elapsed).saturating_sub(CAUSE_WITHIN);
+        let recovers = call.is_some() && share.sees_recovery();
+        let recovering = prolong(&mut self.recovery, recovers, elapsed).saturating_sub(RECOVERY_WITHIN);
         [
             Some((prolong(&mut self.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
             Some(prolong(&mut self.stopped, stopped, elapsed)).zip(stopped.map(Stall::Stopped)),
@@ -86,6 +96,7 @@ impl Waits {
             Some((prolong(&mut self.reader, share.awaits_reader, elapsed), Stall::Reader))
                 .filter(|_| share.awaits_reader),
             call.and(Some((unanswered, Stall::RollCall(awaited)))),
+            recovers.then_some((recovering, Stall::Recovery)),
         ]
     }
 }
@@ -102,15 +113,18 @@ impl Machine {
     pub(super) fn report_stalls(&mut self, now: Millis) {
         let elapsed = (now - std::mem::replace(&mut self.stalls.ticked_at, now)).min(TICK_MAX);
         let (me, mut before) = (self.spec.id, std::mem::take(&mut self.stalls.waits));
-        for (id, job) in self.node.pool.running() {
+        for (id, job) in self.node.pool.started() {
             let waits = self.stalls.waits.entry(id).or_insert(before.remove(&id).unwrap_or_default());
             let has_part = !job.posts.hosted_by(me).is_empty() || !job.posts.held_by(me).is_empty();
             // The launcher pings a spare only once that has been given a part.
             let unpinged = prolong(&mut waits.launcher, job.launcher.1, if has_part { elapsed } else { 0 });
+            let unpinged = unpinged.saturating_sub(job.ping_respite());
             let mut waited = vec![
                 self.detector.longest_unanswered().map(|(waited, peer)| (waited, Stall::Link(peer))),
                 // A job runs on without a launcher that is silent to all, so that must not hide what does hold it up.
                 Some((unpinged, Stall::Launcher)).filter(|_| job.launcher_state == LauncherState::Heard),
+                Some((waits.ping.1, Stall::LaunchersStorage))
+                    .filter(|_| waits.ping.0.0 == job.launcher.1 && unpinged < SILENT_AFTER),
             ];
             if let Some(share) = self.shares.get(&id) {
                 let (write, logs) = (share.awaited_write(), share.quota.awaited_transfer);

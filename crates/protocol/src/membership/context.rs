@@ -16,6 +16,8 @@ pub(crate) struct Context<'a> {
     pub members: &'a Members,
     /// The latest view in which this node has heard from a machine that has since departed.
     pub departed_heard_in: View,
+    /// When this machine will be taken away, if it has been given notice.
+    pub deadline: Option<Millis>,
     outbox: &'a mut Outbox,
 }
 
@@ -24,7 +26,16 @@ impl<'a> Context<'a> {
     pub fn new(node: &'a mut Node, id: JobId, now: Millis) -> Option<Context<'a>> {
         let job = node.pool.jobs.get(&id).filter(|job| job.ending.is_none())?;
         let (members, departed_heard_in) = (&node.pool.members, node.departed_heard_in);
-        Some(Context { now, me: node.me, id, job, members, departed_heard_in, outbox: &mut node.outbox })
+        Some(Context {
+            now,
+            me: node.me,
+            id,
+            job,
+            members,
+            departed_heard_in,
+            deadline: node.deadline,
+            outbox: &mut node.outbox,
+        })
     }
 
     pub fn unjoined(&self) -> &Unjoined {

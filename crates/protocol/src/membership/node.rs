@@ -66,11 +66,15 @@ pub(crate) struct Node {
     pub outbox: Outbox,
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
+    /// The silence that its pongs ask others to allow it.
+    pub grace: Millis,
     /// While a case is open, since when its verdict is due. The seat vouches for no later moment, or a job could run
     /// below its minimum of machines while the verdict waits, and then for as long again once the majority has gone.
     pub undecided_since: Option<Millis>,
     /// When a majority was last known of. A node that has never heard of one gives it time, but vouches for none.
     pub majority_at: Option<Millis>,
+    /// When this machine will be taken away, if it has been given notice.
+    pub deadline: Option<Millis>,
     born_at: Millis,
     recounting_until: Millis,
     /// Later news of one, and the view that goes with it.
@@ -102,8 +106,10 @@ impl Node {
             cluster_history: ClusterHistory::default(),
             outbox: Outbox::default(),
             serving: false,
+            grace: 0,
             undecided_since: None,
             majority_at: None,
+            deadline: None,
             born_at: now,
             recounting_until: 0,
             majority_news: None,
@@ -302,10 +308,10 @@ impl Node {
         match frame {
             Frame::Ping { sent_at } => {
                 let majority_age = self.majority_at(now).map_or(Millis::MAX, |at| now.saturating_sub(at));
-                self.outbox.frames.push((from, Frame::Pong { pinged_at: sent_at, majority_age }));
+                self.outbox.frames.push((from, Frame::Pong { pinged_at: sent_at, majority_age, grace: self.grace }));
             }
             Frame::Pong { .. } if era != self.cluster_history.era() => {}
-            Frame::Pong { pinged_at, majority_age } => {
+            Frame::Pong { pinged_at, majority_age, .. } => {
                 let known_at = pinged_at.min(now).saturating_sub(majority_age.saturating_add(HOP_AGE));
                 // News of a majority counts only with its log entries, or a job would resume by a stale view.
                 self.majority_news = self.majority_news.filter(|_| view > self.pool.view).or(Some((view, known_at)));
@@ -319,7 +325,10 @@ impl Node {
             }
             Frame::Propose(LogEntry::Found { .. }) => {}
             Frame::Propose(log_entry) if self.serving => self.outbox.proposals.push(log_entry),
-            Frame::Propose(_) => {}
+            Frame::Padding { bytes, wants_echo: true } => {
+                self.outbox.frames.push((from, Frame::Padding { bytes, wants_echo: false }))
+            }
+            Frame::Propose(_) | Frame::Padding { .. } => {}
             Frame::Accuse(_) | Frame::Reached(_) | Frame::Deaf(_) => accusation = Some(frame),
             Frame::Job(job, frame) => self.waiting.entry(from).or_default().push_back((view, era, job, frame)),
         }

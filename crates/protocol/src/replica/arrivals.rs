@@ -4,6 +4,7 @@
 //! checkpoint along, so the machine that it has left keeps its copy until the new one is durable. If the holders are destroyed
 //! meanwhile, that machine has the checkpoint, and the new one lends it the determinant log.
 
+use super::fetching::awaits_only_copies;
 use super::{OwnCopy, ReplicaStore};
 use crate::cluster::{Origin, Post};
 use crate::io::frame::{JobFrame, Reply};
@@ -68,6 +69,7 @@ impl ReplicaStore {
             self.fetched.remove(&parcel);
             storage.withdraw(parcel);
         }
+        self.rush_inherited(context, storage);
         if context.now < self.ask_hosts_at {
             return;
         }
@@ -83,9 +85,12 @@ impl ReplicaStore {
 
     /// Tells a machine that has asked about a rank which runs here, once this one has its copy or has no room for one.
     pub fn release_earlier_copy(&mut self, context: &mut Context, asker: MachineId, rank: Rank, epoch: Epoch) {
+        // Nobody speaks for a replaced process. The asker tries again once it knows the new one.
+        if context.post(rank).epoch > epoch {
+            return;
+        }
         // Its other ranks need the network first.
-        let is_leaving = context.members.live.get(&asker).is_some_and(|it| it.draining)
-            && context.job.posts.hosted_by(asker).is_empty();
+        let is_leaving = awaits_only_copies(context, asker);
         self.own_copies.entry(rank).and_modify(|copy| copy.holds_up_drain |= is_leaving);
         let is_done = |copy: &OwnCopy| {
             copy.is_refused || copy.is_excused || self.has_own_copy(context, rank) && self.answered >= self.replacing

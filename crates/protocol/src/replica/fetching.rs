@@ -37,6 +37,11 @@ fn first_to_store<'a>(context: &'a Context, rank: Rank, host: MachineId) -> Opti
     context.members.spec(first).filter(|_| first != context.me && host != context.me)
 }
 
+/// Whether a machine is being drained, and its ranks have left.
+pub(super) fn awaits_only_copies(context: &Context, machine: MachineId) -> bool {
+    context.members.live.get(&machine).is_some_and(|it| it.draining) && context.job.posts.hosted_by(machine).is_empty()
+}
+
 impl ReplicaStore {
     pub fn handle_offer(
         &mut self,
@@ -85,6 +90,19 @@ impl ReplicaStore {
         }
         if is_pressed {
             storage.press(parcel);
+            let is_doomed = context.job.post(parcel.rank).is_some_and(|post| post.is_doomed(context.members));
+            source.filter(|_| is_doomed).inspect(|source| storage.rush(parcel, source));
+        }
+    }
+
+    /// Hurries the copies for which a drained machine still waits. Its ranks have come first, and have left no idle time here.
+    pub(super) fn rush_inherited(&self, context: &Context, storage: &mut dyn Storage) {
+        for (rank, seal) in self.stored_replicas.iter().filter_map(|(rank, it)| Some((*rank, it.seal.as_ref()?))) {
+            let mut holders = context.post(rank).live_holders(context.members);
+            let is_awaited = holders.any(|holder| awaits_only_copies(context, holder.machine));
+            if let Some(source) = context.members.spec(seal.source).filter(|_| is_awaited) {
+                seal.manifest.parcels().for_each(|parcel| storage.rush(parcel, source));
+            }
         }
     }
 

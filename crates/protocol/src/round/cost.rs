@@ -7,6 +7,11 @@ use crate::types::ids::Millis;
 const LOST_A_WORKED: u64 = 2;
 /// Until a generation has been measured, a core is taken to save this much in each millisecond that is lost.
 const GUESSED_RATE: u64 = 125_000;
+/// Of a large state, it is taken to save only this much. Where the network is that slow, a checkpoint that comes too early
+/// wastes far more than a late one does elsewhere (journal/cost-of-a-loss.md). Not so for ranks with a core each, whose
+/// replay is slow (journal/large-ranks.md).
+const LARGE_STATE: u64 = 64 << 20;
+const CAUTIOUS_RATE: u64 = 32_000;
 /// A job's pace wavers by this much anyway.
 const NOISE: f64 = 0.2;
 /// Transfers that slow the job by this much more are not hidden in its idle time.
@@ -51,8 +56,12 @@ pub(crate) struct CostMeter {
 }
 
 impl CostMeter {
-    pub fn cost(&self, state_bytes_a_core: impl FnOnce() -> u64) -> Millis {
-        self.cost.unwrap_or_else(|| state_bytes_a_core() / GUESSED_RATE)
+    pub fn cost(&self, shares_cores: bool, state_bytes_a_core: impl FnOnce() -> u64) -> Millis {
+        self.cost.unwrap_or_else(|| {
+            let state = state_bytes_a_core();
+            let excess = if shares_cores { state.saturating_sub(LARGE_STATE) } else { 0 };
+            (state - excess) / GUESSED_RATE + excess / CAUTIOUS_RATE
+        })
     }
 
     fn note_usual(&mut self, since: &Reading, now: &Reading) {
@@ -83,7 +92,7 @@ impl CostMeter {
         // A machine whose guest has gone home sends less, though the job is no slower.
         let usual = self.usual.filter(|(pace, ranks)| *pace > 0.0 && *ranks == now.ranks).map(|(pace, _)| pace);
         let slowed = now.pace_since(&began).zip(usual).map(|((pace, _), usual)| 1.0 - NOISE - pace / usual);
-        self.wants_haste = slowed.is_some_and(|slowed| slowed > UNHIDDEN);
+        self.wants_haste = slowed.map_or(self.wants_haste && !whole, |slowed| slowed > UNHIDDEN);
         let lost = ((now.at - began.at) as f64 * slowed.unwrap_or(0.0)) as Millis;
         if whole {
             self.sent_while_saving = usual.map(|usual| (usual * (now.at - began.at) as f64) as u64);
@@ -110,7 +119,12 @@ mod tests {
 
     #[test]
     fn a_slower_pace_counts_only_beyond_the_noise() {
-        assert_eq!([1_200, 900, 300].map(|sent| (meter_with(sent).cost(|| 0) + 50) / 100), [10, 10, 50]);
+        assert_eq!([1_200, 900, 300].map(|sent| (meter_with(sent).cost(true, || 0) + 50) / 100), [10, 10, 50]);
+    }
+
+    #[test]
+    fn the_first_guess_is_cautious_only_where_ranks_share_cores() {
+        assert_eq!([true, false].map(|shares| CostMeter::default().cost(shares, || 300_000_000) / 1_000), [7, 2]);
     }
 
     #[test]
@@ -127,6 +141,6 @@ mod tests {
         meter.ordered(idle(60_000));
         meter.quiet(|| idle(65_000));
         meter.committed(idle(80_000));
-        assert_eq!(meter.cost(|| 0), 0);
+        assert_eq!(meter.cost(true, || 0), 0);
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::cluster::{Job, JobLogEntry, Protect};
 use crate::io::event::Activity;
-use crate::io::frame::RoundReply;
+use crate::io::frame::{Call, RoundReply};
+use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::types::ids::*;
 
@@ -11,7 +12,7 @@ const PRIOR_GAP: Millis = 70_000;
 const SHORTEST: Millis = 2_000;
 const LONGEST: Millis = 600_000;
 /// Only the first checkpoint shows what one costs, and whether the program can be saved at all.
-const LONGEST_AT_FIRST: Millis = 30_000;
+const LONGEST_AT_FIRST: Millis = 100_000;
 /// A byte of checkpoint costs about as much as this many bytes of log.
 const LOG_TO_STATE: u64 = 48;
 const SMALL_LOG: u64 = 512 << 20;
@@ -23,24 +24,42 @@ const SPREAD_EFFICIENCY: f64 = 0.8;
 
 /// Whether to order a generation, `age` after the last.
 ///
-/// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then. Not
-/// so where transfers cannot hide: they would slow the replay, and its hosts would still hold the job up afterwards.
+/// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then. But the replay's
+/// hosts have both to do. Where transfers cannot hide, that gains only if they are faster than the slowest machine, and only a
+/// replay's length. So the replay should be a long one, and is worth waiting for a little (journal/cost-of-a-loss.md).
 /// Ranks with a core each replay for long, and on few machines, so there the others' checkpoints are nearly free,
 /// unless those have been rolled back too.
 pub(crate) fn is_due(job: &Job, age: Millis, interval: Millis, reply: &RoundReply) -> bool {
-    let wait = match (reply.replaying, reply.wants_haste) {
-        (true, _) if reply.ranks_a_core <= 1 && job.spec.protect != Protect::Global => interval / 4,
-        (true, false) => interval / 2,
-        (true, true) => interval * 3 / 2,
-        (false, _) => interval,
+    let has_cheap_stalls = job.spec.protect != Protect::Global
+        && (reply.ranks_a_core <= 1 || job.has_fast_hosts(reply.ranks_a_core as usize));
+    let seeks_stalls = has_cheap_stalls && reply.wants_haste && reply.ranks_a_core > 1;
+    let wait = match reply.replaying && reply.progress.activity >= Activity::Replay {
+        true if has_cheap_stalls && reply.ranks_a_core <= 1 => interval / 4,
+        true if !reply.wants_haste => interval / 2,
+        true if seeks_stalls => interval * 3 / 4,
+        true => interval * 3 / 2,
+        false if seeks_stalls && job.losses > 0 && job.spec.checkpoint_every.is_none() => LONGEST.min(interval * 5 / 4),
+        false => interval,
     };
-    !reply.unsettled && (reply.wants_generation || age >= wait)
+    !reply.unsettled && (reply.wants_generation || job.wants_last_generation() || age >= wait)
 }
 
 /// Whether transfers compete with the ranks at once. A rank with a core of its own loses as much to transfers on idle
 /// time, and a loss before they are over adds a whole interval to its slow replay (journal/large-ranks.md).
 pub(crate) fn is_hasty(reply: &RoundReply) -> bool {
     reply.wants_haste || reply.ranks_a_core <= 1
+}
+
+/// Whether a machine on which `rank` replays does its part of a generation meanwhile.
+///
+/// A hasty generation stops the job until the last machine is done, and a spread replay mostly waits for the network. If its
+/// hosts gave way, the generation would only begin for them, and for those whose ranks they hold, when the replay had ended.
+pub(crate) fn saves_beside_replay(context: &Context, call: &Call, rank: Rank) -> bool {
+    let is_spread = |home| {
+        context.members.spec(home).is_some_and(|spec| context.job.posts.residents_of(home).len() > spec.cores as usize)
+    };
+    let is_beside = call.haste && call.order.is_some() && context.post(rank).home.is_some_and(is_spread);
+    is_beside.then(|| mark("a generation goes on beside a replay")).is_some()
 }
 
 /// Young's interval: a checkpoint costs `c` every `t`, and a loss every `m` costs `t / 2` of replay at `s` times the
@@ -115,8 +134,27 @@ pub(crate) fn log_limit(budget: u64, floor: u64, sent_while_saving: Option<u64>)
     (budget - margin).max(floor + budget / 4)
 }
 
+/// A machine holds nobody up while it works for so many thousandths of the time less than the busiest.
+const TIME_TO_SPARE: u16 = 100;
+
+/// Whether guests stay on this machine, which has such a `load` with them, until they have next been saved.
+///
+/// Where transfers cannot hide, that is cheaper than going home at once. They then have no log to take along, and the guests
+/// of several losses go at the same time (journal/cost-of-a-loss.md).
+pub(crate) fn keeps_guests(context: &Context, call: &Call, load: u16) -> bool {
+    let (job, member) = (context.job, &context.members.live[&context.me]);
+    call.haste
+        && call.interval <= LONGEST
+        && job.posts.residents_of(context.me).len() > member.spec.cores as usize
+        && job.can_host(context.me, member)
+        && job.disk_limits.of.is_empty()
+        && load < call.peak_load.saturating_sub(TIME_TO_SPARE)
+}
+
 /// Each round of migrations holds the job up for about a second (journal/balancing.md).
 const REBALANCE_EVERY: Millis = 40_000;
+/// A job's first seconds say little of who is slow.
+const FIRST_REBALANCE: Millis = 20_000;
 
 /// A rank takes its sender log along, which should cost no more than a few images do.
 pub(crate) fn longest_log_to_migrate(job: &Job) -> u64 {
@@ -136,10 +174,17 @@ impl Rebalancing {
     /// True if the next round should gather idle times. The next checkpoint is due in `until_due`.
     pub fn advance(&mut self, context: &mut Context, reply: &RoundReply, until_due: Millis) -> bool {
         let job = context.job;
+        if job.generation == 0 && self.sent_at_trim.is_none() {
+            self.next = if job.spec.checkpoint_every.is_some() { Millis::MAX } else { context.now + FIRST_REBALANCE };
+        }
         let logged = reply.progress.sent.saturating_sub(*self.sent_at_trim.get_or_insert(reply.progress.sent));
-        // Migrations would break a generation off, and cost less after it.
-        let is_quiet = reply.progress.activity == Activity::Quiet && (self.next == 0 || until_due > REBALANCE_EVERY);
-        if !is_quiet || reply.ranks_a_core <= 1 || job.generation == 0 || context.now < self.next {
+        // Migrations cost least just after a generation, and less still while guests go home anyway.
+        let is_cheap = match reply.progress.activity {
+            Activity::Quiet => self.next == 0 || until_due > REBALANCE_EVERY,
+            Activity::Migration => self.next == 0,
+            _ => false,
+        };
+        if !is_cheap || reply.ranks_a_core <= 1 || context.now < self.next {
             return false;
         }
         if reply.slacks.mean().is_some() {
@@ -148,6 +193,7 @@ impl Rebalancing {
                 layout: job.layout,
                 slacks: reply.slacks.clone(),
                 logs_are_short,
+                image_bytes: reply.image_bytes,
             });
             self.next = context.now + REBALANCE_EVERY;
         }

@@ -28,7 +28,7 @@ impl Standstill {
             && !reply.computing
             && !reply.unsettled
             && job.launcher_state == LauncherState::Heard
-            && job.why_waiting(context.members).is_none();
+            && !job.is_held_up(context.members);
         let elapsed = (context.now - std::mem::replace(&mut self.seen_at, context.now)).min(CALL_MAX);
         self.lasted = if is_still { self.lasted + elapsed } else { 0 };
         if self.lasted >= STANDSTILL_MAX {

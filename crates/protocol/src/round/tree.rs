@@ -14,6 +14,7 @@ use crate::cluster::{Job, JobLogEntry, Protect};
 use crate::io::event::{Activity, Event, Progress};
 use crate::io::frame::{Call, JobFrame, Order, RoundReply, Urgency};
 use crate::membership::context::Context;
+use crate::round::generation::{Pacing, Round};
 use crate::round::schedule;
 use crate::round::stuck_replay::Standstill;
 use crate::types::ids::*;
@@ -44,7 +45,8 @@ struct TreeRoot {
     closed: Stamp,
     /// When the next call is due; none while one is out, or while none may be made.
     due: Option<Millis>,
-    commit: Option<JobLogEntry>,
+    /// The next step of the generation, until the layout changes.
+    proposal: Option<JobLogEntry>,
     /// The `settled` of the tree version's second call, once that is complete. All that restored ranks need is stable then.
     stable: Option<Stamp>,
     /// Set once a call has found every replay to be over.
@@ -89,7 +91,8 @@ pub(crate) struct RollCall {
     hurried: Urgency,
     began_at: Option<Millis>,
     /// When the last generation was ordered.
-    ordered_at: Millis,
+    pub ordered_at: Millis,
+    pacing: Pacing,
     /// Whether that has yet to be committed.
     pub uncommitted: bool,
     /// Set when snapshots are ordered afresh.
@@ -119,15 +122,26 @@ impl RollCall {
         self.parent = position.filter(|at| *at > 0).map(|at| roster[(at - 1) / FAN_OUT]);
         let children = position.into_iter().flat_map(|at| roster.iter().skip(at * FAN_OUT + 1).take(FAN_OUT));
         self.children = children.copied().collect();
-        let Call { interval, haste, .. } = self.call;
-        self.call = Call { number: first_stamp(context.job.tree_version), interval, haste, ..Call::default() };
+        let (Call { interval, haste, peak_load, activity, .. }, number) =
+            (self.call, first_stamp(context.job.tree_version));
+        self.review_order(context);
+        let order = self.tree_root.as_ref().map_or(self.call.order, |tree_root| tree_root.next.order);
+        self.call = Call {
+            number,
+            interval,
+            haste,
+            peak_load,
+            activity,
+            order: order.filter(|_| position.is_some()),
+            ..Call::default()
+        };
         (self.open, self.hurried) = (None, Urgency::Nobody);
         let due = || (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
         let tree_root = || TreeRoot {
             next: self.call,
             closed: 0,
             due: due(),
-            commit: None,
+            proposal: None,
             stable: None,
             is_verified: false,
             none_replaying: false,
@@ -143,28 +157,28 @@ impl RollCall {
         }
     }
 
-    /// No generation outlasts a change of layout.
-    pub fn follow_minor(&mut self, moved: bool) {
+    pub fn follow_minor(&mut self, context: &Context, moved: bool) {
         self.tree_root.iter_mut().for_each(|tree_root| tree_root.may_have_missed |= moved);
-        self.drop_order();
+        self.review_order(context);
     }
 
     /// The generation has held the job up for `cost`.
-    pub fn committed(&mut self, now: Millis, cost: Millis) {
+    pub fn committed(&mut self, context: &Context, cost: Millis) {
         if self.tree_root.is_some() {
-            self.replays.committed((now - self.ordered_at).saturating_sub(cost));
+            self.replays.committed((context.now - self.ordered_at).saturating_sub(cost));
         }
-        self.uncommitted = false;
+        (self.uncommitted, self.pacing) = (false, Pacing::default());
         // Logs have just been trimmed, so ranks are light.
         self.rebalancing = schedule::Rebalancing::default();
         self.tree_root.iter_mut().for_each(|tree_root| tree_root.has_committed = true);
-        self.drop_order();
+        self.review_order(context);
     }
 
-    fn drop_order(&mut self) {
-        self.call.order = None;
-        if let Some(tree_root) = &mut self.tree_root {
-            (tree_root.next.order, tree_root.commit) = (None, None);
+    /// The layout or the generation has changed.
+    fn review_order(&mut self, context: &Context) {
+        self.call.order = self.call.order.and_then(|order| order.surviving(context));
+        if let Some(root) = &mut self.tree_root {
+            (root.next.order, root.proposal) = (root.next.order.and_then(|order| order.surviving(context)), None);
         }
     }
 
@@ -173,8 +187,9 @@ impl RollCall {
         if call.number <= self.call.number {
             return;
         }
-        call.order = call.order.filter(|order| order.generation > context.job.generation);
-        call.order = call.order.filter(|_| call.layout == context.job.layout);
+        // Within a layout only the root may end an order, since its commit may be on its way.
+        let is_current = |order: &Order| call.layout == context.job.layout && context.job.is_open(order.generation);
+        call.order = call.order.filter(is_current).or_else(|| call.order?.surviving(context));
         // An order that takes up a generation which a loss broke off reuses its snapshots, and so is no newer.
         if call.order.is_some() && !std::mem::replace(&mut self.uncommitted, true) {
             (self.ordered_at, self.fresh_order) = (context.now, true);
@@ -249,29 +264,18 @@ impl RollCall {
         let interval =
             schedule::interval(job, context.now - self.began_at.unwrap_or(context.now), &reply, &self.replays);
         let number = self.call.number;
-        if root.closed > 0 {
-            root.stable.get_or_insert(self.call.settled);
-        }
+        root.stable = root.stable.or((root.closed > 0).then_some(self.call.settled));
         let until_due = (self.ordered_at + interval).saturating_sub(context.now);
         let wants_slacks = self.rebalancing.advance(context, &reply, until_due);
-        let order = match root.next.order {
-            None => {
-                let due = schedule::is_due(job, context.now - self.ordered_at, interval, &reply);
-                due.then_some(Order { generation: number + 1, pack: false })
-            }
-            Some(order) => {
-                if order.pack && !reply.unsealed {
-                    root.commit.get_or_insert(JobLogEntry::Commit {
-                        generation: order.generation,
-                        settled: self.call.settled,
-                        closed: root.closed,
-                        layout: job.layout,
-                        image_bytes: reply.image_bytes,
-                    });
-                }
-                Some(Order { pack: order.pack || !reply.unpledged && !reply.insecure, ..order })
-            }
-        };
+        let (mut order, age) = (root.next.order, context.now - self.ordered_at);
+        if let Some(given) = order.filter(|_| root.proposal.is_none()) {
+            let round = Round { call: self.call, reply: &reply, closed: root.closed, age };
+            (order, root.proposal) = self.pacing.conclude(context, given, round);
+        } else if order.is_none()
+            && self.pacing.orders(context.now, &reply, |it| schedule::is_due(job, age, interval, it))
+        {
+            order = Some(Order { generation: number + 1, layout: job.layout, pack: false, patience: None });
+        }
         // One call is not enough: a sender may have answered it just before it heard that it is behind.
         let all_caught_up = std::mem::replace(&mut root.none_replaying, !reply.replaying) && !reply.replaying;
         let all_replayed = std::mem::replace(&mut root.none_unreplayed, !reply.unreplayed) && !reply.unreplayed;
@@ -312,6 +316,7 @@ impl RollCall {
             unsavable: reply.unsavable,
             activity: reply.progress.activity,
             wants_slacks,
+            peak_load: reply.progress.peak_load.actual,
         };
         let pause = if reply.urgency == Urgency::FileCall { root.hurried_pause(job, reply.urgency) } else { pause };
         (root.closed, root.due) = (number, Some(context.now + pause + restraint(context)));
@@ -320,7 +325,7 @@ impl RollCall {
     /// The tree root's own work.
     pub fn advance(&mut self, context: &mut Context) {
         let Some(tree_root) = &mut self.tree_root else { return };
-        tree_root.commit.iter().for_each(|commit| context.propose(commit.clone()));
+        tree_root.proposal.iter().for_each(|proposal| context.propose(proposal.clone()));
         if let Some(settled) = tree_root.stable.filter(|_| context.job.has_unstable()) {
             context.propose(JobLogEntry::Stable { tree_version: context.job.tree_version, settled });
         }

@@ -25,13 +25,16 @@ impl JobShard {
         epoch: Epoch,
         origin: Origin,
     ) {
-        match (origin, self.door.admit(rank)) {
+        match (origin, self.door.admit(host, rank, origin)) {
             (Origin::Launch, _) if context.job.spec.seeded => {
                 self.sync_arrival(context, host, rank, epoch, &Journal::default());
                 self.restores.insert(rank, Restore::from_seed(context, host, rank, epoch));
             }
             (Origin::Launch, _) => self.start(context, host, rank, None, Handover::default()),
-            (Origin::Move, Some((log, handover))) => self.start(context, host, rank, Some(&log), handover),
+            (Origin::Move, Some((log, handover, follower))) => {
+                self.start(context, host, rank, Some((&log, follower.is_some())), handover);
+                follower.into_iter().flat_map(|it| it.reports).for_each(|it| self.handle_report(context, host, it));
+            }
             (origin, _) => {
                 assert_ne!(origin, Origin::Move, "a move is decreed only after this machine has received the rank");
                 host.discard(rank);
@@ -40,16 +43,19 @@ impl JobShard {
         }
     }
 
+    /// A rank that has `moved` comes with the first part of its logs, and says whether its follower runs here.
     fn start(
         &mut self,
         context: &mut Context,
         host: &mut dyn JobHost,
         rank: Rank,
-        earlier: Option<&Manifest>,
+        moved: Option<(&Manifest, bool)>,
         handover: Handover,
     ) {
         let Handover { ref manifest, base, journal, is_behind, .. } = handover;
         let (post, tip) = (context.post(rank), journal.tip());
+        let (earlier, has_follower) = moved.unzip();
+        self.withdraw_terms(host);
         self.keep.forget(rank);
         self.sync_arrival(context, host, rank, post.epoch, &journal);
         self.streams.inherit(tip.depends.max(manifest.relied_on));
@@ -68,8 +74,12 @@ impl JobShard {
             polled: tip.polled,
             replays: LocalRank::replays(context, post.epoch),
             is_moved: post.origin == Origin::Move,
+            is_follower: false,
         };
-        if let Err(reason) = host.start(start) {
+        if has_follower == Some(true) {
+            mark("a follower takes over");
+            host.promote(rank, post.epoch);
+        } else if let Err(reason) = host.start(start) {
             self.restores.insert(rank, Restore::unfit(rank, post.epoch, reason));
             return;
         }

@@ -11,25 +11,14 @@ use crate::types::determinant_log::Journal;
 use crate::types::ids::*;
 
 impl JobShard {
-    /// True if there were any.
-    pub(super) fn collect_outcomes(&mut self, host: &mut dyn JobHost) -> bool {
-        host.collect_outcomes(&mut |rank, bytes, polled| {
-            let local_rank = self.local_ranks.get_mut(&rank).expect("only started ranks have outcomes");
-            if local_rank.record(&mut self.gate, self.streams.stamp, bytes, polled) {
-                self.streams.exposed = self.streams.stamp;
-                self.streams.depends = self.streams.depends.max(local_rank.journal.outcomes_below());
-            }
-        });
-        self.gate.end_cut(self.streams.stamp)
-    }
-
     /// Carries what ranks have written. This is the hot path.
     pub fn carry(&mut self, context: &mut Context, host: &mut dyn JobHost) {
         let leaving = self.streams.take_written(context, host);
         if context.job.spec.protect == Protect::None {
             return leaving.into_iter().for_each(|(stream, end)| self.streams.clear(context, host, stream, end));
         }
-        if !leaving.is_empty() && self.collect_outcomes(host) {
+        let is_due = self.follow_posts(context, host);
+        if (is_due || !leaving.is_empty()) && self.collect_outcomes(host) && !leaving.is_empty() {
             self.gate.expect_more(context.now);
         }
         for (stream, end) in leaving {
@@ -70,6 +59,7 @@ impl JobShard {
         if self.gate.is_filling() && context.job.spec.protect == Protect::Log {
             self.roll_call.hurry(context, Urgency::Somebody);
         }
+        self.take_posts(host);
         self.count_untold();
         self.piggyback_cost.sent(self.causal_log.escort(context));
         self.write_numbers.escort(context);

@@ -2,11 +2,13 @@
 
 use super::JobShard;
 use crate::cluster::ReplicaReport;
+use crate::io::followers::FollowerNews;
 use crate::io::frame::{HostFrame, JobFrame, Reply, StreamFrame};
 use crate::io::host::JobHost;
 use crate::local_rank::admission;
 use crate::membership::context::Context;
 use crate::types::ids::*;
+use crate::types::traffic::RankTraffic;
 
 impl JobShard {
     pub fn handle_frame(&mut self, context: &mut Context, host: &mut dyn JobHost, from: MachineId, frame: JobFrame) {
@@ -18,19 +20,21 @@ impl JobShard {
                 | JobFrame::Piggybacks(_)
                 | JobFrame::Untold(_)
                 | JobFrame::Writes(_)
+                | JobFrame::FromHost { frame: HostFrame::Stretch(_), .. }
         );
         self.stirred |= !is_traffic || self.roll_call.open.is_some() || self.piggyback_collection.is_some();
+        let is_launcher = from == context.job.launcher.1;
         match frame {
             JobFrame::Stream { stream, epochs, frame } => {
-                if let StreamFrame::Data { depends, .. } = frame {
-                    self.count_dependencies(host, depends);
+                if let StreamFrame::Data { stamp, depends, .. } = frame {
+                    self.before_delivery(host, stamp, depends);
                 }
                 self.streams.handle(context, host, from, (stream, epochs), frame)
             }
             JobFrame::FromHost { rank, epoch, frame } if context.is_current(rank, epoch, from) => {
                 self.handle_host_frame(context, host, (rank, epoch, from), frame);
             }
-            JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
+            JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) || is_launcher => {
                 self.handle_reply(context, host, (rank, epoch, from), frame);
             }
             JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { .. } } if context.is_current(rank, epoch, from) => {
@@ -71,22 +75,23 @@ impl JobShard {
                     context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
                 }
             }
+            JobFrame::CountTraffic => context.send(from, JobFrame::Traffic(self.count_traffic(host))),
             JobFrame::ChildAnswer { rank, epoch, serial } => {
-                _ = self.children.handle_answer(rank, epoch, serial).then(|| host.answer_child(rank))
+                _ = self.children.handle_answer(context, rank, epoch, serial).then(|| host.answer_child(rank))
             }
             JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::ChildRequest(_) => {}
-            JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } => {}
+            JobFrame::Event(_) | JobFrame::Traffic(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } => {}
         }
     }
 
-    /// Before bytes are delivered: tells the ranks if anything has changed that goes ahead of their own bytes, or in the
-    /// frames with them. None of that travels on the direct path.
-    fn count_dependencies(&mut self, host: &mut dyn JobHost, depends: Stamp) {
-        let (causal_log, depends) = (&self.causal_log, self.streams.depends.max(depends));
-        let now = [self.layout, depends, causal_log.untold, causal_log.news, self.write_numbers.news];
-        if std::mem::replace(&mut self.dependencies, now) != now {
-            host.count_dependency();
-        }
+    fn count_traffic(&self, host: &mut dyn JobHost) -> Vec<(Rank, RankTraffic)> {
+        let state_bytes = host.state_bytes() / self.local_ranks.len().max(1) as u64;
+        let count = |rank: Rank| {
+            let ends = self.streams.log_ends(host, rank).into_iter();
+            let sent = ends.filter(|(stream, _)| stream.lane == Lane::Data).map(|(stream, end)| (stream.to, end));
+            (rank, RankTraffic::new(sent.collect(), host.rank_time(rank), state_bytes))
+        };
+        self.local_ranks.iter().filter(|(_, it)| it.caught_up).map(|(rank, _)| *rank).map(count).collect()
     }
 
     fn handle_reply(
@@ -104,6 +109,9 @@ impl JobShard {
                 }
             }
             (Some(_), Reply::Cached(cached)) => self.streams.prefetch(context, rank, cached),
+            (_, Reply::Follower { number, news: FollowerNews::Announced }) => {
+                self.door.handle_announced(context, host, rank, (epoch, number))
+            }
             (_, reply) => self.with_local_rank(context, host, rank, |local_rank, context, around| {
                 local_rank.handle_reply(around, from, reply, context.now);
             }),
@@ -133,11 +141,14 @@ impl JobShard {
                 }
                 context.send(from, JobFrame::ToHost { rank, epoch, frame: self.keep.answer_query(rank) })
             }
-            HostFrame::Knock { number, log, base } => {
-                self.door.handle_knock(context, host, rank, (epoch, from), number, *log);
+            HostFrame::Knock { number, log, base, suits_follower } => {
+                self.door.handle_knock(context, host, rank, (epoch, from), (number, suits_follower), *log);
                 base.into_iter().for_each(|base| admission::fetch_base(context, host, rank, base));
             }
             HostFrame::Handover(handover) => self.door.handle_handover(context, host, rank, handover),
+            HostFrame::Follow { number, manifest } => self.door.handle_follow(context, host, rank, number, *manifest),
+            HostFrame::Stretch(stretch) => self.door.handle_stretch(context, host, rank, *stretch),
+            HostFrame::CallOff => self.door.forget(host, rank),
         }
     }
 }

@@ -4,9 +4,12 @@ pub(crate) mod arrivals;
 pub(crate) mod caching;
 pub(crate) mod carry;
 pub(crate) mod fitness;
+mod followers;
 pub(crate) mod frames;
 mod idle_meter;
-pub(crate) mod replicated;
+mod posting;
+pub(crate) mod replaying;
+mod replicated;
 pub(crate) mod reports;
 pub(crate) mod room;
 pub(crate) mod unattended;
@@ -58,8 +61,7 @@ pub(crate) struct JobShard {
     causal_log: CausalLog,
     piggyback_cost: PiggybackCost,
     write_numbers: WriteNumbers,
-    /// What [`Share::count_dependencies`] last found.
-    dependencies: [u64; 5],
+    posting: posting::Posting,
     piggyback_collection: Option<PiggybackCollection>,
     roll_call: RollCall,
     layout: View,
@@ -79,6 +81,7 @@ pub(crate) struct JobShard {
     at_save: Gauges,
     meter: CostMeter,
     slack: SlackMeter,
+    keeps_guests: bool,
     /// The bytes that had been written or delivered here at the last roll call of an unverified job.
     carried: u64,
     /// Nobody reads the output, and ranks here have ended or have used up its budget.
@@ -123,6 +126,7 @@ impl JobShard {
             .due()
             .into_iter()
             .chain(self.door.due())
+            .chain(self.local_ranks.values().filter_map(LocalRank::forwarding_due))
             .chain(self.group_commit.due.filter(|_| self.gate.can_send()))
             .chain(self.streams.direct_due())
             .chain(self.streams.is_checking().then_some(0))
@@ -139,11 +143,6 @@ impl JobShard {
         self.local_ranks.values().map(|local_rank| local_rank.journal.end() - local_rank.journal.start()).sum()
     }
 
-    /// Whether the job waits for a rank here, whose messages should not queue behind images.
-    fn is_replaying(&self) -> bool {
-        !self.restores.is_empty() || self.local_ranks.values().any(|local_rank| !local_rank.caught_up)
-    }
-
     fn is_outgrown(&mut self, context: &Context, host: &mut dyn JobHost) -> bool {
         // The logs are trimmed a moment after the save, when the receivers' word comes.
         let now = self.gauges(host).log_bytes;
@@ -151,7 +150,8 @@ impl JobShard {
         let grown = host.gauges().log_bytes.saturating_sub(self.at_save.log_bytes);
         schedule::is_outgrown(context.job, grown, self.quota.warm, || match context.job.image_bytes {
             0 => host.state_bytes(),
-            each => each * self.local_ranks.len() as u64,
+            // The logs of ranks that are on their way come first.
+            each => each * self.local_ranks.len().max(context.job.posts.residents_of(context.me).len()) as u64,
         })
     }
 
@@ -163,7 +163,9 @@ impl JobShard {
         act: impl FnOnce(&mut BTreeMap<Rank, LocalRank>, &mut Context, &mut ShardContext),
     ) {
         let (call, durable) = (self.roll_call.call, self.roll_call.durable);
-        let (replaying, in_generation) = (self.is_replaying(), self.roll_call.uncommitted);
+        let (replaying, in_generation) = (self.yields_to_replay(context), self.roll_call.uncommitted);
+        let has_doomed =
+            context.deadline.is_some() && self.local_ranks.values().any(|it| it.first_holder(context).is_some());
         let (streams, gate) = (&mut self.streams, &mut self.gate);
         let mut around = ShardContext {
             host,
@@ -174,6 +176,9 @@ impl JobShard {
             durable,
             replaying,
             in_generation,
+            ordered_at: self.roll_call.ordered_at,
+            has_doomed,
+            keeps_guests: self.keeps_guests,
             hurry: false,
             saved: false,
             secured: Vec::new(),
@@ -202,9 +207,9 @@ impl JobShard {
     pub fn follow_minor(&mut self, context: &mut Context, host: &mut dyn JobHost, moved: bool) {
         let is_new = self.layout != context.job.layout;
         if is_new {
-            self.roll_call.follow_minor(moved);
+            self.roll_call.follow_minor(context, moved);
         }
-        if self.is_concerned(context) || is_new && self.local_ranks.values().any(LocalRank::is_saving) {
+        if self.is_concerned(context) {
             self.follow(context, host);
         }
         self.layout = context.job.layout;
@@ -217,24 +222,28 @@ impl JobShard {
         self.streams.failure.take_if(|_| context.job.is_reviving());
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
-            self.roll_call.committed(context.now, self.meter.cost(|| 0));
+            self.roll_call.committed(context, self.meter.cost(true, || 0));
             self.quota.committed();
             self.write_numbers.forget_departed(context);
+            let most = context.job.roster.iter().map(|machine| context.job.posts.hosted_by(*machine).len()).max();
+            host.expect_arrivals(most.unwrap_or(0), context.job.image_bytes);
             if !context.job.roster.contains(&context.me) {
                 let slots = context.members.live[&context.me].spec.slots.min(context.job.spec.size);
                 host.warm(LOG_TO_IMAGE * context.job.image_bytes * u64::from(slots));
             }
             self.with_local_ranks(context, host, |local_ranks, context, around| {
-                local_ranks.values_mut().for_each(|local_rank| local_rank.committed(context, around, generation));
+                local_ranks.values_mut().for_each(|local_rank| local_rank.committed(context, around));
             });
             self.meter.committed(reading(&self.streams, context, host));
         }
         if std::mem::replace(&mut self.layout, context.job.layout) == context.job.layout {
             return self.gate.forget_departed(context);
         }
+        self.withdraw_terms(host);
         if std::mem::replace(&mut self.tree_version, context.job.tree_version) != self.tree_version {
             self.streams.stamp = self.streams.stamp.max(first_stamp(self.tree_version));
             self.roll_call.tree_version(context);
+            self.streams.forget_left_out(context.job);
             self.gate.share_out(context.job, host.gauges().log_budget);
             self.causal_log.forget_departed(context);
             self.piggyback_collection = PiggybackCollection::begin(context, &self.roll_call, &mut self.gate);
@@ -244,15 +253,14 @@ impl JobShard {
         }
         self.meter.disturbed(|| reading(&self.streams, context, host));
         if self.launcher.replace(context.job.launcher) == self.launcher && !self.is_concerned(context) {
-            self.with_local_ranks(context, host, |local_ranks, context, around| {
-                local_ranks.values_mut().for_each(|local_rank| local_rank.break_off_generation(context, around));
-            });
             return self.gate.forget_departed(context);
         }
         self.keep.follow_layout(context);
         self.write_numbers.follow_layout(context);
         self.close_departed(context, host);
         self.streams.follow_layout(context, host);
+        // Again, for what has come until the fence closed.
+        self.withdraw_terms(host);
         for &rank in context.job.posts.hosted_by(context.me) {
             let post = context.post(rank);
             if !self.local_ranks.contains_key(&rank) && !self.restores.contains_key(&rank) {
@@ -308,6 +316,7 @@ impl JobShard {
 
     /// This machine has been given up. Only what it holds for others is worth keeping.
     pub fn evict(&mut self, context: &mut Context, host: &mut dyn JobHost) {
+        self.withdraw_terms(host);
         self.local_ranks
             .iter()
             .for_each(|(rank, local_rank)| self.keep.remember(*rank, local_rank.epoch, local_rank.journal.clone()));
@@ -342,7 +351,11 @@ impl JobShard {
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
         self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..));
-        if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
+        if let Some(follower) = report.process().and_then(|rank| self.door.follower(rank)) {
+            return follower.handle_report(report);
+        }
+        if matches!(report, Report::Snapshotted(..) | Report::Halted(..) | Report::Crashed(..)) {
+            self.withdraw_terms(host);
             self.collect_outcomes(host);
         }
         match report {
@@ -372,6 +385,9 @@ impl JobShard {
                 self.with_local_rank(context, host, rank, |local_rank, context, around| {
                     local_rank.handle_snapshotted(context, around, snapshot);
                 })
+            }
+            Report::Halted(rank, at) => {
+                self.with_local_rank(context, host, rank, |it, context, around| it.handle_halted(context, around, at))
             }
             Report::CannotSnapshot(rank, reason) => {
                 self.with_local_rank(context, host, rank, |local_rank, context, _| {
@@ -407,7 +423,7 @@ impl JobShard {
         let protected = context.job.spec.protect != Protect::None;
         if protected {
             self.roll_call.advance(context);
-            self.streams.stamp = self.streams.stamp.max(self.roll_call.call.number);
+            self.raise_stamp(host, self.roll_call.call.number);
             self.streams.relied_on = self.streams.relied_on.max(self.roll_call.call.relied_on);
             self.causal_log.settle(self.roll_call.call.settled, self.roll_call.call.relied_on);
             self.gate.forget(self.roll_call.call.relied_on);
@@ -432,7 +448,10 @@ impl JobShard {
             self.local_ranks.keys().copied().take(if is_quiet { usize::MAX } else { 0 }),
             host,
         );
+        let load = self.slack.load(self.local_ranks.len());
+        self.keeps_guests = schedule::keeps_guests(context, &self.roll_call.call, load);
         self.advance_restores(context, host);
+        self.forward_to_followers(context, host);
         self.with_local_ranks(context, host, |local_ranks, context, around| {
             local_ranks.values_mut().for_each(|local_rank| local_rank.advance(context, around));
         });
@@ -445,7 +464,9 @@ impl JobShard {
         if context.job.inventory_of(context.me).is_some() && !self.has_orphans(context) {
             self.give_account(context, host);
         }
-        if self.is_replaying() && !self.keep.is_pressed() && !self.local_ranks.values().any(LocalRank::is_sealing_alone)
+        if self.yields_to_replay(context)
+            && !self.keep.is_pressed()
+            && !self.local_ranks.values().any(LocalRank::is_sealing_alone)
         {
             host.give_way();
         }

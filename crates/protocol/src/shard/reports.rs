@@ -68,6 +68,14 @@ impl JobShard {
         })
     }
 
+    /// The ranks that are being restored here, and that the generation has waited for long enough.
+    fn absent_restores(&self, context: &Context) -> Vec<Rank> {
+        let (job, age) = (context.job, context.now - self.roll_call.ordered_at);
+        let order = self.roll_call.call.order.filter(|order| order.is_closed(job.layout, age));
+        let is_absent = |rank: &Rank| order.is_some_and(|order| !job.leaves_out(order.generation, *rank));
+        self.restores.keys().copied().filter(is_absent).collect()
+    }
+
     /// The write that this machine waits for. It is 0 while the open call waits for a full disk, which is tried again and
     /// again.
     pub fn awaited_write(&self) -> Option<u64> {
@@ -77,6 +85,11 @@ impl JobShard {
     /// The number of the last roll call, and a machine whose answer to it is missing.
     pub fn last_call(&self) -> (Stamp, Option<MachineId>) {
         (self.roll_call.call.number, self.roll_call.awaited())
+    }
+
+    /// Whether the last roll call found any rank of the job being restored, or replaying.
+    pub fn sees_recovery(&self) -> bool {
+        self.roll_call.call.activity >= Activity::Replay
     }
 
     /// A rank that has not been restored at the first try.
@@ -130,6 +143,7 @@ impl JobShard {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()).max(self.gate.recorded_below),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
+            absent: self.absent_restores(context),
             unreplicated: self.has_unreplicated(context),
             wants_generation: is_outgrown
                 || self.journal_bytes() > schedule::JOURNALS_MAX
@@ -140,7 +154,14 @@ impl JobShard {
             computing: self.note_carried(context, host) || self.quota.is_computing,
             backlogged: self.quota.is_backlogged,
             urgency: self.gate.urgency(),
-            cost: self.meter.cost(|| host.state_bytes() / u64::from(member.spec.cores.max(1))),
+            cost: self.meter.cost(self.local_ranks.len() > member.spec.cores as usize, || {
+                host.state_bytes() / u64::from(member.spec.cores.max(1))
+            }),
+            image_bytes: if is_asked && context.job.generation == 0 {
+                host.state_bytes() / self.local_ranks.len().max(1) as u64
+            } else {
+                0
+            },
             busiest_rank: self.slack.busiest_rank(),
             // The log grows by more than the images in a moment, and on fresh pages.
             wants_haste: self.meter.wants_haste || is_outgrown,
@@ -150,6 +171,7 @@ impl JobShard {
                 sent: self.streams.all_written(host),
                 activity: if self.restores.is_empty() { Activity::Quiet } else { Activity::Restore },
                 overhead: host.overhead(),
+                peak_load: self.slack.peak_load(self.local_ranks.len(), context.job.unbalanced_ranks(context.me)),
             },
             ..RoundReply::default()
         };

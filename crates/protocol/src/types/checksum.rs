@@ -5,6 +5,7 @@
 //! compute any from its log and the checksum at which that begins, however the bytes were once framed.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use crc_fast::CrcAlgorithm;
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,18 @@ fn multiply(mut left: u64, right: u64) -> u64 {
         left = (left >> 1) ^ (POLYNOMIAL * (left & 1));
     }
     product
+}
+
+/// What so many zero `bytes`, of a segment at most, do to a CRC's register. Adding them would be one more pass over every message.
+fn shift(register: u64, bytes: usize) -> u64 {
+    const STEP: usize = 2 << 10;
+    static ZEROS: [u8; STEP] = [0; _];
+    static FACTORS: LazyLock<Vec<u64>> = LazyLock::new(|| {
+        let factors = std::iter::successors(Some(ONE), |factor| Some(!extend(!factor, &ZEROS)));
+        factors.take(SEGMENT as usize / STEP + 1).collect()
+    });
+    let register = if bytes < STEP { register } else { multiply(register, FACTORS[bytes / STEP]) };
+    !extend(!register, &ZEROS[..bytes % STEP])
 }
 
 /// Undoes what so many more `bytes` do to a CRC's register.
@@ -148,12 +161,9 @@ impl Checksums {
 
     /// The same for bytes of one segment that only the receiving rank has seen.
     pub(crate) fn add_digest(&mut self, digest: Digest) {
-        static ZEROS: [u8; 16 << 10] = [0; _];
         let before = if digest.start.is_multiple_of(SEGMENT) { Some(&0) } else { self.values.get(&digest.start) };
         let Some(before) = before.filter(|_| digest.end() <= segment_end(digest.start)) else { return };
-        let length = digest.length as usize;
-        let zeros = (0..length).step_by(ZEROS.len()).map(|done| &ZEROS[..ZEROS.len().min(length - done)]);
-        self.insert(Checksum { at: digest.end(), value: !zeros.fold(!before, extend) ^ digest.checksum });
+        self.insert(Checksum { at: digest.end(), value: shift(*before, digest.length as usize) ^ digest.checksum });
     }
 
     /// The last one stays, since the next is made from it.
@@ -194,6 +204,13 @@ impl Checksums {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_shift_is_as_so_many_zeros() {
+        for bytes in (0..SEGMENT as usize).step_by(509).chain([2047, 2048, 2049, SEGMENT as usize]) {
+            assert_eq!(shift(POLYNOMIAL, bytes), !extend(!POLYNOMIAL, &vec![0; bytes]), "{bytes}");
+        }
+    }
 
     #[test]
     fn checksums_are_the_same_however_the_bytes_came() {

@@ -8,4 +8,6 @@ pub(crate) mod ids;
 pub mod manifest;
 pub mod piggyback;
 pub mod rope;
+pub mod traffic;
 pub(crate) mod units;
+pub mod whereabouts;

@@ -6,12 +6,14 @@
 //! A fault cannot wait, and its handler runs *nested* in the library's call. If it then needs the runtime, it takes that
 //! over, and the call must never go on. `journal/signal-handlers.md` has the alternatives.
 
+mod crashes;
 mod moments;
 mod origin;
 mod reminder;
 
+pub use crashes::trace_crashes;
 pub use moments::{Sleep, change_timer, let_through, point};
-pub(crate) use moments::{before_send, before_snapshot, same_point};
+pub(crate) use moments::{before_send, before_snapshot, has_held, same_point};
 pub use origin::skip_timer;
 
 use std::cell::Cell;
@@ -64,7 +66,7 @@ pub fn set_handler(signal: c_int, handler: usize, set: impl FnOnce(usize) -> usi
         ask_for_details(signal);
     }
     origin::may_be_recorded(signal).then(moments::after_change);
-    if replaced == ours { former } else { replaced }
+    if replaced == ours { former } else { crashes::hide(replaced) }
 }
 
 /// The kernel's `struct sigaction`, which begins with the handler and the flags.
@@ -100,6 +102,9 @@ fn ask_for_details(signal: c_int) {
 
 /// The flags of that signal's action which are not the program's.
 pub fn added_flags(signal: c_int) -> c_int {
+    if FAULTS.contains(&signal) {
+        return crashes::added_flags(signal);
+    }
     if origin::may_be_recorded(signal) && ADDED_DETAILS.load(Relaxed) & bit(signal) != 0 { libc::SA_SIGINFO } else { 0 }
 }
 

@@ -140,6 +140,11 @@ fn is_replay() -> bool {
     DUE_AT.load(Relaxed) != NEVER || runtime::process_slot().is_some_and(|it| it.keeps_to_turn.load(SeqCst))
 }
 
+/// Whether a signal waits for its point.
+pub(crate) fn has_held() -> bool {
+    HELD.load(Relaxed) != 0
+}
+
 fn first_held() -> Option<c_int> {
     Some(HELD.load(Relaxed)).filter(|held| *held != 0).map(|held| held.trailing_zeros() as c_int + 1)
 }
@@ -197,7 +202,10 @@ pub(super) fn admit(details: Details, is_waiting: bool) -> bool {
         Origin::Family if !reminder::is_suspended() => return true,
         Origin::Launcher if !details.take_stamp() => return false,
         Origin::Reminder => {}
-        _ if !is_first_thread() || !runtime::uses_mpi(this_thread()) => return true,
+        _ if !is_first_thread() || !runtime::uses_mpi(this_thread()) => {
+            crate::following::note_unrepeatable();
+            return true;
+        }
         _ => hold(details),
     }
     // The kernel puts the mask back as the handler returns, and then delivers what is released here.

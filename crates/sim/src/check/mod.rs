@@ -9,6 +9,7 @@ mod pause;
 mod progress;
 mod returned;
 mod saved;
+mod takeover;
 mod told;
 
 use bytes::Bytes;
@@ -81,6 +82,27 @@ pub(crate) enum Sight<'a> {
         epoch: Epoch,
     },
     Finished {
+        job: JobId,
+        rank: Rank,
+        epoch: Epoch,
+        toy: &'a Toy,
+    },
+    /// A followed process stands still, to be handed over.
+    Halted {
+        job: JobId,
+        rank: Rank,
+        epoch: Epoch,
+        toy: &'a Toy,
+        has_effect: bool,
+    },
+    /// A follower's process starts.
+    Follows {
+        job: JobId,
+        rank: Rank,
+        machine: MachineId,
+    },
+    /// A follower has been given this epoch.
+    TookOver {
         job: JobId,
         rank: Rank,
         epoch: Epoch,
@@ -223,6 +245,7 @@ pub(crate) struct Checkers {
     finishers: Finishers,
     output: output::Output,
     saved: saved::Saved,
+    takeover: takeover::Takeover,
     told: told::Told,
     fence: fence::Fence,
     pause: pause::Pause,
@@ -245,6 +268,7 @@ impl Checkers {
         }
         let breaks = |promise| move |what| (promise, what);
         messages::see(sight, &self.finishers).map_err(breaks(Promise::Messages))?;
+        self.takeover.see(sight).map_err(breaks(Promise::Messages))?;
         self.output.see(sight, &self.finishers).map_err(breaks(Promise::Output))?;
         self.saved.see(sight).map_err(breaks(Promise::Saved))?;
         self.told.see(sight, |job| self.saved.is_global(job)).map_err(breaks(Promise::Saved))?;

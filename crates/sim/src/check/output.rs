@@ -105,12 +105,16 @@ struct Plain<'a, 'b> {
 }
 
 impl Runtime for Plain<'_, '_> {
-    fn clock(&mut self) -> u64 {
+    fn noise(&mut self) -> u64 {
         self.script.split_off_first().copied().unwrap_or_default()
     }
 
-    fn noise(&mut self) -> u64 {
-        self.clock()
+    fn may_exit(&mut self) -> bool {
+        true
+    }
+
+    fn clock(&mut self) -> Option<u64> {
+        Some(self.noise())
     }
 
     fn choose(&mut self, _: &[(Stream, Offset)], _: bool) -> Option<u64> {

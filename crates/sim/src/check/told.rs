@@ -1,5 +1,6 @@
 //! Promise 3 as a user sees it: the events explain every `restored`. The rank's process was killed, or the machine that it
-//! was last said to be on was said to be lost, or the launcher warned that every rank goes back.
+//! was last said to be on was said to be lost, or the launcher warned that every rank goes back. And no follower
+//! starts before an event has told of it.
 
 use holdfast_protocol::io::event::{Event, RankEvent};
 use holdfast_protocol::{Epoch, JobId, MachineId, Rank};
@@ -13,6 +14,8 @@ pub(super) struct Told {
     places: FxHashMap<(JobId, Rank), (Epoch, MachineId)>,
     lost: FxHashSet<(JobId, MachineId)>,
     killed: FxHashMap<(JobId, Rank), Epoch>,
+    /// The followers that have been told of, and have not started.
+    announced: FxHashSet<(JobId, Rank, MachineId)>,
 }
 
 impl Told {
@@ -20,6 +23,12 @@ impl Told {
         match *sight {
             Sight::Killed { job, rank, epoch } => {
                 self.killed.entry((job, rank)).and_modify(|last| *last = epoch.max(*last)).or_insert(epoch);
+            }
+            Sight::Told { job, event: &Event::Rank { rank, machine, what: RankEvent::Followed { .. }, .. } } => {
+                self.announced.insert((job, rank, machine));
+            }
+            Sight::Follows { job, rank, machine } if !self.announced.remove(&(job, rank, machine)) => {
+                return Err(format!("a follower of job {job} rank {rank} starts unannounced on {machine}"));
             }
             Sight::Detached(job) | Sight::Told { job, event: Event::RolledBack(_) } => {
                 self.places.retain(|(of, _), _| *of != job)

@@ -2,6 +2,8 @@
 //! [`Chore`] for all that takes time. A request that breaks the traits' terms stops the run.
 
 pub(crate) mod connections;
+pub(crate) mod following;
+mod piggyback_ring;
 pub(crate) mod process;
 pub(crate) mod tapes;
 mod wing;

@@ -1,13 +1,16 @@
 //! A rank's process: the toy program on a runtime that records and replays as the real one does.
 
 use holdfast_protocol::io::host::Report;
+use holdfast_protocol::types::manifest::Snapshot;
+use holdfast_protocol::types::piggyback::Entry;
 use holdfast_protocol::{Epoch, Lane, Offset, Rank, Stream};
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::connections::{Fate, Record};
+use super::following::{Following, Role};
 use super::tapes::Memory;
 use crate::planted::Bug;
-use crate::program::{EMPTY, Runtime, Toy, Yield};
+use crate::program::{EMPTY, Runtime, Toy, Traffic, Yield};
 
 /// An outcome in a journal: its index, its kind and its value.
 const RECORD: usize = 17;
@@ -46,18 +49,25 @@ pub(crate) struct Recorder {
     /// The last choice has named a source whose message is yet to be read.
     awaits_message: bool,
     /// Where the first file request ends of those that no outcome or message has come between.
-    sequel_from: Option<Offset>,
-    /// How far the outcomes had come when they were last counted as a dependency.
+    pub sequel_from: Option<Offset>,
+    /// How far the outcomes had come when they were last posted or counted as a dependency, and the records since.
     counted: Option<(Offset, u64)>,
+    unposted: Vec<u8>,
 }
 
 impl Recorder {
     pub fn new(replay: &[u8], polled: u64, protected: bool) -> Recorder {
+        let mut recorder = Recorder { uncollected: protected.then(Vec::new), ..Recorder::default() };
+        recorder.extend(replay, polled);
+        recorder
+    }
+
+    pub fn extend(&mut self, replay: &[u8], polled: u64) {
         let (records, rest) = replay.as_chunks::<RECORD>();
         assert!(rest.is_empty(), "a journal is cut inside a record");
         let word = |bytes: &[u8]| u64::from_le_bytes(bytes.try_into().expect("eight bytes"));
-        let replay = records.iter().map(|record| (word(&record[..8]), record[8], word(&record[9..]))).collect();
-        Recorder { replay, usual_below: polled, uncollected: protected.then(Vec::new), ..Recorder::default() }
+        self.replay.extend(records.iter().map(|record| (word(&record[..8]), record[8], word(&record[9..]))));
+        self.usual_below = polled;
     }
 }
 
@@ -77,6 +87,7 @@ pub(crate) struct Process {
     pub image: Image,
     pub recorder: Recorder,
     pub demands: Demands,
+    pub following: Following,
     /// What its child waits with, and whether a launcher has heard that.
     pub child: Option<(bytes::Bytes, bool)>,
     /// It has yet to be told that no rank replays.
@@ -96,12 +107,28 @@ impl Process {
         replay.is_empty() && !has_waits_left || self.state == State::Exited
     }
 
+    /// Where it stands.
+    pub fn snapshot(&self) -> Snapshot {
+        let offsets =
+            |ends: &BTreeMap<Stream, Traffic>| ends.iter().map(|(stream, end)| (*stream, end.offset)).collect();
+        let Image { toy, journal, index } = &self.image;
+        Snapshot {
+            image_bytes: (!self.reaped).then_some(1 << 20),
+            sent: offsets(&toy.sent),
+            received: offsets(&toy.received),
+            journal: *journal,
+            polled: if self.reaped { 0 } else { *index },
+        }
+    }
+
     /// Lets the program run. `entropy` decides the outcomes that are not replayed.
     pub fn run(&mut self, memory: &mut Memory, entropy: &mut fastrand::Rng) -> Yield {
         let Image { toy, index, journal } = &mut self.image;
         let (epoch, sees_order, recorder) = (self.epoch, toy.program.sees_order, &mut self.recorder);
         let keeps_to_turn = sees_order && self.replays && memory.direct.bug != Some(Bug::OutOfTurn);
+        let read_before = (self.following.role != Role::Alone).then(|| toy.received.clone());
         let pause = toy.run(&mut Live {
+            following: &mut self.following,
             epoch,
             merges_sends: toy.program.merges_sends,
             sees_order,
@@ -112,6 +139,12 @@ impl Process {
             index,
             journal,
         });
+        for (read_before, (stream, traffic)) in read_before.iter().cycle().zip(&toy.received) {
+            let start = read_before.get(stream).map_or(0, |it| it.offset);
+            if let length @ 1.. = (traffic.offset - start) as usize {
+                self.following.note_read(*stream, &memory.just_read(*stream, start, length));
+            }
+        }
         toy.received.iter().for_each(|(stream, traffic)| memory.has_read(*stream, traffic.offset));
         pause
     }
@@ -120,6 +153,8 @@ impl Process {
 enum Past {
     Chose(u64),
     Usual,
+    /// A follower has yet to be told.
+    Awaited,
     Unknown,
 }
 
@@ -128,6 +163,7 @@ struct Live<'a> {
     merges_sends: bool,
     sees_order: bool,
     keeps_to_turn: bool,
+    following: &'a mut Following,
     memory: &'a mut Memory,
     entropy: &'a mut fastrand::Rng,
     recorder: &'a mut Recorder,
@@ -147,16 +183,23 @@ impl Live<'_> {
                 Past::Chose(value)
             }
             None if *self.index < self.recorder.usual_below => Past::Usual,
+            None if self.following.role == Role::Following => Past::Awaited,
             None => Past::Unknown,
         }
     }
 
-    fn record(&mut self, kind: u8, value: u64) -> u64 {
+    /// A follower must wait for its epoch.
+    fn record(&mut self, kind: u8, value: u64) -> Option<u64> {
+        if self.following.is_mute() {
+            self.following.has_effect = true;
+            return None;
+        }
         if let Some(journal) = &mut self.recorder.uncollected {
             journal.extend(self.index.to_le_bytes().into_iter().chain([kind]).chain(value.to_le_bytes()));
+            self.recorder.unposted.extend(&journal[journal.len() - RECORD..]);
         }
         self.passed();
-        value
+        Some(value)
     }
 
     fn passed(&mut self) {
@@ -165,6 +208,7 @@ impl Live<'_> {
     }
 
     fn ready(&mut self, sources: &[(Stream, Offset)]) -> Option<u64> {
+        sources.iter().for_each(|(stream, at)| self.memory.direct.post_carried(*stream, *at));
         let ready: Vec<_> =
             sources.iter().filter(|(stream, at)| !self.memory.unread(*stream, *at).is_empty()).collect();
         self.entropy.choice(ready).map(|(stream, _)| stream.from.0.into())
@@ -172,15 +216,21 @@ impl Live<'_> {
 }
 
 impl Runtime for Live<'_> {
-    fn clock(&mut self) -> u64 {
+    fn clock(&mut self) -> Option<u64> {
         match self.past(CLOCK) {
-            Past::Chose(time) => time,
+            Past::Chose(time) => Some(time),
+            Past::Awaited => None,
             Past::Usual => panic!("a clock reading below the polled watermark has no record"),
             Past::Unknown => {
                 let time = self.entropy.u64(..1 << 40);
                 self.record(CLOCK, time)
             }
         }
+    }
+
+    fn may_exit(&mut self) -> bool {
+        self.following.has_effect = true;
+        !self.following.is_mute()
     }
 
     fn noise(&mut self) -> u64 {
@@ -193,9 +243,10 @@ impl Runtime for Live<'_> {
                 self.recorder.awaits_message = true;
                 return Some(rank);
             }
+            Past::Awaited => return None,
             Past::Usual => assert!(!block, "a wildcard receive has no record"),
             Past::Unknown => match self.ready(sources) {
-                Some(rank) => return Some(self.record(CHOICE, rank)),
+                Some(rank) => return self.record(CHOICE, rank),
                 None if block => return None,
                 None => {}
             },
@@ -207,13 +258,14 @@ impl Runtime for Live<'_> {
 
     fn wait_for(&mut self, sources: &[(Stream, Offset)]) -> Option<Rank> {
         let past = self.past(CHOICE);
-        self.recorder.awaits_message = !matches!(past, Past::Unknown);
+        self.recorder.awaits_message = !matches!(past, Past::Unknown | Past::Awaited);
         match past {
             Past::Chose(rank) => return Some(Rank(rank as u32)),
             Past::Unknown if self.ready(&sources[..1]).is_none() => {
                 let other = self.ready(sources).filter(|_| self.entropy.u32(..8) == 0 && !self.keeps_to_turn);
-                return other.map(|rank| Rank(self.record(CHOICE, rank) as u32));
+                return Some(Rank(self.record(CHOICE, other?)? as u32));
             }
+            Past::Awaited => return None,
             Past::Usual | Past::Unknown => {}
         }
         *self.index += 1;
@@ -229,6 +281,7 @@ impl Runtime for Live<'_> {
             self.memory.reports.push(Report::AwaitsReply(stream.to, 0..0));
         }
         self.recorder.sequel_from.take_if(|_| stream.lane != Lane::Files);
+        self.memory.direct.post_carried(stream, at);
         let unread = self.memory.unread(stream, at);
         self.recorder.awaits_message &= unread.is_empty();
         unread
@@ -240,10 +293,15 @@ impl Runtime for Live<'_> {
             self.recorder.polled = *self.index;
         }
         let (outcomes, direct) = ((*self.journal, self.recorder.polled), &mut self.memory.direct);
-        if stream.lane != Lane::Stdout && self.recorder.counted.replace(outcomes) != Some(outcomes) {
-            direct.dependencies += u64::from(self.recorder.uncollected.is_some());
+        if stream.lane != Lane::Stdout && self.recorder.counted != Some(outcomes) {
+            let (bytes, (end, polled)) = (&std::mem::take(&mut self.recorder.unposted), outcomes);
+            let counted = self.recorder.counted.replace(outcomes).filter(|_| !self.following.is_mute());
+            let start = counted.map(|(start, _)| start).filter(|start| start + bytes.len() as u64 == end);
+            let entry =
+                start.map(|start| Entry { rank: stream.from, epoch: self.epoch, stamp: 0, start, bytes, polled });
+            direct.dependencies += u64::from(self.recorder.uncollected.is_some() && !direct.ring.post_outcomes(entry));
         }
-        let record = || Record { stream, epoch: self.epoch, start: at, bytes: bytes.to_vec() };
+        let record = || Record { stream, epoch: self.epoch, start: at, bytes: bytes.to_vec(), posts: Vec::new() };
         let is_sent = direct.send(record, stream, || match self.entropy.u32(..16) {
             0 => Fate::SocketIsFull,
             1 if self.merges_sends => Fate::Held,

@@ -96,6 +96,17 @@ impl Memory {
         }
     }
 
+    /// So many bytes from `at` on, by whichever paths they have come. [`Memory::has_read`] drops them.
+    pub fn just_read(&self, stream: Stream, at: Offset, length: usize) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        while bytes.len() < length {
+            let piece = self.unread(stream, at + bytes.len() as u64);
+            assert!(!piece.is_empty(), "{stream:?} has lost what was just read");
+            bytes.extend(&piece[..piece.len().min(length - bytes.len())]);
+        }
+        bytes
+    }
+
     pub fn has_read(&mut self, stream: Stream, to: Offset) {
         let Some(inbox) = self.inboxes.get_mut(&stream).filter(|inbox| inbox.read < to) else { return };
         let (from, on_tape) =
@@ -150,7 +161,7 @@ impl Tapes for Memory {
 
     fn open_inbox(&mut self, stream: Stream, at: Offset) {
         let inbox = Inbox { tape: Tape { start: at, bytes: Vec::new() }, read: at, ..Inbox::default() };
-        let is_passed = |earlier: Inbox| !earlier.shared && earlier.tape.end() < at && earlier.read == at;
+        let is_passed = |earlier: Inbox| !earlier.shared && earlier.tape.end() <= at && earlier.read == at;
         assert!(self.inboxes.insert(stream, inbox).is_none_or(is_passed), "{stream:?} had an inbox");
     }
 

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use holdfast_protocol::cluster::{MachineSpec, Protect};
 use holdfast_protocol::io::host::{Gauges, LogLimits, Processes, Record, Report, Space, Start, Storage, Tapes};
-use holdfast_protocol::types::manifest::{Manifest, Parcel, Seed, Snapshot};
+use holdfast_protocol::types::manifest::{Manifest, Parcel, Seed};
 use holdfast_protocol::{Epoch, MachineId, Offset, Rank, Stream};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
 
+use super::following::{Following, Role};
 use super::process::{Demands, Image, Process, Recorder, State};
 use super::tapes::{Memory, Tape};
 use crate::program::{Program, Toy, Traffic};
@@ -33,6 +34,9 @@ impl Blob {
 /// What the world is to see to. A token tells a transfer from one that was called off before.
 pub(crate) enum Chore {
     Started { rank: Rank, epoch: Epoch, progress: u64 },
+    Spawned { rank: Rank, epoch: Epoch },
+    Follows(Rank),
+    TookOver { rank: Rank, epoch: Epoch, toy: Box<Toy> },
     Published { parcel: Parcel, progress: u64 },
     Store { parcel: Parcel, from: MachineId, token: u64 },
     Remove(Parcel),
@@ -103,7 +107,7 @@ impl Wing {
         }
     }
 
-    fn process(&mut self, rank: Rank) -> &mut Process {
+    pub(super) fn process(&mut self, rank: Rank) -> &mut Process {
         self.processes.get_mut(&rank).unwrap_or_else(|| panic!("rank {rank} has no process here"))
     }
 
@@ -115,16 +119,7 @@ impl Wing {
     pub fn capture(&mut self, rank: Rank) {
         let process = self.process(rank);
         (process.snapshot_wanted, process.demands.are_captured) = (false, true);
-        let offsets =
-            |ends: &BTreeMap<Stream, Traffic>| ends.iter().map(|(stream, end)| (*stream, end.offset)).collect();
-        let Image { toy, journal, index } = &process.image;
-        let snapshot = Snapshot {
-            image_bytes: (!process.reaped).then_some(1 << 20),
-            sent: offsets(&toy.sent),
-            received: offsets(&toy.received),
-            journal: *journal,
-            polled: if process.reaped { 0 } else { *index },
-        };
+        let snapshot = process.snapshot();
         if !process.reaped {
             process.state = State::Halted;
             let image = Rc::new(process.image.clone());
@@ -141,6 +136,7 @@ impl Wing {
         if !is_drawn || process.replays || process.state != State::Computing || !process.image.toy.is_at_safe_point() {
             return false;
         }
+        process.following.has_effect = true;
         process.demands = Demands { count: process.demands.count + 1, is_awaited: true, are_captured: false };
         self.published.keys().any(|parcel| parcel.rank == rank)
     }
@@ -152,7 +148,7 @@ impl Wing {
         let (toy, is_computing) = (&process.image.toy, process.state == State::Computing);
         if has_children && is_computing && toy.is_at_safe_point() && toy.progress.is_multiple_of(7) {
             let bytes = Bytes::from(token.to_string());
-            process.child = Some((bytes.clone(), false));
+            (process.child, process.following.has_effect) = (Some((bytes.clone(), false)), true);
             self.memory.reports.push(Report::ChildAsks(rank, bytes));
         }
     }
@@ -175,7 +171,7 @@ impl Wing {
 impl Processes for Wing {
     fn start(
         &mut self,
-        Start { rank, epoch, manifest, earlier, replay, polled, replays, .. }: Start<'_>,
+        Start { rank, epoch, manifest, earlier, replay, polled, replays, is_follower, .. }: Start<'_>,
     ) -> Result<(), String> {
         let replay = &replay.into_pieces().collect::<Vec<_>>().concat();
         let fetched = self.fetched.remove(&rank).unwrap_or_default();
@@ -199,13 +195,16 @@ impl Processes for Wing {
             }
         }
         logs.into_iter().for_each(|(stream, log)| self.memory.open_log(stream, log));
-        self.chores.push(Chore::Started { rank, epoch, progress: image.toy.progress });
+        let progress = image.toy.progress;
+        self.chores.push(if is_follower { Chore::Follows(rank) } else { Chore::Started { rank, epoch, progress } });
+        self.chores.push(Chore::Spawned { rank, epoch });
         let process = Process {
             epoch,
             state: if manifest.exited { State::Exited } else { State::Starting },
             image,
             recorder: Recorder::new(replay, polled, self.protected),
             demands: Demands::default(),
+            following: Following::new(if is_follower { Role::Following } else { Role::Alone }),
             child: None,
             replays,
             snapshot_wanted: false,
@@ -230,13 +229,7 @@ impl Processes for Wing {
         self.snapshots.remove(&rank);
         self.memory.direct.connections.retain(|stream, _| stream.from != rank);
         self.memory.logs.retain(|stream, log| stream.from != rank || log.reported);
-        self.withhold_reports(|report| match *report {
-            Report::Wrote(Stream { from: of, .. }) | Report::Consumed(Stream { to: of, .. }) => of == rank,
-            Report::Running { rank: of, .. } | Report::Exited { rank: of, .. } => of == rank,
-            Report::Snapshotted(of, _) | Report::CannotSnapshot(of, _) | Report::Crashed(of, _) => of == rank,
-            Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) | Report::CannotRun(of, _) => of == rank,
-            Report::LogsGrew | Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
-        });
+        self.withhold_reports(|report| report.process() == Some(rank));
     }
 
     fn snapshot(&mut self, rank: Rank) {
@@ -296,8 +289,8 @@ impl Processes for Wing {
     }
 
     fn collect_outcomes(&mut self, take: &mut dyn FnMut(Rank, &[u8], u64)) {
-        for (rank, Process { recorder, .. }) in &mut self.processes {
-            if let Some(bytes) = &mut recorder.uncollected {
+        for (rank, Process { recorder, following, .. }) in &mut self.processes {
+            if let Some(bytes) = recorder.uncollected.as_mut().filter(|_| !following.is_mute()) {
                 take(*rank, bytes, recorder.polled);
                 bytes.clear();
             }
@@ -424,6 +417,7 @@ impl Tapes for Wing {
     }
 
     fn watch_log(&mut self, stream: Stream) {
+        assert!(!self.process(stream.from).following.is_mute(), "{stream:?} is carried for a follower");
         self.memory.watch_log(stream);
     }
 
@@ -458,6 +452,10 @@ impl Tapes for Wing {
 
     fn deliver(&mut self, stream: Stream, bytes: &[u8]) {
         self.memory.deliver(stream, bytes);
+        // A follower's input has passed the fence at the live rank's machine.
+        if self.processes.get(&stream.to).is_some_and(|process| process.following.is_mute()) {
+            self.memory.delivered.pop();
+        }
     }
 
     fn read_inbox(&mut self, stream: Stream, range: Range<Offset>) -> Bytes {

@@ -38,8 +38,10 @@ impl World<'_> {
             cores: scenario.cores,
             memory: self.cramped_memory(site).unwrap_or(1 << 34),
             processor: Default::default(),
+            is_lasting: scenario.lasting.contains(&(site - self.machines().start)),
         };
         let mut machine = Machine::new(spec, scenario.patience, self.clock(site));
+        machine.ask_for_grace(scenario.grace);
         scenario.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         for (job, folder) in &self.sites[site].disk.folders {
             machine.load(*job, folder.records.clone(), folder.parcels.keys().copied().collect());

@@ -81,6 +81,10 @@ impl Archive {
 }
 
 impl World<'_> {
+    pub(super) fn restarts_by_itself(&self, site: SiteId) -> bool {
+        self.scenario.auto_restart && self.archives.get(&site).is_some_and(|archive| !archive.kept.is_empty())
+    }
+
     /// Picks the set for a restart. Later ones are of no more use, since the output goes back to before them.
     pub(super) fn choose_set(&mut self, site: SiteId) -> Option<&Set> {
         if self.archives.get(&site)?.kept.len() > 1 && self.up_to(DAMAGE - 1) == 0 {
@@ -161,12 +165,16 @@ impl World<'_> {
         }
         draft.uploads.handle_answer(replica, &lacks, is_down, self.now);
         for rank in asked.upload.iter().filter(|rank| !is_down && !lacks.contains(rank)) {
-            match &mut pinned.get_mut(rank)?.1 {
+            let (entry, done_at) = pinned.get_mut(rank)?;
+            match done_at {
                 Some(done_at) if self.now < *done_at => {}
                 Some(_) if draft.uploads.handle_uploaded(*rank) => {
                     draft.set.entries.insert(*rank, pinned.remove(rank)?.0);
                 }
-                done_at => *done_at = Some(self.now + self.up_to(self.scenario.delays.transfer)),
+                done_at => {
+                    let takes = self.time_to_upload(self.directory[&replica], &entry.blobs);
+                    *done_at = Some(self.now + takes + self.up_to(self.scenario.delays.transfer));
+                }
             }
         }
         Some(())

@@ -19,8 +19,8 @@ use crate::scenario::Store;
 const REBUILD_AFTER: Millis = 45_000;
 /// In a smaller pool each node folds for itself, as real ones do.
 const SHARE_FOLDS_FROM: usize = 100;
-/// A node that is further behind than this does so in any pool.
-const FOLDS_KEPT: usize = 3_000;
+/// In any pool, so does a node that is further behind than this, or that was not running at the last survey.
+const FOLDS_KEPT: usize = 12_000;
 
 #[derive(Default)]
 pub(super) struct ClusterLog {
@@ -223,13 +223,15 @@ impl World<'_> {
         }
         let harmed_disks = self.sites.iter().filter(|site| site.harmed).count();
         let single_loss = self.has_had_single_loss();
+        let launcher = self.cluster_log.pool.jobs[&job].spec.program[0].into();
+        let has_limit = self.scenario.limits_wait || self.restarts_by_itself(launcher);
         self.see(Sight::Ended {
             job,
             plan,
             ending,
             copies_remain,
-            has_limit: self.scenario.limits_wait,
-            cut_too_long: self.scenario.limits_wait && self.links.longest_cut > WAIT_FOR_COPIES * 9 / 10,
+            has_limit,
+            cut_too_long: has_limit && self.links.longest_cut > WAIT_FOR_COPIES * 9 / 10,
             fit_machine: self.has_fit_machine(),
             harmed_disks,
             single_loss,
@@ -242,7 +244,7 @@ impl World<'_> {
         let is_small = pool.members.live.values().filter(|member| !member.draining).nth(2).is_none();
         let is_before_loss = given_up.is_empty() || matches!(log_entry, LogEntry::Submit(_));
         *was_small |= is_small && is_before_loss && pool.running().next().is_some();
-        let LogEntry::Job(id, JobLogEntry::Secured(_)) = log_entry else { return };
+        let Some((id, _)) = super::copies::secured_by(log_entry) else { return };
         let Some(job) = pool.jobs.get(id).filter(|job| !is_small && job.ending.is_none()) else { return };
         let is_alone = |rank: &&Rank| {
             let post = &job.posts[rank.0 as usize];
@@ -345,7 +347,9 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
         LogEntry::Join(_) => "decree Join",
         LogEntry::Seated(_) => "decree Seated",
         LogEntry::Resign(_) => "decree Resign",
-        LogEntry::Drain(_) => "decree Drain",
+        LogEntry::Drain(_) | LogEntry::DrainTogether(_) | LogEntry::Notice(..) | LogEntry::DrainIfSpare(_) => {
+            "decree Drain"
+        }
         LogEntry::DiskFull(..) => "decree DiskFull",
         LogEntry::Lost(_) => "decree Lost",
         LogEntry::Left(_) => "decree Left",
@@ -373,6 +377,7 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
             JobLogEntry::Unfit { .. } => "decree Unfit",
             JobLogEntry::Fit(_) => "decree Fit",
             JobLogEntry::Commit { .. } => "decree Commit",
+            JobLogEntry::LeaveOut { .. } => "decree LeaveOut",
             JobLogEntry::DiskRecovery { .. } => "decree DiskRecovery",
             JobLogEntry::Relied(_) => "decree Relied",
             JobLogEntry::Counted { .. } => "decree Counted",
@@ -388,7 +393,9 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
             JobLogEntry::Unread { .. } => "decree Unread",
             JobLogEntry::Switch { .. } => "decree Switch",
             JobLogEntry::NoRoom { .. } => "decree NoRoom",
+            JobLogEntry::Regroup { .. } => "decree Regroup",
             JobLogEntry::Rebalance { .. } => "decree Rebalance",
+            JobLogEntry::Scheduling(_) => "decree Scheduling",
         },
     }
 }

@@ -9,6 +9,15 @@ use super::World;
 use super::cluster_log::ClusterLog;
 use crate::check::Sight;
 
+/// The ranks whose old holders a log entry may strike off.
+pub(super) fn secured_by(log_entry: &LogEntry) -> Option<(&JobId, Vec<Rank>)> {
+    match log_entry {
+        LogEntry::Job(id, JobLogEntry::Secured(ranks)) => Some((id, ranks.iter().map(|(rank, ..)| *rank).collect())),
+        LogEntry::Job(id, JobLogEntry::Commit { repaired, .. }) if !repaired.is_empty() => Some((id, repaired.clone())),
+        _ => None,
+    }
+}
+
 impl World<'_> {
     pub(super) fn follow_saves(&mut self, sight: &Sight) {
         if let Sight::Said { job, frame: JobFrame::Event(Event::Rank { rank, what, machine, .. }), .. } = *sight
@@ -21,9 +30,9 @@ impl World<'_> {
 
     /// After a log entry has been applied.
     pub(super) fn follow_repairs(&mut self, log_entry: &LogEntry) {
-        let LogEntry::Job(id, JobLogEntry::Secured(ranks)) = log_entry else { return };
+        let Some((id, ranks)) = secured_by(log_entry) else { return };
         let ClusterLog { pool, saved_on, .. } = &mut self.cluster_log;
-        for (rank, post) in ranks.iter().filter_map(|(rank, ..)| Some((*rank, pool.jobs.get(id)?.post(*rank)?))) {
+        for (rank, post) in ranks.into_iter().filter_map(|rank| Some((rank, pool.jobs.get(id)?.post(rank)?))) {
             let is_kept = |machine: &MachineId| !post.is_secure() || post.wanted_holders().any(|it| it == *machine);
             saved_on.entry((*id, rank)).or_default().retain(is_kept);
         }

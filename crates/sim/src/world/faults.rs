@@ -79,6 +79,7 @@ impl World<'_> {
     fn inflict(&mut self, fault: Fault, sites: Vec<SiteId>) {
         let site = sites.first().copied().unwrap_or_default();
         match fault {
+            Fault::KillFollowers => self.kill_followers(),
             Fault::KillRank(rank) => {
                 let running: Vec<_> = self.cluster_log.pool.running().map(|(id, job)| (id, job.spec.size)).collect();
                 self.rng.choice(running).into_iter().for_each(|(job, size)| self.kill(job, Rank(rank % size)));
@@ -121,8 +122,14 @@ impl World<'_> {
                 let site = self.add_site();
                 self.boot(site);
             }
-            Fault::Drain(_) if !self.is_paused(site) => self.tell_agent(site, |machine, _| machine.drain()),
-            Fault::Drain(_) => {}
+            Fault::Drain(_) | Fault::Notice(..) | Fault::Recommendation(_) if self.is_paused(site) => {}
+            Fault::Drain(_) => self.tell_agent(site, |machine, _| machine.drain()),
+            Fault::Recommendation(_) => self.tell_agent(site, |machine, _| machine.handle_recommendation()),
+            Fault::Notice(_, left) => {
+                let deadline = self.clock(site) + left;
+                self.tell_agent(site, |machine, _| machine.handle_notice(deadline));
+                self.schedule(left, Event::Strike(Fault::Destroy(Target::Marked), site));
+            }
             Fault::Attach { go_back } => self.attach(0, go_back),
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
             Fault::LoseLauncher(job) => self.lose_launcher(job % self.scenario.jobs.len()),
@@ -133,6 +140,8 @@ impl World<'_> {
                 self.switch_jobs(true);
                 self.schedule(lasting, Event::Resume);
             }
+            Fault::Stop => self.ask_for_generations(),
+            Fault::Scatter => self.scatter_ranks(),
             Fault::Burst(_) => unreachable!("bursts do not nest"),
             cut => self.inflict_cut(cut, sites),
         }
@@ -174,6 +183,25 @@ impl World<'_> {
             LogEntry::Job(id, JobLogEntry::Switch { switches: job.switches, suspended: suspend })
         };
         for log_entry in others.map(switch).collect::<Vec<_>>() {
+            self.append(self.machines().start, log_entry);
+        }
+    }
+
+    fn ask_for_generations(&mut self) {
+        for (id, after) in Vec::from_iter(self.cluster_log.pool.started().map(|(id, job)| (id, job.generation))) {
+            let stop = JobLogEntry::Scheduling(holdfast_protocol::cluster::SchedulingEntry::Stop { after });
+            self.append(self.machines().start, LogEntry::Job(id, stop));
+        }
+    }
+
+    fn scatter_ranks(&mut self) {
+        let scatter = |(id, job): (_, &Job)| {
+            let mut others = Vec::from_iter((0..job.spec.size).map(Rank));
+            self.rng.shuffle(&mut others);
+            let trades = (0..).map(Rank).zip(others).collect();
+            LogEntry::Job(id, JobLogEntry::Regroup { layout: job.layout, trades })
+        };
+        for log_entry in Vec::from_iter(self.cluster_log.pool.running().map(scatter)) {
             self.append(self.machines().start, log_entry);
         }
     }
@@ -246,6 +274,9 @@ impl World<'_> {
             }
         }
         self.outcome.usage.push(usage);
+        // Each has all posts, so in a large job they would take most of the memory.
+        let least = self.sites.iter().filter_map(|site| Some(site.node.as_ref()?.role.view())).min();
+        self.cluster_log.folds.borrow_mut().retain(|view, _| Some(*view) > least);
         self.wake_standbys();
         if self.scenario.machines < LONG_RUN_FROM {
             self.machines().for_each(|site| self.check_log_entries(site));
@@ -294,7 +325,7 @@ fn targets(fault: &Fault) -> Vec<Target> {
         Fault::Fade(target, _) | Fault::StallDisk(target, _) | Fault::Lossy(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
-        Fault::ShrinkDisk(target, _) => vec![*target],
+        Fault::ShrinkDisk(target, _) | Fault::Notice(target, _) | Fault::Recommendation(target) => vec![*target],
         Fault::Meddle(target, _) | Fault::DeadLinkToLauncher(target) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),
         Fault::CutLink { ends, .. } | Fault::DeadLink { ends, .. } => vec![ends.0, ends.1],

@@ -35,6 +35,8 @@ pub(super) struct Console {
     pub children: BTreeSet<(Rank, Epoch, Bytes)>,
     attached: bool,
     unpublished: BTreeSet<Stream>,
+    /// Some of those wait for a replay to be checked.
+    withholds: bool,
     /// The set that is being archived, and the last generation that this launcher has seen.
     draft: Option<Draft>,
     generation: Option<Generation>,
@@ -61,6 +63,10 @@ pub(super) struct Legacy {
     has_halted: bool,
     /// The next one is given `--go-back`, which is a consent only then.
     go_back: bool,
+}
+
+fn is_checked(stream: &Stream) -> bool {
+    matches!(stream.lane, Lane::Stdout | Lane::Files)
 }
 
 impl Legacy {
@@ -144,8 +150,14 @@ impl World<'_> {
             go_back: self.scenario.consents_in_advance(),
             sync_determinants: self.scenario.sync_determinants,
             balances: true,
+            regroups: true,
+            scheduling: holdfast_protocol::cluster::Scheduling {
+                needs_slots: self.scenario.queues,
+                ..Default::default()
+            },
             output_budget: self.scenario.output_budget(),
             seeded: false,
+            extra_holders: self.scenario.extra_holders,
             program: Bytes::from(vec![site as u8]),
         };
         let (mut errand, mut job, mut predecessor) = (Errand::Submit(spec.clone()), None, None);
@@ -184,6 +196,7 @@ impl World<'_> {
             children: BTreeSet::new(),
             attached: false,
             unpublished: BTreeSet::new(),
+            withholds: false,
             draft: None,
             generation: None,
             predecessor,
@@ -252,7 +265,9 @@ impl World<'_> {
     /// told to go back, and any other is cancelled.
     pub(super) fn stop_waiting_if_need_be(&mut self, site: SiteId) {
         let Some(Node { role: Role::Launcher(console), .. }) = &self.sites[site].node else { return };
-        if console.launcher.job().is_none_or(|(_, job)| job.spec.wait_for_copies.is_some()) {
+        if console.launcher.job().is_none_or(|(_, job)| job.spec.wait_for_copies.is_some())
+            || self.restarts_by_itself(site)
+        {
             return;
         }
         let reason = console.pause.as_deref().unwrap_or_default();
@@ -294,7 +309,8 @@ impl World<'_> {
         console.flushed.extend(std::iter::from_fn(|| console.launcher.next_flushed()));
         // A launcher that has just attached may have requests left from the last.
         let attached = console.launcher.job().is_some() && !std::mem::replace(&mut console.attached, true);
-        if !delivered.is_empty() || console.flushed.len() > known || attached {
+        let is_released = console.launcher.may_publish() && std::mem::take(&mut console.withholds);
+        if is_released || !delivered.is_empty() || console.flushed.len() > known || attached {
             let delay = self.up_to(self.scenario.delays.disk);
             self.schedule_at(site, delay, Local::Publish);
         }
@@ -319,6 +335,9 @@ impl World<'_> {
             let plan = &self.scenario.jobs[self.cluster_log.pool.jobs[&after].spec.program[0] as usize];
             self.see(Sight::Restarted { job, plan, after, archived, exited: &exited, returned_to });
             self.mark(site, "a job is restarted from its archive");
+        }
+        if self.restarts_by_itself(site) {
+            self.console(site).launcher.handle_restartable();
         }
         if self.scenario.archived {
             let console = self.console(site);
@@ -345,12 +364,33 @@ impl World<'_> {
         }
     }
 
+    /// A launcher publishes nothing new from a restored rank while any rank has yet to repeat what is published.
+    fn check_replays_are_abreast(&mut self, site: SiteId, id: JobId, mut news: impl Iterator<Item = Stream>) {
+        let console = self.console(site);
+        let Some((_, job)) = console.launcher.job() else { return };
+        let epoch = |stream: &Stream| job.locate(stream.from).map(|(epoch, _)| epoch);
+        if !news.any(|stream| is_checked(&stream) && epoch(&stream) > Some(Epoch(0))) {
+            return;
+        }
+        let published = console.published.iter().filter(|(stream, _)| is_checked(stream));
+        for (stream, epoch, end) in Vec::from_iter(published.map(|(it, all)| (*it, epoch(it), all.len() as Offset))) {
+            if self.written_by(id, stream).is_some_and(|(writer, written)| Some(writer) == epoch && written < end) {
+                self.violate(Promise::Output, format!("new output is published before {stream:?} has been replayed"));
+            }
+        }
+    }
+
     pub(super) fn publish(&mut self, site: SiteId) {
         let (now, size) = (self.clock(site), self.scenario.jobs[site].program.size);
         let console = self.console(site);
         console.memory.woken.clear();
         let mut news = Vec::new();
         for stream in std::mem::take(&mut console.unpublished) {
+            if is_checked(&stream) && !console.launcher.may_publish() {
+                console.withholds = console.unpublished.insert(stream);
+                console.launcher.handle_withheld(now);
+                continue;
+            }
             let published = console.published.entry(stream).or_default();
             let at = published.len() as Offset;
             let bytes = console.memory.unread(stream, at).to_vec();
@@ -375,6 +415,8 @@ impl World<'_> {
             console.launcher.finish(Ending { code: 0, reason: None });
         }
         if let Some(job) = console.job {
+            console.withholds.then(|| self.mark(site, "output waits for a replay to be checked"));
+            self.check_replays_are_abreast(site, job, news.iter().map(|(stream, _)| *stream));
             news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));
             if self.scenario.jobs[site].program.file_rate > 0 {
                 self.serve_files(site, job);
@@ -390,7 +432,9 @@ impl World<'_> {
         let replies = |rank| Stream { from: Rank::LAUNCHER, to: rank, lane: Lane::Files };
         let answered =
             |console: &Console, rank| console.memory.logs.get(&replies(rank)).map_or(0, |log| log.tape.end());
-        while let Some(writer) = self.console(site).flushed.pop() {
+        let Console { flushed, unpublished, .. } = self.console(site);
+        let whole = Vec::from_iter(flushed.extract_if(.., |writer| !unpublished.contains(&requests(*writer))));
+        for writer in whole.into_iter().rev() {
             let current = self.cluster_log.pool.jobs[&job].locate(writer).map(|(epoch, _)| epoch);
             let console = self.console(site);
             let (asker, written) = console.flushing.remove(&writer).expect("only what was asked for is flushed");

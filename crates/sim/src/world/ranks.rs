@@ -50,8 +50,17 @@ impl World<'_> {
                             format!("STARTS job {job} rank {rank} epoch {epoch} at progress {progress}")
                         });
                         self.see(Sight::Started { job, rank, epoch, machine, views: (view_before, view), progress });
+                        // A follower may have been killed since its move was proposed.
+                        let process = self.wing(site, job).and_then(|wing| wing.processes.get(&rank));
+                        if process.is_some_and(|process| process.state == State::Killed) {
+                            self.see(Sight::Killed { job, rank, epoch });
+                        }
                         self.cluster_log.hosts.insert((job, rank), machine);
                         self.mark(site, "a rank starts");
+                    }
+                    Chore::Follows(rank) => self.see(Sight::Follows { job, rank, machine }),
+                    Chore::TookOver { rank, epoch, toy } => self.see(Sight::TookOver { job, rank, epoch, toy: &toy }),
+                    Chore::Spawned { rank, epoch } => {
                         let delay = self.up_to(self.scenario.delays.transfer.min(150));
                         self.schedule_at(site, delay, Local::Step { job, rank, epoch, timer: true });
                     }
@@ -94,10 +103,13 @@ impl World<'_> {
         // A rank waits for room only between two messages, where it can be captured.
         let (snapshot_wanted, can_stop) = (process.snapshot_wanted, process.image.toy.is_at_safe_point());
         let is_waiting = process.demands.is_awaited || process.child.is_some();
+        let halt_wanted = process.following.halt_wanted;
         let rests = can_stop && wing.logs_are_full();
         wing.has_rested |= rests;
         if snapshot_wanted && can_stop && (rests || is_waiting || wing.frozen || entropy.bool()) {
             self.take_snapshot(site, job, rank, flaky);
+        } else if halt_wanted && can_stop && (rests || is_waiting || entropy.bool()) {
+            self.halt_rank(site, job, rank);
         } else if rests {
             self.mark(site, "a rank waits for room in the logs");
         } else if !is_waiting {
@@ -110,6 +122,15 @@ impl World<'_> {
         }
         let view = self.node(site).role.view();
         self.tend_wings(site, view);
+    }
+
+    fn halt_rank(&mut self, site: SiteId, job: JobId, rank: Rank) {
+        let wing = self.wing(site, job).expect("it runs");
+        let process = wing.processes.get_mut(&rank).expect("it runs");
+        (process.state, process.following.halt_wanted) = (State::Halted, false);
+        wing.memory.reports.push(Report::Halted(rank, process.snapshot()));
+        let (epoch, toy, has_effect) = (process.epoch, process.image.toy.clone(), process.following.has_effect);
+        self.see(Sight::Halted { job, rank, epoch, toy: &toy, has_effect });
     }
 
     fn take_snapshot(&mut self, site: SiteId, job: JobId, rank: Rank, fails: bool) {
@@ -131,14 +152,16 @@ impl World<'_> {
         let process = wing.processes.get_mut(&rank).expect("it runs");
         let (epoch, pause) = (process.epoch, process.run(&mut wing.memory, entropy));
         let (toy, snapshot_wanted) = (&mut process.image.toy, process.snapshot_wanted);
-        let mut verdict =
-            self.checkers.see(self.now, &Sight::Ran { job, rank, epoch, progress: toy.progress, awake_for });
+        let ran = Sight::Ran { job, rank, epoch, progress: toy.progress, awake_for };
+        let mut verdict = if process.following.is_mute() { Ok(()) } else { self.checkers.see(self.now, &ran) };
         match pause {
             Yield::Computing(time) => {
                 process.state = State::Computing;
+                let time = if wing.published.is_empty() { time } else { time * self.scenario.slowed_by_transfers };
                 self.schedule_at(site, time, Local::Step { job, rank, epoch, timer: true });
             }
             Yield::Blocked if snapshot_wanted => self.take_snapshot(site, job, rank, flaky),
+            Yield::Blocked if process.following.halt_wanted => self.halt_rank(site, job, rank),
             Yield::Blocked => {}
             Yield::Finished => {
                 process.state = State::Exited;
@@ -157,6 +180,25 @@ impl World<'_> {
             }
         }
         verdict.err().into_iter().for_each(|(promise, what)| self.violate(promise, what));
+    }
+
+    /// Kills every follower.
+    pub(super) fn kill_followers(&mut self) {
+        for site in self.machines() {
+            let wings = self.sites[site].node.iter_mut().flat_map(|node| &mut node.body.wings);
+            let mut killed = Vec::new();
+            for (job, (rank, process)) in wings.flat_map(|(job, wing)| std::iter::repeat(*job).zip(&mut wing.processes))
+            {
+                if process.following.is_mute() && std::mem::replace(&mut process.state, State::Killed) != State::Killed
+                {
+                    killed.push((job, *rank));
+                }
+            }
+            for (job, rank) in killed {
+                let crash = Crash { signal: 9, is_from_outside: true, progress: 0, description: "killed".into() };
+                self.report(site, job, Report::Crashed(rank, crash));
+            }
+        }
     }
 
     /// Kills the newest process of a rank.

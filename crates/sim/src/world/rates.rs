@@ -37,6 +37,13 @@ impl World<'_> {
         sent.max(occupy(&mut self.sites[to].busy.receiving, self.now, bytes, rates.link_bytes_a_second))
     }
 
+    pub(super) fn time_to_upload(&mut self, site: SiteId, blobs: &[Blob]) -> Millis {
+        let (Some(rates), bytes) = (self.scenario.rates, blobs.iter().map(|it| self.bytes_of(it)).sum()) else {
+            return 0;
+        };
+        occupy(&mut self.sites[site].busy.sending, self.now, bytes, rates.link_bytes_a_second)
+    }
+
     pub(super) fn time_to_write(&mut self, site: SiteId, blob: &Blob) -> Millis {
         let (Some(rates), bytes) = (self.scenario.rates, self.bytes_of(blob)) else { return 0 };
         occupy(&mut self.sites[site].busy.writing, self.now, bytes, rates.disk_bytes_a_second)

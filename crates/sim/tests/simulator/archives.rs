@@ -111,6 +111,10 @@ fn a_job_that_syncs_loses_a_copyset_while_a_rank_is_still_being_read_from_the_ar
 /// One holder misses roll calls and the other is destroyed, so only the log on the rank's own machine is current.
 #[test]
 fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that_its_machine_has_synced() {
+    [true, false].into_iter().for_each(assert_rescued_while_being_read);
+}
+
+fn assert_rescued_while_being_read(merges_sends: bool) {
     let restarted = |delay| When::After { mark: RESTARTED, count: 1, delay };
     let burst = vec![Restart(HostOf(3), DiskFate::Same, 2_000), Destroy(HolderOf(3, 0))];
     let mut scenario = Scenario { limits_wait: false, calm_at: 30_000, ..Scenario::plain(4, 6, 6) }
@@ -119,12 +123,12 @@ fn a_rank_that_is_still_being_read_from_the_archive_is_rescued_with_the_log_that
         .with(restarted(3_993), Burst(burst));
     (scenario.archived, scenario.sync_determinants) = (true, true);
     (scenario.delays.transfer, scenario.jobs[0].program.rounds) = (8_000, 150);
+    scenario.jobs[0].program.merges_sends = merges_sends;
 
-    let outcome = holdfast_sim::run(&scenario, false);
-    assert_eq!(outcome.violation, None);
-    for mark in ["ranks are rescued from disks", COMPLETES] {
-        assert!(outcome.marks.contains_key(mark), "it did not come to: {mark}");
-    }
+    // Reading takes a random time, so only under some timings has it not ended by the burst.
+    let campaign = run_seeds(0..TIMINGS, THREADS, |seed| Scenario { seed, ..scenario.clone() });
+    assert!(campaign.marks.get("ranks are rescued from disks") >= Some(&5), "{:#?}", campaign.marks);
+    assert_completes(campaign);
 }
 
 /// Bug S590. At this time the disk recovery falls short for another rank, so all go back.

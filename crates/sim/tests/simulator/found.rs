@@ -97,3 +97,11 @@ fn the_only_current_disk_stalls_after_it_has_reported_to_a_global_rollback() {
 fn a_disk_fills_just_after_it_has_lent_a_synced_log() {
     holds(1, |_| Scenario::blackout(970_361_038));
 }
+
+#[test]
+fn full_logs_do_not_wait_for_a_generation_that_waits_for_an_unverified_replay() {
+    let campaign = holds(20, |timing| Scenario { seed: 320_005_384 + 15 * timing, ..Scenario::random(320_005_384) });
+    for mark in ["decree Verified", "the limit of the logs is raised"] {
+        assert!(campaign.marks.contains_key(mark), "no timing came to: {mark}");
+    }
+}

@@ -52,6 +52,19 @@ fn a_job_that_waits_for_room_names_the_disks_and_publishes_nothing_until_a_machi
     assert!(lines.any(|line| line.contains("ENDS Ending { code: 0")));
 }
 
+/// Paused ranks take no checkpoint, so no write is refused.
+#[test]
+fn disks_are_found_full_while_the_job_waits_for_room_for_own_copies() {
+    let scenario = Scenario { calm_at: LONG + 14_000, ..Scenario::plain(3, 4, 4) }
+        .with(At(3_000), Burst((0..4).map(|turn| ShrinkDisk(Any(turn), LONG)).collect()))
+        .with(At(12_000), Burst((1..4).map(|turn| FillDisk(Any(turn), LONG)).collect()));
+    let trace = run(&scenario, true).trace;
+    let mut lines = trace.iter();
+    assert!(lines.any(|line| line.contains("TELLS Paused") && line.contains("of their own ranks")));
+    assert!(lines.any(|line| line.contains("TELLS Paused") && line.contains("needs room on two machines")));
+    assert!(lines.any(|line| line.contains("ENDS Ending { code: 0")));
+}
+
 #[test]
 fn a_job_that_starts_while_only_one_zone_has_room_outlives_that_zone() {
     let scenario = |seed: u64| {

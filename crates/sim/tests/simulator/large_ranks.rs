@@ -1,6 +1,8 @@
 //! Checkpoints that take long against the time between losses.
 
-use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When::At, run};
+use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When::*, run, run_seeds};
+
+use crate::THREADS;
 
 const GB: u64 = 1_000_000_000;
 
@@ -34,9 +36,36 @@ fn large_ranks_are_committed_in_a_calm_pool() {
     assert!(commits(10 * GB, 0) >= 3);
 }
 
-/// H802, among the known issues.
+/// Bug H802.
 #[test]
-#[should_panic = "no generation was committed"]
 fn large_ranks_are_committed_between_losses() {
-    commits(10 * GB, 12);
+    assert!(commits(10 * GB, 12) >= 5);
+}
+
+const ARCHIVED: &str = "a generation is archived";
+
+#[test]
+fn every_set_of_large_ranks_is_archived_between_losses_and_the_job_restarts_from_each() {
+    let scenario = Scenario::large(0, 30, 2, 20 * GB, 8);
+    let outcome = run(&scenario, false);
+    assert_eq!(outcome.violation, None);
+    let sets = outcome.marks[ARCHIVED];
+    assert!(sets >= 3 && sets == outcome.marks["an upload begins"], "{:#?}", outcome.marks);
+    let restarted = |count| scenario.clone().with(After { mark: ARCHIVED, count, delay: 20 }, Cancel(0));
+    let campaign = run_seeds(1..sets + 1, THREADS, restarted);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks["a job completes after a restart from its archive"], sets);
+}
+
+#[test]
+fn a_generation_that_leaves_ranks_out_keeps_every_promise() {
+    const PARTIAL: &str = "a generation is committed without some ranks";
+    const AGAIN: &str = "a checkpoint is sealed again, since a peer is left out";
+    let campaign = run_seeds(0..400, THREADS, Scenario::amid_commits);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for mark in
+        [PARTIAL, AGAIN, "a commit serves as a repair", "a checkpoint is committed after one of its holders was lost"]
+    {
+        assert!(campaign.marks.get(mark) >= Some(&5), "{mark}: {:?}", campaign.marks.get(mark));
+    }
 }

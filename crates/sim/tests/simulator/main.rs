@@ -1,10 +1,13 @@
 //! The protocol under the simulator, and a model of its rules.
 
 mod archives;
+mod bursts;
 mod cuts;
+mod followers;
 mod found;
 mod full_disks;
 mod global;
+mod large_pools;
 mod large_ranks;
 mod model;
 mod new_processes;
@@ -14,6 +17,7 @@ mod pauses;
 mod piggyback_model;
 mod planted;
 mod power_cuts;
+mod queue;
 mod races;
 mod rescues;
 mod room;

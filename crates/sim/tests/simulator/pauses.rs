@@ -113,13 +113,17 @@ fn draining_machines_that_are_given_up_with_the_only_copies_come_back() {
 
 #[test]
 fn a_rank_that_loses_both_holders_in_a_pause_is_saved_again() {
+    [true, false].into_iter().for_each(lose_both_holders_in_a_pause);
+}
+
+fn lose_both_holders_in_a_pause(merges_sends: bool) {
     completes(|seed| {
         let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 6, 6) };
         let at = match seed % 2 {
             0 => 4_000,
             _ => 25_000,
         };
-        scenario.jobs[0].min_machines = 6;
+        (scenario.jobs[0].min_machines, scenario.jobs[0].program.merges_sends) = (6, merges_sends);
         let holders = Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]);
         let scenario = scenario.with(At(4_000), Suspend(at)).with(At(at + 7 * seed), holders);
         scenario.with(At(at + 20_000), Destroy(HostOf(0))).with(At(at + 25_000), Burst(vec![Join; 3]))

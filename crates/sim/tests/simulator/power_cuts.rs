@@ -170,7 +170,18 @@ fn destroy_a_synced_log(timing: u64, delay: u64) -> Scenario {
 
 #[test]
 fn to_a_machine_for_good_whose_new_holders_have_its_log_and_whose_old_ones_have_its_checkpoint() {
-    completes(40, "decree Repaired", |timing| {
+    // The head of a pipeline runs on without its holders' ranks, so it has outcomes that only its new holders get.
+    completes(16, "decree Repaired", |timing| {
+        let mut scenario = Scenario { sync_determinants: true, ..plain(timing, 12, 12) };
+        (scenario.delays.transfer, scenario.delays.link) = (600, 10);
+        let program = &mut scenario.jobs[0].program;
+        (program.clock_rate, program.pace, program.rounds, program.pipeline) = (100, 40, 400, true);
+        let away = [0, 1].map(|turn| Pause(HolderOf(0, turn), 6_000));
+        scenario
+            .with(after("decree Commit", 1, 50), Burst(away.into()))
+            .with(after("decree Lost", 2, 50 + 20 * timing), Destroy(HostOf(0)))
+    });
+    completes(40, "a job completes", |timing| {
         let mut scenario = destroy_a_synced_log(timing, 100);
         scenario.jobs[0].program.merges_sends = false;
         scenario

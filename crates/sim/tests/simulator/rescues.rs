@@ -314,24 +314,33 @@ fn a_rank_is_lost_just_after_the_machine_that_it_moved_from_has_left() {
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
+const BACK: &str = "a rank that was being restored gets its holders back";
+
+/// `scenario` is told when to wipe the second holder. A repair begins 5 s after the first is given up, and if it comes first,
+/// nobody need be reinstated. At 11 s the two race. 4 s after the first holder stops, the wipe must win.
+fn assert_holder_is_reinstated(scenario: impl Fn(u64, When) -> Scenario + Sync) {
+    assert!(complete(|seed| scenario(seed, At(11_000))).marks[BACK] > TIMINGS * 9 / 10);
+    let before_repair = When::After { mark: "decree PiggybacksCollected", count: 1, delay: 4_000 };
+    assert_eq!(complete(|seed| scenario(seed, before_repair)).marks.get(BACK), Some(&TIMINGS));
+}
+
 /// The holder loses power `delay` after the log entry that reinstates it.
 fn restart_the_reinstated_holder(delay: u64) {
-    const BACK: &str = "a rank that was being restored gets its holders back";
     let reinstated = When::After { mark: BACK, count: 1, delay };
     let concluded = When::After { mark: "decree PiggybacksCollected", count: 1, delay: 0 };
-    let scenario = |seed| {
+    let scenario = |seed, wiped| {
         // Below the minimum nothing is restored, so the holder that stands still misses only roll calls.
         let mut scenario = Scenario::plain(seed, 12, 12)
             .with(At(5_000 + 7 * seed), Restart(COPYSET[0], DiskFate::Same, 12_000))
             .with(concluded, Pause(COPYSET[1], 8_000))
-            .with(At(11_000), Restart(COPYSET[2], DiskFate::Empty, 3_000))
+            .with(wiped, Restart(COPYSET[2], DiskFate::Empty, 3_000))
             .with(reinstated, reboot(COPYSET[1]));
         scenario.delays.link = 30;
         let job = &mut scenario.jobs[0];
         (job.min_machines, job.program.clock_rate, job.program.print_rate) = (12, 100, 100);
         scenario
     };
-    assert_eq!(complete(scenario).marks.get(BACK), Some(&TIMINGS));
+    assert_holder_is_reinstated(scenario);
 }
 
 #[test]
@@ -346,22 +355,21 @@ fn the_only_holder_left_restarts_before_it_hears_that_it_is_reinstated() {
 
 /// As above, but what the holder has in memory never reaches its disk.
 fn restart_the_reinstated_holder_of(bad_disk: fn(Target, u64) -> Fault) {
-    const BACK: &str = "a rank that was being restored gets its holders back";
     // A holder with a full disk is not wanted, so it is named by its number.
     let holder = Any(9);
-    let scenario = |seed| {
+    let scenario = |seed, wiped| {
         let away = Burst(vec![Pause(COPYSET[1], 8_000), bad_disk(COPYSET[1], 16_000 + 20_000 * (seed % 2))]);
         let mut scenario = Scenario::plain(seed, 12, 12)
             .with(At(5_000 + 7 * seed), Restart(COPYSET[0], DiskFate::Same, 12_000))
             .with(When::After { mark: "decree PiggybacksCollected", count: 1, delay: 0 }, away)
-            .with(At(11_000), Restart(COPYSET[2], DiskFate::Empty, 3_000))
+            .with(wiped, Restart(COPYSET[2], DiskFate::Empty, 3_000))
             .with(When::After { mark: BACK, count: 1, delay: 0 }, reboot(holder));
         (scenario.delays.link, scenario.calm_at) = (30, 30_000);
         let job = &mut scenario.jobs[0];
         (job.min_machines, job.program.clock_rate, job.program.print_rate) = (12, 100, 100);
         scenario
     };
-    assert_eq!(complete(scenario).marks.get(BACK), Some(&TIMINGS));
+    assert_holder_is_reinstated(scenario);
 }
 
 #[test]

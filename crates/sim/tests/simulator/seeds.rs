@@ -58,6 +58,12 @@ const MEDDLING: [&str; 8] = [
 /// Only the longer runs of `Scenario::uneven` come to these.
 const LOANS: [&str; 2] = ["a slow machine lends a rank", "a spare gives back what it has borrowed"];
 
+/// And only those of `Scenario::scattered` to these.
+const REGROUPING: [&str; 2] = ["a launcher finds a better grouping", "ranks trade places"];
+/// Only those of `Scenario::dear` come to these.
+const STAYS: &str = "a guest stays until it is saved";
+const BESIDE: &str = "a generation goes on beside a replay";
+
 /// Only programs with children come to this.
 const CHILDREN: &str = "a child's request comes again";
 
@@ -87,7 +93,11 @@ fn ten_thousand_seeds_keep_every_promise_and_reach_the_rare_branches() {
     marks_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../protocol/src"), &mut marks);
     assert!(marks.len() > TOO_RARE.len());
     marks.retain(|mark| !campaign.marks.contains_key(mark.as_str()) && !TOO_RARE.contains(&mark.as_str()));
-    marks.retain(|mark| !LOANS.contains(&mark.as_str()) && mark != CHILDREN);
+    marks.retain(|mark| !crate::bursts::MARKS.contains(&mark.as_str()) && mark != crate::queue::QUEUED);
+    marks.retain(|mark| !LOANS.contains(&mark.as_str()) && !REGROUPING.contains(&mark.as_str()) && mark != CHILDREN);
+    marks.retain(|mark| mark != STAYS && mark != BESIDE);
+    marks.retain(|mark| mark != crate::followers::DIES && mark != crate::followers::DIFFERS);
+    marks.retain(|mark| mark != crate::followers::UNANNOUNCED && mark != crate::large_pools::WITHDRAWN);
     assert!(marks.is_empty(), "no seed reached {marks:?}");
 }
 
@@ -119,6 +129,7 @@ fn every_promise_holds_while_ranks_send_directly() {
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --direct\n{:#?}", campaign.failures);
     assert!(campaign.marks["a direct connection is fenced"] > 300);
     assert!(campaign.marks["bytes that a rank holds back are carried"] > 300);
+    assert!(campaign.marks["a rank carries a third machine's outcomes"] > 300);
     assert_eq!(campaign.marks.get(DIVERGED), None);
 }
 
@@ -127,6 +138,52 @@ fn every_promise_holds_while_slow_machines_lend_ranks() {
     let campaign = run_seeds(0..600, THREADS, Scenario::uneven);
     assert!(campaign.failures.is_empty(), "to see why, trace a seed with --uneven\n{:#?}", campaign.failures);
     assert!(LOANS.iter().all(|mark| campaign.marks[mark] > 50));
+}
+
+#[test]
+fn every_promise_holds_while_ranks_are_regrouped() {
+    let campaign = run_seeds(0..40, THREADS, Scenario::scattered);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --scattered\n{:#?}", campaign.failures);
+    assert!(REGROUPING.iter().all(|mark| campaign.marks[mark] > 10));
+}
+
+#[test]
+fn every_promise_holds_while_guests_stay_on_idle_machines() {
+    let campaign = run_seeds(0..60, THREADS, Scenario::dear);
+    assert!(campaign.failures.is_empty(), "to see why, trace a seed with --uneven --dear\n{:#?}", campaign.failures);
+    assert!(campaign.marks[STAYS] > 20);
+}
+
+#[test]
+fn every_promise_holds_while_guests_meet_a_generation_that_is_due() {
+    let campaign = run_seeds(0..60, THREADS, |seed| {
+        let mut scenario = Scenario { calm_at: 45_000, ..Scenario::dear(seed) };
+        (scenario.jobs[0].program.rounds, scenario.jobs[0].checkpoint_every) = (70, Some(12_000));
+        if let Some((When::After { delay, .. }, _)) = scenario.faults.last_mut() {
+            *delay *= 2;
+        }
+        scenario
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+}
+
+#[test]
+fn every_promise_holds_while_a_replays_hosts_take_part_in_a_generation() {
+    use holdfast_sim::{DiskFate, Fault::*, Target::*, When::After};
+    let campaign = run_seeds(0..60, THREADS, |seed| {
+        let (turn, delay) = (seed as usize, seed * 997);
+        let second = [
+            Destroy(Dispensable(turn / 4)),
+            Restart(Any(turn / 4), DiskFate::Same, 2_000),
+            Pause(Any(turn / 4), 3_000),
+            PowerCut(1_000),
+        ];
+        Scenario::dear(seed)
+            .with(After { mark: "decree Commit", count: 1, delay: 17_000 + delay % 9_000 }, Destroy(Dispensable(turn)))
+            .with(After { mark: BESIDE, count: 1, delay: delay % 4_000 }, second[turn % 4].clone())
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks[BESIDE] > 20, "{:?}", campaign.marks[BESIDE]);
 }
 
 #[test]
@@ -187,18 +244,30 @@ fn a_rank_that_demands_a_checkpoint_goes_on_with_a_later_one() {
 
 #[test]
 fn waits_that_nobody_has_counted_end_as_before_only_because_replays_keep_to_their_turn() {
-    let failures = |bug, merges_sends| {
+    let failures = |merges_sends| {
         let draw = |seed| {
-            let mut scenario = Scenario { bug, ..Scenario::random(seed) };
+            let mut scenario = Scenario::random(seed);
             scenario.jobs.iter_mut().for_each(|job| job.program.sees_order = true);
             scenario.jobs.iter_mut().for_each(|job| job.program.merges_sends = merges_sends);
             scenario
         };
         run_seeds(0..300, THREADS, draw).failures
     };
-    assert_eq!(failures(None, false), Default::default());
-    assert_eq!(failures(None, true), Default::default());
-    assert!(failures(Some(Bug::OutOfTurn), false).values().any(|it| it.what.contains("not deterministic")));
+    assert_eq!(failures(false), Default::default());
+    assert_eq!(failures(true), Default::default());
+    // Hardly one random run in 300 shows the bug. It takes ranks that are lost together, and count no wait by another choice.
+    let aimed = |bug| {
+        let draw = |timing| {
+            let mut scenario = Scenario { bug, ..Scenario::plain(15 * timing + 3, 5, 15) };
+            let program = &mut scenario.jobs[0].program;
+            (program.sees_order, program.rounds) = (true, 40);
+            (program.clock_rate, program.wildcard_rate, program.print_rate) = (0, 0, 0);
+            scenario.with(When::At(3_000 + 37 * timing), Fault::Destroy(Target::HostOf(7)))
+        };
+        run_seeds(0..40, THREADS, draw).failures
+    };
+    assert_eq!(aimed(None), Default::default());
+    assert!(aimed(Some(Bug::OutOfTurn)).values().any(|it| it.what.contains("not deterministic")));
 }
 
 #[test]
@@ -217,4 +286,20 @@ fn a_large_job_spreads_no_piggybacks_and_waits_for_no_piggyback_collection() {
     let Outcome { violation, marks, .. } = run(&scenario, false);
     assert!(violation.is_none() && marks.contains_key("a job completes") && marks.contains_key("decree ReportReplica"));
     assert!(!marks.contains_key("a rumour is sent") && !marks.contains_key("decree PiggybacksCollected"));
+}
+
+#[test]
+fn a_machine_under_strain_may_stand_still_for_seconds_and_is_given_up_if_it_is_gone() {
+    let losses = |grace, fault: fn(Target) -> Fault| {
+        let draw = |seed| {
+            let scenario = Scenario { grace, ..Scenario::plain(seed, 8, 7) };
+            scenario.with(When::At(5_000 + 37 * seed), fault(Target::HostOf(seed as u32 % 7)))
+        };
+        let campaign = run_seeds(0..14, THREADS, draw);
+        assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+        assert_eq!(campaign.marks.get("a job pauses"), None);
+        campaign.marks.get("decree Lost").copied().unwrap_or(0)
+    };
+    let standstill = |target| Fault::Pause(target, 3_700);
+    assert_eq!([losses(0, standstill), losses(4_000, standstill), losses(4_000, Fault::Destroy)], [14, 0, 14]);
 }

@@ -6,21 +6,21 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::builder::RangedU64ValueParser;
-use holdfast_agent::{Config, Store, host_name};
+use holdfast_agent::{Config, Notice, Store, host_name};
 use holdfast_protocol::LOG_ENTRIES_KEPT;
 use rustix::process::{Signal, getpid, kill_process};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 pub use self::notices::AwaitNotice;
-use self::notices::Cloud;
+use self::notices::{Cloud, Warning};
 use crate::contact::Token;
 use crate::units::{parse_duration, parse_size};
 
 /// Make this machine part of a pool
 ///
 /// Founders, newcomers and restarted machines all use the same command. The agent stays in the foreground. On SIGTERM
-/// it moves its ranks and copies elsewhere, and then ends.
+/// it moves its ranks and copies elsewhere, and then ends. On SIGUSR1 it does so as soon as the pool can spare it.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  holdfast agent --listen 192.0.2.7:7400 --join a:7400,b:7400 --data-dir /var/lib/holdfast"
@@ -47,6 +47,9 @@ pub struct Agent {
     /// Machines of one zone may fail together, so copies and coordinators are spread over zones
     #[arg(long)]
     zone: Option<String>,
+    /// Nobody will take this machine away, so coordinators prefer it. With three such, no burst takes their majority
+    #[arg(long)]
+    lasting: bool,
     #[command(flatten)]
     token: Token,
     /// Use the site's own etcd, and run none
@@ -68,9 +71,14 @@ pub struct Agent {
     #[arg(long, value_name = "N", default_value_t = LOG_ENTRIES_KEPT, value_parser = RangedU64ValueParser::<usize>::new().range(8..1 << 32))]
     keep_decrees: usize,
     /// Vouch that no --data-dir ever goes back to an earlier state; most coordinators then end a blackout, without the rest
+    // That spares the wait for a missing coordinator. It is off because a majority of old disks would then lose log
+    // entries. Turn it on if no data folder is ever restored from a backup, snapshot or image
+    // (journal/no-old-disk-votes.md).
     #[arg(long)]
     trust_disks: bool,
     /// Do not encrypt checkpoints on the wire; for a trusted network
+    // That saves about 40% of a transfer's processor time. It is off because checkpoints hold the ranks' memory and keys.
+    // Turn it on only where nobody else can read the network (journal/bulk-transfer.md).
     #[arg(long)]
     plain_bulk: bool,
     /// How many cores the ranks have [default: all that the agent may run on]
@@ -82,6 +90,9 @@ pub struct Agent {
     /// Serve Prometheus metrics at /metrics on this address, to anybody who asks
     #[arg(long, value_name = "HOST:PORT")]
     metrics: Option<String>,
+    /// How long this machine lasts after SIGTERM
+    #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "30s")]
+    grace_period: Duration,
     /// Drain when this cloud gives notice that it will take the machine
     #[arg(long, value_enum, value_name = "CLOUD")]
     notices: Option<Cloud>,
@@ -106,8 +117,15 @@ impl Agent {
         if let Some(address) = &self.metrics {
             metrics::serve(address, self.listen.clone(), secret.clone())?;
         }
-        if let Some(cloud) = self.notices {
-            notices::watch(cloud, self.metadata_url, || _ = kill_process(getpid(), Signal::TERM));
+        let notice = Notice::new(self.grace_period);
+        if let (Some(cloud), notice) = (self.notices, notice.clone()) {
+            notices::watch(cloud, self.metadata_url, move |warning| match warning {
+                Warning::Recommendation => notice.recommend_leaving(),
+                Warning::Notice(left) => {
+                    notice.give(left);
+                    kill_process(getpid(), Signal::TERM).ok();
+                }
+            });
         }
         let store = match self.embedded_store {
             Some(socket) => Store::Embedded(socket),
@@ -122,6 +140,8 @@ impl Agent {
             data_dir: self.data_dir,
             slots: self.slots,
             zone: self.zone,
+            is_lasting: self.lasting,
+            notice,
             secret,
             token_file: self.token.token_file,
             // One without slots is there to last, as beside a launcher.

@@ -1,6 +1,7 @@
 //! What a service makes of its predecessor's commits.
 
 use super::*;
+use crate::wire::Handle;
 
 #[test]
 fn claims_outlast_their_launcher() {
@@ -89,4 +90,31 @@ fn a_file_that_was_replaced_takes_force() {
         std::fs::rename(name, away).and_then(|()| std::fs::write(name, "new")).unwrap();
     });
     assert!(plain.unwrap_err().contains("file is not the") && forced.is_ok());
+}
+
+#[test]
+fn appends_under_a_lease_are_made_once_although_no_commit_has_their_open() {
+    let folder = tempfile::tempdir().unwrap();
+    let (name, (told, doubts)) = (folder.path().join("log"), std::sync::mpsc::channel());
+    let service = || {
+        let (mut service, told) = (FileService::new(crate::Policy::uniform(crate::Access::Write), || {}), told.clone());
+        service.set_witness(folder.path().into(), false, move |doubt| told.send(doubt).map_err(io::Error::other));
+        service
+    };
+    let (mut first, handle, path) = (service(), Handle(1), name.as_os_str().as_encoded_bytes());
+    let step = |flags| {
+        let flags = (OFlags::WRONLY | OFlags::CREATE).bits() | wire::LEASING | flags;
+        let open = Request::Open { handle, path, flags, mode: 0o600, prefetch: 0 };
+        [open, Request::Write { handle, offset: None, bytes: b"x" }, Request::Close { handle }]
+            .map(|it| wire::frame(&it))
+            .concat()
+    };
+    first.feed(0, &step(0).repeat(2));
+    let commit = first.commit(false);
+    doubts.try_iter().for_each(drop);
+    first.feed(0, &step(wire::UNANSWERED).repeat(2));
+    let mut next = service();
+    next.restore(&[commit.files], &Vec::from_iter(doubts.try_iter().flatten())).unwrap();
+    next.feed(0, &step(wire::UNANSWERED).repeat(2));
+    assert_eq!(std::fs::read(&name).unwrap(), b"xxxx");
 }

@@ -12,14 +12,15 @@ use rustix::fs::{Access, OFlags, RenameFlags, access};
 use rustix::io::Errno;
 
 use super::notes::{self, Note};
-use super::own_appends::Slot;
+use super::own_appends::{self, Slot};
 use super::record::{Digest, Record};
 use super::watcher::Order;
-use super::{UndoLog, doubled, gone, status};
+use super::{FindName, UndoLog, disk, doubled, gone, status};
+use crate::service::nameless::Name;
 use crate::service::paths::{Paths, Place};
 use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
-use crate::wire::{FileId, Status};
+use crate::wire::{FileId, Request, Status};
 
 /// Beside the logs: the commands that have changed a file while they had no launcher, each with a zero byte after it.
 const UNSEEN: &str = "unseen";
@@ -37,6 +38,8 @@ pub(super) struct Supervised {
     /// It has changed something otherwise than by appending.
     has_changed: bool,
     appends: HashMap<PathBuf, Append>,
+    /// Those that it has opened to write anywhere, and not emptied. It may append by seeking their ends.
+    updated: BTreeSet<PathBuf>,
     /// The files in whose [`Unwritten`] it counts.
     opened: HashMap<FileId, PathBuf>,
     /// The names that its calls were to make, change or remove.
@@ -106,8 +109,8 @@ impl Unlogged {
         is_awaited: bool,
     ) -> Option<io::Result<(File, Vec<u8>)>> {
         let (marks, text) = (self.folder.as_ref()?.join(UNSEEN), String::from_utf8_lossy(text).into_owned());
-        let (mark, (appends, opened, named)) = ([text.as_bytes(), &[0]].concat(), Default::default());
-        let command = Supervised { text, is_awaited, is_unseen: false, has_changed: false, appends, opened, named };
+        let (mark, command) =
+            ([text.as_bytes(), &[0]].concat(), Supervised { text, is_awaited, ..Supervised::default() });
         log.map_or(&mut self.commands, |log| &mut log.commands).insert(id, command);
         Some(File::options().append(true).create(true).open(marks).map(|marks| (marks, mark)))
     }
@@ -117,7 +120,7 @@ impl Unlogged {
         let Some(command) = self.commands.get_mut(&id) else { return };
         match event {
             Event::Changes(..) => command.has_changed = true,
-            Event::Refused(_) => {}
+            Event::Refused(_) | Event::Opened(..) => {}
             Event::Unseen => command.is_unseen = true,
             Event::Returned => command.is_awaited = false,
             Event::Ended => _ = self.commands.remove(&id),
@@ -144,13 +147,17 @@ impl UndoLog {
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
+        if let Event::Opened(change, _) = event {
+            self.watched_path(change, paths).into_iter().for_each(|it| self.watcher.order(Order::Announce(it.into())));
+            return Ok(());
+        }
         self.begin_request();
         let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
         self.note_change();
         self.watcher.order(Order::Prove);
         let is_seen = match event {
             Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
-            Event::Refused(_) => true,
+            Event::Refused(_) | Event::Opened(..) => true,
             Event::Unseen => false,
             Event::Returned => (command.is_awaited = false, true).1,
             Event::Ended => return self.note_ends(command).or(Ok(())),
@@ -183,6 +190,7 @@ impl UndoLog {
             let is_seen = !command.is_half_done();
             (command.has_changed, command.is_unseen) = (!is_seen, false);
             command.opened.clear();
+            command.updated.clear();
             command.named = command.appends.keys().cloned().collect();
             // It will run again from its start, so what it has appended before the set must go too.
             for (path, append) in &mut command.appends {
@@ -214,19 +222,47 @@ impl UndoLog {
         Some(slot)
     }
 
-    /// Leaves out an open that does not write, or is known to fail.
-    pub(super) fn announce_open(&mut self, path: &Path, flags: OFlags) {
-        let may_open = match access(path, Access::WRITE_OK) {
-            Ok(()) => !flags.contains(OFlags::CREATE | OFlags::EXCL),
-            Err(error) => error == Errno::NOENT && flags.contains(OFlags::CREATE),
-        };
-        let writes = flags.intersects(OFlags::ACCMODE) && !flags.intersects(OFlags::PATH | OFlags::DIRECTORY);
-        (may_open && writes).then(|| self.watcher.order(Order::Announce(path.into())));
+    /// That of the file which `change` opens, if a command or child appends to it.
+    pub(in crate::service) fn watched_path(&self, change: &Change, paths: &Paths) -> Option<PathBuf> {
+        let (name, follow) = matches!(change, Change::Open(..)).then(|| change.names()[0])?;
+        paths.writable(name, follow).filter(|path| {
+            self.lent.contains(path)
+                || self.commands.values().any(|it| it.appends.contains_key(path) || it.updated.contains(path))
+        })
+    }
+
+    /// For before a rank changes, lends or closes `file`. A child's writes to a lent one are proven like a command's.
+    pub(super) fn follow_end(
+        &mut self,
+        requests: (&Request, &[u8]),
+        (file, name): (&File, FindName),
+    ) -> io::Result<()> {
+        let old_size = self.changed.get(&disk::status(rustix::fs::fstat(file)?).id).map(|it| it.old_size);
+        self.ends.before(requests, (file, name), old_size)?;
+        if let (Request::Lend { .. }, _) = requests
+            && let (Some(slot), Name::At(path)) = (self.ends.slot(&self.folder, &file.metadata()?), name()?)
+            && !self.lent.contains(&path)
+        {
+            own_appends::while_alone(file, || {
+                self.watcher.order(Order::WatchOpen((&path).into()));
+                self.watcher.order(Order::ProveIn((&path).into(), slot));
+            });
+            self.lent.insert(path);
+        }
+        Ok(())
     }
 
     fn note_ends(&mut self, command: Supervised) -> io::Result<()> {
-        let needed = self.commands.values().flat_map(|it| it.appends.keys().map(Into::into)).collect();
+        let needed = self
+            .commands
+            .values()
+            .flat_map(|it| it.appends.keys().chain(&it.updated))
+            .chain(&self.lent)
+            .map(Into::into)
+            .collect();
         self.watcher.order(Order::End(command.appends.values().flat_map(|it| it.slots.clone()).collect(), needed));
+        let is_used = |path| self.commands.values().any(|it| it.updated.contains(path) || it.named.contains(path));
+        self.ends.after_command(&self.folder, command.updated.iter().filter(|path| !is_used(*path)))?;
         // All slots of this log are in one file.
         command.appends.values().find_map(|it| it.slots.last()).map(|slot| slot.sync());
         // What a rank has changed gets its old size back in any case.
@@ -327,12 +363,16 @@ impl UndoLog {
             return Ok(());
         }
         command.has_changed = true;
+        command.updated.extend((!flags.intersects(OFlags::TRUNC | OFlags::EXCL)).then(|| path.clone()));
         // Another computer need not have a command's scratch files.
         if found.is_some() && !is_logged && self.folder.ancestors().nth(2).is_some_and(|own| !path.starts_with(own)) {
             gone::note(&self.folder, [path.clone()])?;
         }
         if let Some(found) = found.filter(|_| !flags.contains(OFlags::TRUNC)) {
-            self.ends.set(&path, u64::MAX)?;
+            if let Some(slot) = self.ends.before_update(&self.folder, &path)? {
+                self.watcher.order(Order::Watch((&path).into(), Some(found.size)));
+                self.watcher.order(Order::ProveIn((&path).into(), slot));
+            }
             return self.before_update(command, path, found, flags);
         }
         command.forget_appends(&path);
@@ -364,9 +404,7 @@ impl UndoLog {
         }
         command.has_changed |= !matches!(change, Change::Open(..));
         match *change {
-            Change::Open(_, flags) => self
-                .before_commands_open(command, path.clone(), flags, is_open)
-                .map(|()| self.announce_open(&path, flags)),
+            Change::Open(_, flags) => self.before_commands_open(command, path, flags, is_open),
             Change::Make(_) if status(&path).is_none() => self.append(Record::Absent(path.into())),
             Change::Make(_) => Ok(()),
             Change::Remove(_) => {
@@ -382,7 +420,9 @@ impl UndoLog {
                 command.forget_appends(&to);
                 self.before_rename(path, to, flags, false, is_open)
             }
-            Change::Truncate(_, size) => self.before_change(&path, size..u64::MAX),
+            Change::Truncate(_, size) => {
+                self.before_change(&path, size..u64::MAX).and_then(|()| self.ends.before_truncation(&path, size))
+            }
             Change::SetMode(_) => self.before_mode(&path),
         }
     }

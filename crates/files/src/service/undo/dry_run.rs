@@ -15,9 +15,10 @@ use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
-use super::ends::OwnSizes;
+use super::ends::{Origin, OwnSizes};
 use super::notes::{Note, noted_records};
 use super::own_appends::{Proof, Slot};
+use super::own_pages::Restored;
 use super::record::{self, DATA, Record};
 use super::rollback::{kept_at, permit};
 use super::{check_unnamed, commands, disk, doubled, gone, later};
@@ -68,6 +69,7 @@ pub struct DryRun {
     pub unproven: BTreeSet<PathBuf>,
     waits_since: Option<Instant>,
     own_sizes: OwnSizes,
+    restored: HashMap<FileId, Vec<Restored>>,
 }
 
 /// Takes out `top` and all below it, with their paths from there on.
@@ -176,7 +178,7 @@ impl DryRun {
         }
         let moves = matches!(record, Record::Moved { .. }) && found.is_none() && self.kind(paths[1])?.is_some();
         permit(&paths, moves, policy)?;
-        self.compare_end(path, record)?;
+        self.compare_end(folder, path, record)?;
         match record {
             Record::Absent(_) => {
                 self.file(path)?.inspect(|id| _ = self.sizes.remove(id));
@@ -211,33 +213,54 @@ impl DryRun {
             }
             &Record::Appending { from, .. } => self.cut_back(path, from, note, &Slot::of(folder, offset))?,
             &Record::Contents { offset, length, at, checksum, .. } => {
-                let data = Place::of(&folder.join(DATA))?.open_plain(rustix::fs::OFlags::RDONLY)?;
-                if record::checksum(&data, at..at + length).ok() != Some(checksum) {
-                    return Err(io::Error::other("its old contents in the undo log are damaged"));
-                }
-                self.file(path)?.inspect(|id| self.bytes.entry(*id).or_default().push(offset..offset + length));
-                self.destroy(path);
+                self.put_back(path, (offset..offset + length, folder.join(DATA), at), checksum)?
             }
             _ => {}
         }
         Ok(())
     }
 
-    /// Notes a file that ranks have appended to and `record` would cut or remove, unless it is known to have only their bytes.
-    fn compare_end(&mut self, path: &Path, record: &Record) -> io::Result<()> {
+    fn put_back(&mut self, path: &Path, (stretch, data, at): Restored, checksum: u32) -> io::Result<()> {
+        let source = Place::of(&data)?.open_plain(rustix::fs::OFlags::RDONLY)?;
+        if record::checksum(&source, at..at + stretch.end - stretch.start).ok() != Some(checksum) {
+            return Err(io::Error::other("its old contents in the undo log are damaged"));
+        }
+        if let Some(id) = self.file(path)? {
+            self.bytes.entry(id).or_default().push(stretch.clone());
+            self.restored.entry(id).or_default().push((stretch, data, at));
+        }
+        self.destroy(path);
+        Ok(())
+    }
+
+    /// Notes a file that the job may have appended to and `record` would cut or remove, unless it is known to have only their bytes.
+    fn compare_end(&mut self, folder: &Path, path: &Path, record: &Record) -> io::Result<()> {
         let from = match record {
             Record::Absent(_) => 0,
             Record::Attributes(_, old) => old.size,
             _ => return Ok(()),
         };
+        let is_copied = self.last_change.is_some_and(|it| it.is_copied);
         if let (Some(id), Entry::At(now)) = (self.file(path)?, self.entry(path))
             && self.size(id) > from
-            && let is_shared @ (None | Some(true)) = self.own_sizes.is_shared(&now, self.size(id))
         {
-            self.unproven.extend(is_shared.map(|_| path.into()));
+            let (size, restored) = (self.size(id), self.restored_before(folder, id));
+            let modified = super::status(&now).filter(|_| !self.cuts.contains_key(&id)).map(|it| it.modified);
+            let covers = |(proven, time)| proven >= size && modified <= Some(time);
+            match self.own_sizes.origin((&now, &restored), from..size, is_copied.then_some(path)) {
+                Origin::Job => return Ok(()),
+                Origin::Proven => {}
+                Origin::Watched(slot) if self.finds_proof(&slot, covers) => {}
+                _ => _ = self.unproven.insert(path.into()),
+            }
             self.appended.insert(now, (from, path.into()));
         }
         Ok(())
+    }
+
+    /// What the logs after the one in `folder` would put back.
+    fn restored_before(&self, folder: &Path, id: FileId) -> Vec<Restored> {
+        self.restored.get(&id).into_iter().flatten().filter(|it| !it.1.starts_with(folder)).cloned().collect()
     }
 
     fn size(&self, id: FileId) -> u64 {

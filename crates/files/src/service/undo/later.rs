@@ -28,7 +28,7 @@ type Time = (i64, i64);
 pub(super) struct LastChange {
     time: Time,
     /// The job's directory has been copied since, which has changed the status of all in it.
-    is_copied: bool,
+    pub is_copied: bool,
 }
 
 impl LastChange {

@@ -1,12 +1,13 @@
 //! An undo log, with which the job's files can be returned to the moment at which the log was begun.
 //!
 //! It is a write-ahead log: how something was is on the disk before it is changed. That is needed once for each file, and
-//! for each block that the file had at that moment. Appends and new files cost at most one more sync, and reads nothing at all.
+//! for each block that the file had at that moment. A new file or a batch of appends costs one more sync, and reads nothing at all.
 //!
 //! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
 mod appended;
+mod closes;
 mod commands;
 mod doubled;
 mod dry_run;
@@ -16,6 +17,7 @@ mod later;
 mod made;
 mod notes;
 mod own_appends;
+mod own_pages;
 mod parity;
 mod record;
 mod removal;
@@ -85,6 +87,9 @@ pub struct UndoLog {
     commands: HashMap<u64, commands::Supervised>,
     unwritten: HashMap<FileId, commands::Unwritten>,
     watcher: watcher::Watcher,
+    /// What the last request was to open for writing while commands ran.
+    opening: Option<PathBuf>,
+    lent: HashSet<PathBuf>,
     ends: ends::Ends,
 }
 
@@ -156,7 +161,7 @@ impl UndoLog {
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
         create(own_appends::PROOFS)?;
-        let ends = ends::Ends::new(create(ends::ENDS)?);
+        let ends = ends::Ends::new(create(ends::ENDS)?, create(own_pages::PAGES)?);
         note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
@@ -182,6 +187,8 @@ impl UndoLog {
             named: Vec::new(),
             commands: HashMap::new(),
             watcher: Default::default(),
+            opening: None,
+            lent: HashSet::new(),
             ends,
             unwritten: HashMap::new(),
         })
@@ -216,35 +223,32 @@ impl UndoLog {
     }
 
     /// Logs what `request` is about to change. `file` is its open file, with a way to find that file's name. `is_open`
-    /// tells which files any rank may write.
+    /// tells which files any rank may write. The rank's `later` requests may share a sync.
     pub(super) fn before(
         &mut self,
-        request: &Request,
+        (request, later): (&Request, &[u8]),
         file: Option<(&File, FindName)>,
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
         self.begin_request();
-        let (changes, start) = (request.changes_file(), self.log.1);
+        let changes = request.changes_file();
         changes.then(|| self.expect_change());
-        let logged = self.log_request(request, file, paths, is_open);
+        let logged = self.log_request((request, later), file, paths, is_open);
         // Syncs may have taken long.
-        (changes && self.log.1 > start).then(|| self.expect_change());
+        changes.then(|| self.expect_change());
         logged
     }
 
     fn log_request(
         &mut self,
-        request: &Request,
+        (request, later): (&Request, &[u8]),
         file: Option<(&File, FindName)>,
         paths: &Paths,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        if let (Request::Write { .. } | Request::Resize { .. } | Request::Lend { .. }, Some((file, _))) =
-            (request, file)
-        {
-            let (found, id) = (file.metadata()?, disk::status(rustix::fs::fstat(file)?).id);
-            self.ends.before(request, &found, self.changed.get(&id).is_none_or(|it| it.old_size == found.len()))?;
+        if let Request::Write { .. } | Request::Resize { .. } | Request::Lend { .. } | Request::Close { .. } = request {
+            file.map(|file| self.follow_end((request, later), file)).transpose()?;
         }
         // What the job may not change is not looked at either.
         let named = |path, follow| paths.writable(path, follow);
@@ -258,7 +262,9 @@ impl UndoLog {
             (Request::Resize { .. } | Request::SetMode { .. } | Request::SetTimes { .. }, Some(file)) => {
                 self.before_change_to(file, 0..0)
             }
-            (Request::Lend { is_logged: true, .. }, Some(file)) => self.before_change_to(file, 0..0),
+            (Request::Lend { is_logged: true, .. } | Request::Date { .. }, Some(file)) => {
+                self.before_change_to(file, 0..0)
+            }
             (&Request::SetMode { target: Target::Path { path, .. }, .. }, _) => {
                 named(path, true).map_or(Ok(()), |path| self.before_mode(&path))
             }
@@ -267,12 +273,12 @@ impl UndoLog {
             }
             (&Request::Open { path, flags, .. }, _) => {
                 let flags = OFlags::from_bits_retain(flags);
-                let may_disturb = flags.intersects(OFlags::ACCMODE) && !self.commands.is_empty();
+                let may_disturb = flags.intersects(OFlags::ACCMODE) && self.commands.len() + self.lent.len() > 0;
                 let path = (may_disturb || flags.intersects(OFlags::CREATE | OFlags::TRUNC)).then(|| named(path, true));
                 let path = path.flatten().inspect(|path| _ = self.disturb_appends(path));
                 let Some(path) = path else { return Ok(()) };
                 self.before_open(path.clone(), flags)?;
-                may_disturb.then(|| self.announce_open(&path, flags));
+                self.opening = (may_disturb && !flags.contains(OFlags::PATH)).then_some(path);
                 Ok(())
             }
             (
@@ -310,7 +316,10 @@ impl UndoLog {
     }
 
     /// For when a rank's request has been carried out, or has failed. If this fails, its records count in full.
-    pub(super) fn after_request(&mut self) {
+    pub(super) fn after_request(&mut self, has_worked: bool) {
+        if let Some(path) = self.opening.take().filter(|_| has_worked) {
+            self.watcher.order(watcher::Order::Announce(path.into()));
+        }
         let named = std::mem::take(&mut self.named);
         self.cancel_free(named).ok();
         self.is_changing.then(|| self.note_change());
@@ -334,6 +343,7 @@ impl UndoLog {
     }
 
     fn before_open(&mut self, path: PathBuf, flags: OFlags) -> io::Result<()> {
+        flags.intersects(OFlags::TRUNC | OFlags::EXCL).then(|| self.ends.note_anew(&path));
         match status(&path) {
             Some(_) if flags.contains(OFlags::TRUNC) => {
                 self.before_change(&path, 0..u64::MAX).and_then(|()| self.ends.set(&path, 0))
@@ -430,12 +440,6 @@ impl UndoLog {
             return Ok(());
         }
         self.append(Record::Moved { from: from.into(), to: (&to).into(), old: moved })
-    }
-
-    fn sync_names(&mut self) -> io::Result<()> {
-        self.unsynced.iter().try_for_each(|folder| sync_path(folder))?;
-        self.unsynced.clear();
-        Ok(())
     }
 
     /// Adds a record, after what must come before it.

@@ -30,9 +30,11 @@ const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 pub(super) enum Order {
     /// A command is about to open a file of this size, or one that is not there, to append.
     Watch(OsString, Option<u64>),
+    /// Likewise for a file that only the launcher has open, once.
+    WatchOpen(OsString),
     /// That file's proofs go here too.
     ProveIn(OsString, Slot),
-    /// Something of the job is about to open it for writing.
+    /// Something of the job has opened it for writing, and can neither write nor close it yet.
     Announce(OsString),
     /// Brings all proofs up to date.
     Prove,
@@ -46,7 +48,7 @@ pub(super) struct Watcher(Option<UnixStream>);
 
 impl Watcher {
     pub fn order(&mut self, order: Order) {
-        if self.0.is_none() && matches!(order, Order::Watch(..)) {
+        if self.0.is_none() && matches!(order, Order::Watch(..) | Order::WatchOpen(_)) {
             self.0 = start().ok();
         }
         self.0.take_if(|socket| socket.write_all(&frame(&order)).and_then(|()| socket.read_exact(&mut [0])).is_err());
@@ -91,6 +93,7 @@ pub fn watch_appends() -> io::Result<()> {
 fn obey(launcher: &mut UnixStream, watches: &mut Watches) -> io::Result<()> {
     match receive(&*launcher)? {
         Order::Watch(path, size) => watches.watch(path.as_ref(), size),
+        Order::WatchOpen(path) => watches.watch_open(path.as_ref()),
         Order::ProveIn(path, slot) => watches.prove_in(path.as_ref(), slot),
         Order::Announce(path) => watches.announce_open(path.as_ref()),
         Order::Prove => watches.prove(),

@@ -20,6 +20,7 @@ mod others_writes;
 mod refusals;
 mod second_run;
 mod starts;
+mod told;
 mod transcript;
 mod unwatched;
 mod updates;
@@ -194,10 +195,16 @@ pub(crate) fn start(
     command: impl FnOnce() -> Vec<u8>,
     real: impl FnOnce() -> Result<usize>,
 ) -> Result<usize> {
+    let command = std::cell::LazyCell::new(command);
+    let is_recorded = crate::from_program() && !is_entered() && holdfast_rank::recording();
+    let told = if is_recorded { told::of_command(&command) } else { Vec::new() };
     super::before_publishing();
     before_process();
     // While the files are entered, a child that still shares this process's memory leaves its calls to the kernel.
-    let Some(mut files) = enter_for_start(command).map(before_notice) else { return real() };
+    let Some(mut files) = enter_for_start(|| command.clone()).map(before_notice) else {
+        drop((command, told));
+        return real();
+    };
     super::joining::offer_place();
     files.report(notice());
     files.client.settle_all();
@@ -205,10 +212,12 @@ pub(crate) fn start(
     let with_input = inheritance::with_input(&mut files, way);
     // A process that was restored between the record and the start could not tell whether the child had run.
     holdfast_rank::defer_snapshots(true);
+    holdfast_rank::before_effect();
     let key = with_children(|children| {
         children.starts += 1;
         children.starts * KEYS
     });
+    note_end();
     let (guard, past) = announce(&mut files, key, |number| with_input.contains_key(&number));
     let on_end = action(libc::SIGCHLD).0;
     let mut inventory = Inventory::take(&files, &with_input, guard.as_ref());
@@ -224,14 +233,17 @@ pub(crate) fn start(
     let (started, monitor) = begin().unwrap_or_else(|error| (Err(error), None));
     if started == Ok(0) {
         // Another thread may have had the heap's lock.
-        std::mem::forget((files, with_input, inventory, destinations, monitor));
+        std::mem::forget((command, told, files, with_input, inventory, destinations, monitor));
         return started;
     }
     holdfast_rank::defer_snapshots(false);
     if let (true, Ok(pid)) = (is_skipped, started) {
         with_children(|children| children.transcript.iter_mut().for_each(|it| it.stand_ins.push(pid as pid_t)));
     }
-    let started = observe(libc::SYS_fork, 0, || (started, Vec::new())).0;
+    let (started, first) = observe(libc::SYS_fork, 0, || (started, told.clone()));
+    told::compare(&first, &told, || {
+        format!("it starts another command than at first: {}", String::from_utf8_lossy(&command).replace('\0', " "))
+    });
     let pid = started.ok().filter(|_| on_end != libc::SIG_IGN).map(|pid| pid as pid_t);
     let is_file = |index: &usize| started.is_ok() && destinations[*index].file().is_some();
     let unfinished = Vec::from_iter((0..destinations.len()).filter(is_file));
@@ -374,7 +386,13 @@ pub(super) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Option<Re
         Some(match number {
             libc::SYS_read if is_transcribed(first) => observe_call((number, first), |count| vec![(b, count)], live),
             libc::SYS_write | libc::SYS_writev if is_transcribed(first) => {
-                observe(number, first, || (live(), Vec::new())).0
+                let checksum = |result| told::of_write(number, arguments, result);
+                let (result, told) = observe(number, first, || {
+                    let result = live();
+                    (result, checksum(result))
+                });
+                told::compare(&told, &checksum(result), || "it writes other bytes to a child process".into());
+                result
             }
             libc::SYS_kill | libc::SYS_getpgid | libc::SYS_getsid if is_child() => {
                 observe(number, 0, || (live(), Vec::new())).0
@@ -442,8 +460,9 @@ fn end_transcript_if_last() {
         let exchange = |descriptor, rest| observe(libc::SYS_splice, descriptor, || (Ok(0), rest)).1;
         inheritance::refill(&pipes, exchange).unwrap_or_else(|_: Errno| note_other_channel());
     }
-    enter_out_of_turn().inspect(|_| loans::close_if_alone(true));
+    let files = enter_out_of_turn().inspect(|_| loans::close_if_alone(true));
     crate::supervisor::after_children();
+    drop(files);
     let is_whole = IS_TRANSCRIBING.load(Relaxed);
     with_children(|children| children.transcript.take()).into_iter().for_each(Transcript::end);
     if is_whole {
@@ -456,7 +475,7 @@ fn end_transcript_if_last() {
 /// Records that the children have done all that they would, if that is so. The files must be entered, so that no other
 /// thread starts one, and `/proc` is the kernel's.
 fn note_end() {
-    if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !has_real_children() {
+    if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !starts::is_under_way() && !has_real_children() {
         let ended = with_children(|children| take(&mut children.unended));
         if Tree::own_orphan().is_none() {
             loans::close_all(true);

@@ -191,7 +191,7 @@ impl Files {
         }
         if !file.locks.is_empty() {
             // A child may share that lock.
-            borrowed(first).and_then(|file| rustix::fs::flock(file, FlockOperation::Unlock)).ok();
+            rustix::io::retry_on_intr(|| rustix::fs::flock(borrowed(first)?, FlockOperation::Unlock)).ok();
         }
         self.descriptors[&opened].borrow_mut().is_early = true;
         self.operate(opened, Operation::Seek { offset: file.position as i64, from: libc::SEEK_SET })?;

@@ -230,7 +230,10 @@ mod tests {
 
     fn report(pool: &mut Pool, slacks: &[u8]) {
         let (job, slacks) = (&pool.jobs[&JOB], (1..).map(MachineId).zip(slacks.iter().copied()).collect());
-        pool.apply(&LogEntry::Job(JOB, JobLogEntry::Rebalance { layout: job.layout, slacks, logs_are_short: true }));
+        pool.apply(&LogEntry::Job(
+            JOB,
+            JobLogEntry::Rebalance { layout: job.layout, slacks, logs_are_short: true, image_bytes: 0 },
+        ));
     }
 
     fn residents(pool: &Pool) -> Vec<usize> {

@@ -57,13 +57,19 @@ fn share_out(hosts: &mut [Host], mut demand: u64) {
 }
 
 impl Job {
-    pub(in crate::cluster) fn can_host(&self, id: MachineId, member: &Member) -> bool {
+    pub(crate) fn can_host(&self, id: MachineId, member: &Member) -> bool {
         !member.draining && !self.unfit.contains_key(&id)
     }
 
     /// Whether a machine could take one more of its ranks.
     pub(in crate::cluster) fn has_memory_to_spare(&self, id: MachineId, member: &Member) -> bool {
         self.can_host(id, member) && self.posts.hosted_by(id).len() < self.rank_limit(member) as usize
+    }
+
+    /// How many ranks would live on a machine if none were offloaded.
+    pub(crate) fn unbalanced_ranks(&self, machine: MachineId) -> usize {
+        let kept = self.posts.residents_of(machine).iter().filter(|rank| !self.offloaded.contains_key(rank));
+        kept.count() + self.offloaded.values().filter(|origin| **origin == machine).count()
     }
 
     /// Whether some rank has no machine to live on.
@@ -155,7 +161,10 @@ impl Job {
             is_too_many
         };
         homeless.extend(residents.into_iter().filter(leaves).take(left_over as usize).map(|(rank, _)| rank));
-        homeless.sort();
+        // Those of one home stay together, whatever their numbers.
+        let first_of_home =
+            |rank: &Rank| self.posts[rank.0 as usize].home.map_or(*rank, |it| parts.of(it).residents[0]);
+        homeless.sort_by_cached_key(|rank| (if self.regroupings > 0 { first_of_home(rank) } else { *rank }, *rank));
         (homeless, hosts)
     }
 
@@ -235,6 +244,12 @@ impl Job {
         true
     }
 
+    /// Whether so many machines have under three quarters of the busiest one's work.
+    pub(crate) fn has_fast_hosts(&self, count: usize) -> bool {
+        let loads = || self.slacks.listed().map(|(_, slack)| 100 - slack);
+        loads().nth(count - 1).zip(loads().last()).is_some_and(|(host, busiest)| 4 * host < 3 * busiest)
+    }
+
     /// In the order of their ids.
     fn lodgings(&self, members: &Members) -> Vec<Lodging> {
         let ranking: BTreeMap<_, _> = self.slacks.idlest().zip(1..).collect();
@@ -243,7 +258,7 @@ impl Job {
             let (part, cores, limit) = (part_of(id), member.spec.cores, self.rank_limit(member));
             let residents = part.residents.len() as u32;
             let busyness = if residents == 0 { 0 } else { ranking.get(&id).copied().unwrap_or(u32::MAX) };
-            Lodging { id, cores, limit, residents, busyness, replaying: part.guests }
+            Lodging { id, cores, limit, residents, busyness, guests: part.guests, replaying: 0 }
         };
         members.live.iter().filter(|(id, member)| self.can_host(**id, member)).map(lodging).collect()
     }
@@ -257,18 +272,20 @@ struct Lodging {
     residents: u32,
     /// Its place among the idlest.
     busyness: u32,
+    /// Those of earlier losses, which have usually caught up; and those that it is being given.
+    guests: u32,
     replaying: u32,
 }
 
 impl Lodging {
-    /// With how many that replay another would share a core.
-    fn sharing(&self) -> u32 {
-        self.replaying / self.cores.max(1)
+    /// With how many that replay another would share a core: at least, and at most.
+    fn sharing(&self) -> [u32; 2] {
+        [self.replaying, self.replaying + self.guests].map(|ranks| ranks / self.cores.max(1))
     }
 
     /// Its place in the queue for guests, if it has the memory for one.
-    fn vacancy((at, lodging): (usize, &Lodging)) -> Option<(u32, u32, u32, usize)> {
-        let has_memory = lodging.residents + lodging.replaying < lodging.limit;
+    fn vacancy((at, lodging): (usize, &Lodging)) -> Option<([u32; 2], u32, u32, usize)> {
+        let has_memory = lodging.residents + lodging.guests + lodging.replaying < lodging.limit;
         has_memory.then(|| (lodging.sharing(), lodging.busyness, lodging.residents, at))
     }
 }
@@ -278,32 +295,55 @@ mod tests {
     use super::*;
     use crate::cluster::{JobLogEntry, JobSpec, LogEntry, MachineSpec, Pool, ReplicaReport};
 
-    #[test]
-    fn lost_ranks_replay_on_the_idlest_machines_that_do_not_hold_them() {
-        let (mut pool, id) = (Pool::default(), JobId(1));
-        for number in 1..=13 {
+    const JOB: JobId = JobId(1);
+
+    /// So many machines with three ranks each, and a spare.
+    fn pool(machines: u32) -> Pool {
+        let mut pool = Pool::default();
+        for number in 1..=u64::from(machines) + 1 {
             let (id, disk, name) = (MachineId(number), DiskId(number), format!("m{number}"));
             let hardware = MachineSpec { slots: 3, cores: 1, memory: 1 << 30, ..MachineSpec::default() };
             pool.apply(&LogEntry::Join(MachineSpec { id, disk, address: name.clone(), name, ..hardware }.into()));
         }
-        pool.apply(&LogEntry::Submit(JobSpec { size: 36, ..JobSpec::default() }.into()));
-        let job = &pool.jobs[&id];
-        let (lost, layout) = (job.locate(Rank(0)).expect("placed").1, job.layout);
-        let holders: Vec<_> = job.posts[0].wanted_holders().collect();
-        let strangers = job.roster.iter().rev().filter(|it| **it != lost && !holders.contains(it));
-        let chosen: Vec<_> = strangers.copied().step_by(2).take(3).collect();
+        pool.apply(&LogEntry::Submit(JobSpec { size: 3 * machines, ..JobSpec::default() }.into()));
+        pool
+    }
 
-        let slacks = holders.iter().chain(&chosen).copied().zip((0..90).rev()).collect();
-        pool.apply(&LogEntry::Job(id, JobLogEntry::Rebalance { layout, slacks, logs_are_short: false }));
+    fn report(pool: &mut Pool, slacks: impl Iterator<Item = (MachineId, u8)>) {
+        let (layout, slacks) = (pool.jobs[&JOB].layout, slacks.collect());
+        let log_entry = JobLogEntry::Rebalance { layout, slacks, logs_are_short: false, image_bytes: 0 };
+        pool.apply(&LogEntry::Job(JOB, log_entry));
+    }
+
+    /// Where three ranks replay when their machine is lost.
+    fn lose(pool: &mut Pool, ranks: [u32; 3]) -> [MachineId; 3] {
+        let post = pool.jobs[&JOB].posts[ranks[0] as usize].clone();
+        let lost = post.host().expect("placed");
         pool.apply(&LogEntry::Lost(lost));
-        for witness in holders {
-            let (replica_report, piggybacks) = (ReplicaReport::default(), Vec::new());
-            pool.apply(&LogEntry::Job(
-                id,
-                JobLogEntry::ReportReplica { lost, witness, replica_report, piggybacks, logs: Vec::new() },
-            ));
+        for witness in post.wanted_holders() {
+            let (replica_report, piggybacks, logs) = (ReplicaReport::default(), Vec::new(), Vec::new());
+            let log_entry = JobLogEntry::ReportReplica { lost, witness, replica_report, piggybacks, logs };
+            pool.apply(&LogEntry::Job(JOB, log_entry));
         }
-        let hosts = [0, 1, 2].map(|rank| pool.jobs[&id].locate(Rank(rank)).expect("restored").1);
-        assert_eq!(hosts[..], chosen);
+        ranks.map(|rank| pool.jobs[&JOB].locate(Rank(rank)).expect("restored").1)
+    }
+
+    #[test]
+    fn lost_ranks_replay_on_the_idlest_machines_that_do_not_hold_them() {
+        let mut pool = pool(12);
+        let job = &pool.jobs[&JOB];
+        let holders: Vec<_> = job.posts[0].wanted_holders().collect();
+        let strangers: Vec<_> = job.roster.iter().rev().copied().filter(|it| !job.posts[0].names(*it)).collect();
+        let chosen: Vec<_> = strangers.iter().copied().step_by(2).take(3).collect();
+        report(&mut pool, holders.iter().chain(&chosen).copied().zip((0..90).rev()));
+        assert_eq!(lose(&mut pool, [0, 1, 2])[..], chosen);
+    }
+
+    #[test]
+    fn hosts_are_fast_only_if_enough_machines_are_far_idler_than_the_busiest() {
+        let mut pool = pool(6);
+        assert!(!pool.jobs[&JOB].has_fast_hosts(3));
+        report(&mut pool, (1..).map(MachineId).zip([60, 55, 50, 30, 25, 20]));
+        assert_eq!([3, 4, 16].map(|count| pool.jobs[&JOB].has_fast_hosts(count)), [true, false, false]);
     }
 }

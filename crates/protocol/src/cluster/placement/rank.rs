@@ -84,6 +84,9 @@ pub struct Post {
     pub(in crate::cluster) crowding: bool,
     pub(in crate::cluster) crashes: Crashes,
     pub(in crate::cluster) repairs: Vec<Repair>,
+    /// As its job's.
+    #[serde(deserialize_with = "holdfast_format::since_4")]
+    pub(in crate::cluster) extra_holders: u8,
 }
 
 impl Post {
@@ -110,6 +113,7 @@ impl Post {
             crowding: false,
             crashes: Crashes::default(),
             repairs: Vec::new(),
+            extra_holders: 0,
         }
     }
 
@@ -118,10 +122,15 @@ impl Post {
         self.former_holders.is_empty() && self.holders.iter().all(|holder| holder.ready && holder.wanted)
     }
 
-    /// Whether it is secure with two holders, and neither is where it runs or is to run.
+    /// How many holders it should have.
+    pub(crate) fn copies(&self) -> usize {
+        crate::cluster::COPIES + usize::from(self.extra_holders)
+    }
+
+    /// Whether it is secure with that many holders, and none is where it runs or is to run.
     pub(in crate::cluster) fn is_well_held(&self) -> bool {
         let is_elsewhere = |holder| self.place != Place::On(holder) && self.home.is_some_and(|home| home != holder);
-        self.is_secure() && self.holders.len() == 2 && self.wanted_holders().all(is_elsewhere)
+        self.is_secure() && self.holders.len() == self.copies() && self.wanted_holders().all(is_elsewhere)
     }
 
     /// Whether `machine` is to run or to hold it.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 use crate::cluster::placement::copysets::can_hold;
-use crate::cluster::{COPIES, Holder, Job, Members, Origin, Place, Post, Protect};
+use crate::cluster::{Holder, Job, Members, Origin, Place, Post, Protect};
 use crate::marks::mark;
 use crate::types::ids::*;
 
@@ -77,13 +77,13 @@ impl Post {
         keepers.extend(self.repairs.iter().map(|repair| repair.holder));
         keepers.retain(|machine| members.live.get(machine).is_some_and(can_hold));
         let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
-        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)
+        Some(keepers).filter(|keepers| keepers.len() < self.copies() && has_run)
     }
 
     fn is_due_for_repair(&self, members: &Members) -> bool {
         let others = members.live.values().filter(|member| can_hold(member) && self.host() != Some(member.spec.id));
         self.too_few_keepers(members)
-            .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
+            .is_some_and(|keepers| others.take(self.copies()).any(|it| !keepers.contains(&it.spec.id)))
     }
 
     /// Whether it waits for a machine with one replica of its log, and a repair is to make another. If the pool has no
@@ -136,7 +136,7 @@ impl Job {
             while let Some(keepers) = post.too_few_keepers(members) {
                 // A rank that has been placed has new holders already, which its machine cannot supply yet.
                 let wanted = by_load.iter().filter(|(_, id)| post.wanted_holders().any(|holder| holder == *id));
-                let others = wanted.take(COPIES * usize::from(post.host().is_some())).chain(&by_load);
+                let others = wanted.take(post.copies() * usize::from(post.host().is_some())).chain(&by_load);
                 let others = others.filter(|(_, id)| !keepers.contains(id) && post.host() != Some(*id)).take(SHORTLIST);
                 let shares_zone = |id| zone(id).is_some() && keepers.iter().any(|keeper| zone(keeper) == zone(id));
                 let Some(&(load, holder)) = others.min_by_key(|(_, id)| shares_zone(id)) else { break };

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::cluster::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect, whole};
+use crate::cluster::{Change, Claim, Ending, Holder, Job, Members, Origin, Place, Post, Protect, whole};
 use crate::marks::mark;
 use crate::types::determinant_log::Mark;
 use crate::types::ids::*;
@@ -99,6 +99,19 @@ fn safe_cut(post: &Post, claims: &[(MachineId, Claim)], members: &Members) -> Op
 }
 
 impl Job {
+    /// Whether some unavailable rank cannot be brought back in any way, unless a machine returns.
+    pub(crate) fn lacks_a_copy(&self, members: &Members) -> bool {
+        !self.unavailable.is_empty() && (!self.can_revive(members) || self.rollback_would_wait())
+    }
+
+    /// How it ends if none does.
+    pub(crate) fn loss_of_copies(&self, members: &Members) -> Ending {
+        let ranks = self.name_lost_ranks(members);
+        Ending::failure(format!(
+            "every sound copy of {ranks} is lost, so the job cannot go on; start it again, or from its archive"
+        ))
+    }
+
     pub(in crate::cluster) fn begin_global_rollback(&mut self, view: View) {
         let is_news = self.has_survivors() && self.spec.protect == Protect::Log;
         let whole_logs =
@@ -229,7 +242,7 @@ impl Job {
 
     /// A checkpoint of an earlier generation is from before the rank's last saved one.
     pub(crate) fn saved_generation(&self, rank: Rank) -> Generation {
-        self.generation.max(self.posts[rank.0 as usize].saved)
+        self.committed_generation(rank).max(self.posts[rank.0 as usize].saved)
     }
 
     pub(crate) fn has_saved_checkpoint(&self, claim: &Claim) -> bool {
