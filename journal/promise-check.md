@@ -53,7 +53,7 @@ P30 to P37, P40 to P42, P45, P51 and P52. It had 69 faults in long jobs, 12 shor
 passed stock MPICH, and noticed 46 of 46 forged records.
 
 Most kinds of fault struck once or twice, so this says little about rare timings. The longest stall was 42 s, in the job that met `no_majority` and `drain_everything`.
-[The known issues](../docs/known-issues.md) still break several of these promises, with requests and faults that this check does not make.
+[The known issues](../README.md#known-issues) still break several of these promises, with requests and faults that this check does not make.
 
 ### Promises that are weaker than at dcc7773
 
