@@ -1,0 +1,9 @@
+# I16: state after restore
+
+**Who found it.** Independent testing of the core, at 36260a08.
+
+**How it showed.** A restore or move loses `MADV_WIPEONFORK`. It repeated, and did not show without its trigger.
+
+**Cause,** not confirmed by a change. An image has no settings of `madvise`.
+
+**Open.** No fix has been tried, and `tests/` has no script for it yet.
