@@ -305,7 +305,8 @@ impl Runtime {
                 continue;
             }
             let now = seconds(ClockId::Monotonic);
-            let waited = Duration::from_secs_f64((now - *began.get_or_insert(now)).max(0.0));
+            // The wait may have begun on another machine, whose clock was ahead of this one's.
+            let waited = Duration::from_secs_f64(now - *began.insert(began.map_or(now, |began| began.min(now))));
             let impatient = waited >= PATIENCE;
             let overdue = |runtime: &Self, other| {
                 runtime.may_serve_out_of_turn()
