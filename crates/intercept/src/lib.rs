@@ -16,6 +16,7 @@ mod identity;
 mod interruptions;
 mod kernel;
 mod library_file;
+mod listing;
 mod loaded;
 mod openmp;
 mod other_interfaces;

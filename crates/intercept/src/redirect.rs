@@ -203,8 +203,8 @@ fn on_processes() -> Table {
 
 /// What glibc has gained since 2.28.
 #[rustfmt::skip]
-const NEWER: [&CStr; 11] = [
-    c"__read_nocancel", c"__pread64_nocancel", c"close_range", c"getdents64", c"tgkill", c"fstat", c"fstatat", c"stat",
+const NEWER: [&CStr; 10] = [
+    c"__read_nocancel", c"__pread64_nocancel", c"close_range", c"tgkill", c"fstat", c"fstatat", c"stat",
     c"lstat", c"mknodat", c"__close_nocancel",
 ];
 
@@ -253,6 +253,13 @@ fn redirect(table: &Table) -> Result<(), String> {
         {
             // SAFETY: the handle and the name are valid.
             let entry = if library.is_null() { 0 } else { unsafe { libc::dlsym(library, name.as_ptr()) as usize } };
+            let entry = if entry == 0 && !library.is_null() && name == c"getdents64" {
+                // SAFETY: likewise.
+                let readdir = unsafe { libc::dlsym(library, c"readdir".as_ptr()) as usize };
+                crate::listing::hidden_getdents(readdir, |entry| is_redirected(entry, replacement)).unwrap_or(0)
+            } else {
+                entry
+            };
             if entry != 0 && entry % 16 == 0 {
                 jumps.extend((!is_redirected(entry, replacement)).then_some((entry, replacement)));
             } else if !library.is_null() && (entry != 0 || !NEWER.contains(&name)) {
