@@ -219,6 +219,7 @@ pub(crate) fn is_only_retried(number: c_long) -> bool {
 /// Redirects every wrapper.
 pub(crate) fn install() -> Result<(), String> {
     IS_INSTALLED.store(true, Relaxed);
+    crate::cancellable::keep_numbers()?;
     redirect(&[on_descriptors(), on_names(), on_processes()].concat())
 }
 
@@ -231,6 +232,8 @@ pub(crate) fn install_for_names() {
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
 /// Nor must a signal make a call fail that waits for the supervisor of the seccomp filter.
 pub(crate) fn install_for_writes() {
+    // A thread may lie down before its process attaches, which is when a failure is reported.
+    crate::cancellable::keep_numbers().ok();
     #[rustfmt::skip]
     let wanted = [
         c"write", c"writev", c"pwrite", c"pwritev", c"pwritev2", c"pread", c"preadv", c"preadv2", c"lseek", c"ftruncate",

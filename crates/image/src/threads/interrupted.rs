@@ -53,7 +53,8 @@ enum Wait {
 
 /// The call that the signal made fail, if it is a wait that we can resume.
 ///
-/// The kernel does not say which call that was, but glibc loads the number right before the instruction.
+/// The kernel does not say which call that was, but glibc loads the number right before the instruction: as a constant,
+/// or since 2.41 from the stack.
 ///
 /// # Safety
 /// The registers must be those of an interrupted thread of this process.
@@ -65,12 +66,22 @@ unsafe fn failed_wait(registers: &Registers) -> Option<(i64, Wait)> {
     }
     // SAFETY: this is code that the thread has just run.
     let code = unsafe { (register(REG_RIP) as *const [u8; 11]).sub(1).read_unaligned() };
+    // SAFETY: it is given only a slot that the thread has just used.
+    let slot =
+        |base: i32, offset: u8| unsafe { ((register(base) + i64::from(offset as i8)) as *const i64).read_unaligned() };
     let number = match code.strip_suffix(&SYSCALL)? {
         // `mov eax, number`, perhaps with one `mov edi, [rsp + offset]` after it.
-        [.., 0xb8, low, high, 0, 0] | [0xb8, low, high, 0, 0, 0x8b, 0x7c, 0x24, _] => u16::from_le_bytes([*low, *high]),
+        [.., 0xb8, low, high, 0, 0] | [0xb8, low, high, 0, 0, 0x8b, 0x7c, 0x24, _] => {
+            u16::from_le_bytes([*low, *high]).into()
+        }
+        // `mov rax, [rsp + offset]`, or the same with a frame pointer.
+        [.., 0x48, 0x8b, 0x44, 0x24, offset] => slot(REG_RSP, *offset),
+        [.., 0x48, 0x8b, 0x45, offset] => slot(REG_RBP, *offset),
+        // `mov [rsp + 8], r11` in the stub for cancellable calls, where `holdfast_intercept` has put the number in r11.
+        [.., 0x4c, 0x89, 0x5c, 0x24, 8] => slot(REG_RSP, 8),
         _ => return None,
     };
-    let wait = match i64::from(number) {
+    let wait = match number {
         libc::SYS_clock_nanosleep if register(REG_RSI) as i32 & libc::TIMER_ABSTIME != 0 => Wait::Repeatable,
         libc::SYS_clock_nanosleep | libc::SYS_nanosleep | libc::SYS_poll | libc::SYS_futex => Wait::Remembered,
         libc::SYS_select | libc::SYS_pselect6 | libc::SYS_ppoll => Wait::Repeatable,
@@ -78,7 +89,7 @@ unsafe fn failed_wait(registers: &Registers) -> Option<(i64, Wait)> {
         libc::SYS_rt_sigtimedwait if register(REG_RDX) == 0 => Wait::Repeatable,
         _ => return None,
     };
-    Some((number.into(), wait))
+    Some((number, wait))
 }
 
 /// Whether the signal has found the thread asleep in a system call, which has failed or is to be made again.
