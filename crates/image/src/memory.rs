@@ -142,6 +142,12 @@ impl Saver<'_, '_> {
         let (backing, source, contents) = self.classify(mapping, pages)?;
         let readable = mapping.protection & libc::PROT_READ as u64 != 0;
         let keep_zeros = contents == Contents::Written;
+        let region = |addresses: Span, protection| {
+            let is_of_file = matches!(backing, Backing::Private | Backing::Shared);
+            let offset = if is_of_file { mapping.offset + (addresses.start - mapping.addresses.start) } else { 0 };
+            Region { addresses, protection, backing, source, offset, runs: Span::default() }
+        };
+        let mut rest = mapping.addresses;
         match contents {
             Contents::Nothing => {}
             // SAFETY: this is only the vDSO, which is readable.
@@ -160,14 +166,32 @@ impl Saver<'_, '_> {
             _ if !readable => pages.each_written(mapping.addresses, &mut |run| {
                 self.save_gently(run.start, run, keep_zeros, false).map(drop)
             })?,
-            // SAFETY: the pages are readable, and have been written so they are not beyond the end of a file.
-            _ => pages.each_written(mapping.addresses, &mut |run| unsafe {
-                save_pages(self.draft, run.start, run, keep_zeros)
+            _ => pages.each_used(mapping.addresses, &mut |mut run, is_swapped| {
+                while is_swapped && let Some(guard) = self.first_guard(run) {
+                    // SAFETY: these pages have just been read.
+                    unsafe { save_pages(self.draft, run.start, Span::between(run.start, guard.start), keep_zeros) }?;
+                    self.add_region(region(Span::between(rest.start, guard.start), mapping.protection))?;
+                    // So it guards under any kernel.
+                    self.add_region(region(guard, libc::PROT_NONE as u64))?;
+                    (run, rest) = (Span::between(guard.end(), run.end()), Span::between(guard.end(), rest.end()));
+                }
+                // SAFETY: the pages are readable, and have been written so they are not beyond the end of a file.
+                unsafe { save_pages(self.draft, run.start, run, keep_zeros) }
             })?,
         }
-        let offset = if matches!(backing, Backing::Private | Backing::Shared) { mapping.offset } else { 0 };
-        let Mapping { addresses, protection, .. } = mapping;
-        self.draft.add_region(Region { addresses, protection, backing, source, offset, runs: Span::default() })
+        self.add_region(region(rest, mapping.protection))
+    }
+
+    fn add_region(&mut self, region: Region) -> Result<(), Failure> {
+        if region.addresses.length == 0 { Ok(()) } else { self.draft.add_region(region) }
+    }
+
+    /// The first region of `MADV_GUARD_INSTALL` among readable pages. Before Linux 6.15, only a read tells it from swap.
+    fn first_guard(&self, swapped: Span) -> Option<Span> {
+        let is_guard = |page| crate::marked::pread(&self.own_memory, &mut [0], page) == Err(Errno::IO);
+        let mut pages = (swapped.start..swapped.end()).step_by(PAGE as usize);
+        let start = pages.find(|&page| is_guard(page))?;
+        Some(Span::between(start, pages.find(|&page| !is_guard(page)).unwrap_or(swapped.end())))
     }
 
     fn classify(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<(Backing, u64, Contents), Failure> {

@@ -36,6 +36,8 @@ pub struct PageMap<'a> {
 }
 
 type Visit<'a> = &'a mut dyn FnMut(Span) -> Result<(), Failure>;
+/// Is also told whether the kernel calls the pages swapped, as it does those of a guard region too.
+type VisitUsed<'a> = &'a mut dyn FnMut(Span, bool) -> Result<(), Failure>;
 
 impl<'a> PageMap<'a> {
     pub fn open(scratch: &'a Scratch) -> Result<PageMap<'a>, Failure> {
@@ -45,6 +47,11 @@ impl<'a> PageMap<'a> {
 
     /// Visits the written pages among `addresses`, in rising order.
     pub fn each_written(&mut self, addresses: Span, visit: Visit) -> Result<(), Failure> {
+        self.each_used(addresses, &mut |pages, _| visit(pages))
+    }
+
+    /// As [`Self::each_written`], but keeps swapped pages apart from present ones.
+    pub fn each_used(&mut self, addresses: Span, visit: VisitUsed) -> Result<(), Failure> {
         let mut position = addresses.start;
         while position < addresses.end() {
             let rest = Span::between(position, addresses.end());
@@ -54,7 +61,7 @@ impl<'a> PageMap<'a> {
     }
 
     /// Asks for ranges, which skips untouched address space at no cost. Needs Linux 6.7. Returns how far it got.
-    fn scan(&mut self, addresses: Span, visit: Visit) -> Result<u64, Failure> {
+    fn scan(&mut self, addresses: Span, visit: VisitUsed) -> Result<u64, Failure> {
         const PAGEMAP_SCAN: u64 = 0xc060_6610;
         const FILE: u64 = 1 << 2;
         const PRESENT: u64 = 1 << 3;
@@ -71,6 +78,7 @@ impl<'a> PageMap<'a> {
             inverted: FILE,
             all_of: FILE,
             any_of: PRESENT | SWAPPED,
+            reported: SWAPPED,
             ..Scan::default()
         };
         // SAFETY: the kernel writes to `scan`, and no more ranges than the batch holds.
@@ -81,28 +89,30 @@ impl<'a> PageMap<'a> {
         };
         for range in self.batch.chunks_exact(RANGE_BYTES).take(count as usize) {
             let words = range.as_chunks().0;
-            visit(Span::between(u64::from_ne_bytes(words[0]), u64::from_ne_bytes(words[1])))?;
+            let [start, end, categories] = [0, 1, 2].map(|index| u64::from_ne_bytes(words[index]));
+            visit(Span::between(start, end), categories & SWAPPED != 0)?;
         }
         Ok(scan.walk_end)
     }
 
     /// Reads a word for each page, which works on any kernel. Returns how far it got.
-    fn read(&mut self, addresses: Span, visit: Visit) -> Result<u64, Failure> {
+    fn read(&mut self, addresses: Span, visit: VisitUsed) -> Result<u64, Failure> {
         const FILE: u64 = 1 << 61;
+        const SWAPPED: u64 = 1 << 62;
         const SWAPPED_OR_PRESENT: u64 = 3 << 62;
         let wanted = BATCH_BYTES.min((addresses.length / PAGE * 8) as usize);
         let length = crate::marked::pread(&self.file, &mut self.batch[..wanted], addresses.start / PAGE * 8)
             .and_then(|length| if length < 8 { Err(rustix::io::Errno::IO) } else { Ok(length) })
             .to("read /proc/self/pagemap")?;
-        let is_written = |entry: &[u8; 8]| {
+        let swapped_if_used = |entry: &[u8; 8]| {
             let entry = u64::from_ne_bytes(*entry);
-            entry & SWAPPED_OR_PRESENT != 0 && entry & FILE == 0
+            (entry & SWAPPED_OR_PRESENT != 0 && entry & FILE == 0).then_some(entry & SWAPPED != 0)
         };
         let mut position = addresses.start;
-        for alike in self.batch[..length].as_chunks().0.chunk_by(|a, b| is_written(a) == is_written(b)) {
+        for alike in self.batch[..length].as_chunks().0.chunk_by(|a, b| swapped_if_used(a) == swapped_if_used(b)) {
             let pages = Span { start: position, length: alike.len() as u64 * PAGE };
-            if is_written(&alike[0]) {
-                visit(pages)?;
+            if let Some(is_swapped) = swapped_if_used(&alike[0]) {
+                visit(pages, is_swapped)?;
             }
             position = pages.end();
         }
