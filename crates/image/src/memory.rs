@@ -115,6 +115,12 @@ fn read_behind(memory: &OwnedFd, written: Span, room: &mut [u8]) -> Option<Span>
     }
 }
 
+/// Other processes may have mapped a segment of `shm_open` before its name went, and a rank cannot see whether they did.
+/// Semaphores are left out, since each lock of Python's `multiprocessing` is one without a name.
+fn is_segment(path: &[u8]) -> bool {
+    path.strip_prefix(b"/dev/shm/").is_some_and(|name| !name.starts_with(b"sem.") && !name.contains(&b'/'))
+}
+
 fn is_swap_in_use() -> bool {
     // SAFETY: the structure has only integers, and the kernel writes one.
     unsafe {
@@ -212,6 +218,8 @@ impl Saver<'_, '_> {
             Ok((Backing::Anonymous, 0, Contents::WrittenUnlessZero))
         } else if name.starts_with(b"/SYSV") {
             refuse("System V shared memory")
+        } else if mapping.shared && is_nameless && is_segment(name) {
+            refuse("POSIX shared memory")
         } else if is_nameless && name != b"/[aio] (deleted)" {
             if mapping.shared { self.shared_nameless(mapping) } else { self.copy(mapping, pages) }
         } else if !name.starts_with(b"/") || is_nameless {
