@@ -54,7 +54,8 @@ impl Archive {
     }
 
     /// Marks the place as the archive with this `id`, unless it is another. That shows that it can be read and written.
-    pub fn claim(place: &Place, settings: &StoreSettings, id: u64) -> io::Result<()> {
+    /// An archive that `is_new` has no sets yet, so whatever is named like one is not its own.
+    pub fn claim(place: &Place, settings: &StoreSettings, id: u64, is_new: bool) -> io::Result<()> {
         let (archive, mark) = (Archive::with_timeout(place, settings, ANSWER_TIME)?, format!("{id:016x}\n"));
         match archive.0.get(MARK).and_then(io::read_to_string) {
             // What is left of our own mark may have been cut short.
@@ -63,6 +64,10 @@ impl Archive {
                 return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
             }
             Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => return Err(error),
+            Err(_) if is_new && let Some(number) = archive.numbers().unwrap_or_default().first() => {
+                let advice = format!("its {GENERATION}{number} would be deleted as an old set; name another place");
+                return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
+            }
             _ => {}
         }
         archive.0.put(MARK, &mut |sink| sink.write_all(mark.as_bytes()))

@@ -71,7 +71,7 @@ pub fn begin(spec: &JobSpec, program: &Program, files: &Files) -> Result<()> {
     let claimed =
         kept.with_context(|| format!("cannot write {}, which a restart needs", folder.0.display())).and_then(|()| {
             // The launcher keeps trying a store that is down, and says so.
-            let claimed = Archive::claim(&terms.place, &own_settings(), terms.id);
+            let claimed = Archive::claim(&terms.place, &own_settings(), terms.id, true);
             let claimed = claimed.or_else(|error| if is_outage(&error) { Ok(()) } else { Err(error) });
             claimed.with_context(|| format!("cannot archive to {}", terms.place))
         });

@@ -95,7 +95,7 @@ impl Publisher {
     /// Also for the undo folder, without which no set is of any use.
     fn await_store(&self) {
         let mut is_told = false;
-        let claim = || Archive::claim(&self.terms.place, &own_settings(), self.terms.id);
+        let claim = || Archive::claim(&self.terms.place, &own_settings(), self.terms.id, false);
         while let Err(error) = claim().and_then(|()| self.folder.check_job()) {
             if !std::mem::replace(&mut is_told, true) {
                 self.warn_of_delay(error);
