@@ -5,12 +5,12 @@ mod outputs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_launcher::event::unix_time;
-use holdfast_sandbox::Access;
+use holdfast_sandbox::{Access, resolved};
 use holdfast_wire::Program;
 use indicatif::HumanBytes;
 use tempfile::TempDir;
@@ -189,6 +189,7 @@ impl Trial {
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
         copy(&self.program.directory, workplace)?;
         remove_hidden(&self.program, workplace)?;
+        redirect_links(&self.program.directory, workplace)?;
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(0)).ok();
         let mut program = Program { directory: workplace.into(), ..self.program.clone() };
@@ -324,6 +325,20 @@ fn copy(from: &Path, to: &Path) -> Result<()> {
     let copied = copy.args(["--archive", "--reflink=auto", "--no-target-directory"]).args([from, to]).output()?;
     let complaint = String::from_utf8_lossy(&copied.stderr);
     ensure!(copied.status.success(), "cannot copy the directory: {}", complaint.lines().next().unwrap_or_default());
+    Ok(())
+}
+
+/// Has the links in the `copy` that lead into the `original` lead to the same place in the copy.
+fn redirect_links(original: &Path, copy: &Path) -> Result<()> {
+    let original = resolved(original);
+    for link in walkdir::WalkDir::new(copy).min_depth(1).into_iter().flatten().filter(|it| it.path_is_symlink()) {
+        let link = link.path();
+        if let Ok(rest) = resolved(link).strip_prefix(&original) {
+            fs::remove_file(link)
+                .and_then(|()| std::os::unix::fs::symlink(PathBuf::from_iter(copy.iter().chain(rest)), link))
+                .with_context(|| format!("cannot keep {} from leading into the original", link.display()))?;
+        }
+    }
     Ok(())
 }
 
