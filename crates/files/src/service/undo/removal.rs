@@ -66,6 +66,11 @@ impl UndoLog {
                 self.links.add(&self.folder, &record);
                 record
             }
+            // Its inode number is about to be free for anybody's next file.
+            FileType::RegularFile if status.links == 1 && !is_swapped && !is_open(status.id) => {
+                self.changed.remove(&status.id);
+                return Ok(());
+            }
             _ => return Ok(()),
         };
         self.append(record)
