@@ -19,7 +19,7 @@ use super::ends::OwnSizes;
 use super::notes::{Note, noted_records};
 use super::own_appends::{Proof, Slot};
 use super::record::{self, DATA, Record};
-use super::rollback::{kept_at, permit};
+use super::rollback::{is_another, kept_at, permit};
 use super::{check_unnamed, commands, disk, doubled, gone, later};
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
@@ -61,6 +61,8 @@ pub struct DryRun {
     pub(super) destroyed: BTreeMap<PathBuf, PathBuf>,
     /// Those of them that others have put under a name from which the job had moved something.
     pub(super) in_the_way: HashSet<PathBuf>,
+    /// Those of them that have the name of a file that the job had removed. They are not the job's, however old.
+    pub(super) successors: HashSet<PathBuf>,
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
@@ -157,6 +159,7 @@ impl DryRun {
         }
         let paths = record.paths();
         self.clear_the_way(record)?;
+        self.displace_successor(folder, record)?;
         let (path, found) = (paths[0], self.kind(paths[0])?);
         if matches!(record, Record::Absent(_)) {
             take_tree(&mut self.missing, path);
@@ -270,6 +273,19 @@ impl DryRun {
                 self.in_the_way.insert(from.into());
                 self.remove(from);
             }
+        }
+        Ok(())
+    }
+
+    fn displace_successor(&mut self, folder: &Path, record: &Record) -> io::Result<()> {
+        if let Record::File { path, kept, .. } = record
+            && let Entry::At(now) = self.entry(path.as_ref())
+            && let Ok(found) = Place::exactly(&now)
+            && is_another(&kept_at(folder, kept)?, &found)
+        {
+            self.file(path.as_ref())?.inspect(|id| _ = self.sizes.remove(id));
+            self.successors.insert(now);
+            self.remove(path.as_ref());
         }
         Ok(())
     }

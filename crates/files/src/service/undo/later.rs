@@ -78,9 +78,12 @@ impl DryRun {
     /// Copies those files into `folder`, which is made if there are any, and removes those that are in a rollback's way.
     /// Returns the path of each, and of its copy.
     pub fn copy_later_files(&self, folder: &Path) -> io::Result<Vec<(PathBuf, PathBuf)>> {
-        let (mut copies, Some(last)) = (Vec::new(), self.last_change) else { return Ok(Vec::new()) };
+        let mut copies = Vec::new();
         for (now, path) in &self.destroyed {
-            let Some(place) = Place::exactly(now).ok().filter(|place| is_later(place, last)) else { continue };
+            let is_foreign = |place: &Place| {
+                self.successors.contains(now) || self.last_change.is_some_and(|last| is_later(place, last))
+            };
+            let Some(place) = Place::exactly(now).ok().filter(is_foreign) else { continue };
             let to = folder.join(copies.len().to_string()).join(path.file_name().unwrap_or_default());
             keep(&place, &to).map_err(|error| {
                 // Nothing has changed yet, and the next try needs the room.

@@ -16,7 +16,7 @@ use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, 
 use rustix::io::Errno;
 
 use super::notes::{Note, ends_with_appended, noted_records};
-use super::record::{DATA, LENGTH, LOG, Record, cannot_restore, note_length};
+use super::record::{DATA, Digest, LENGTH, LOG, Record, cannot_restore, note_length};
 use super::{copy, disk, status};
 use crate::service::paths::{Place, is_the_launchers};
 use crate::wire::FileId;
@@ -71,6 +71,13 @@ pub(super) fn kept_at(folder: &Path, name: &str) -> Result<Place, Errno> {
     Place::of(&folder.join(Path::new(name).file_name().ok_or(Errno::INVAL)?))
 }
 
+/// Whether another file has been `found` under the name of one that is `kept`. If not, its removal has failed or is undone.
+pub(super) fn is_another(kept: &Place, found: &Place) -> bool {
+    let files = [kept, found]
+        .map(|it| it.stat().map(disk::status).ok().filter(|it| FileType::from_raw_mode(it.mode).is_file()));
+    matches!(files, [Some(one), Some(other)] if one.id != other.id) && Digest::of(kept).ok() != Digest::of(found).ok()
+}
+
 /// How many names the log in `folder` and those beside it have for a file.
 pub(super) fn links_beside(folder: &Path, id: FileId) -> u64 {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
@@ -95,7 +102,9 @@ fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) 
             Some(_) => remove(place),
             None => Ok(()),
         },
-        Record::File { kept, .. } if found.is_none() => put_back(&kept_at(folder, kept)?, place),
+        Record::File { kept, .. } if found.is_none() || is_another(&kept_at(folder, kept)?, place) => {
+            put_back(&kept_at(folder, kept)?, place)
+        }
         Record::File { kept, .. } => remove(&kept_at(folder, kept)?).or(Ok(())),
         Record::Link { text, .. } if found.is_none() => Ok(symlinkat(text, &place.folder, place.name())?),
         Record::Folder { mode, .. } if found.is_none() => {
