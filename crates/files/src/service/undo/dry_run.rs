@@ -45,6 +45,8 @@ pub struct DryRun {
     names: BTreeMap<PathBuf, Entry>,
     missing: BTreeMap<PathBuf, ()>,
     gone: HashSet<PathBuf>,
+    /// The folders that the job has made and that would stay, each with something in it that no log knows.
+    occupied: HashMap<PathBuf, PathBuf>,
     /// The bytes that each file has or would get back; and the name and size that it is to have.
     bytes: HashMap<FileId, Vec<Range<u64>>>,
     sizes: HashMap<FileId, (PathBuf, u64)>,
@@ -179,6 +181,7 @@ impl DryRun {
         }
         let moves = matches!(record, Record::Moved { .. }) && found.is_none() && self.kind(paths[1])?.is_some();
         permit(&paths, moves, policy)?;
+        self.look_for_strays(record, moves)?;
         self.compare_end(path, record)?;
         match record {
             Record::Absent(_) => {
@@ -239,6 +242,25 @@ impl DryRun {
         {
             self.unproven.extend(is_shared.map(|_| path.into()));
             self.appended.insert(now, (from, path.into()));
+        }
+        Ok(())
+    }
+
+    /// A folder stays if others have put something into it. Fails if a rename, which `moves`, would need its name.
+    fn look_for_strays(&mut self, record: &Record, moves: bool) -> io::Result<()> {
+        let path = record.paths()[0];
+        if moves && let Some(stray) = self.occupied.get(path) {
+            return Err(io::Error::other(format!("{} is in the way; move it elsewhere", stray.display())));
+        }
+        if let (Record::Absent(_), Entry::At(now), Some(FileType::Directory)) =
+            (record, self.entry(path), self.kind(path)?)
+        {
+            for found in fs::read_dir(now).into_iter().flatten().flatten() {
+                let name = path.join(found.file_name());
+                let stays = matches!(self.entry(&name), Entry::At(now) if now == found.path());
+                let stray = if stays { Some(found.path()) } else { self.occupied.get(&name).cloned() };
+                self.occupied.extend(stray.map(|stray| (path.into(), stray)));
+            }
         }
         Ok(())
     }
