@@ -57,6 +57,9 @@ impl UndoLog {
                 let is_copied = is_open(status.id) && status.links == 1 || link().is_err();
                 if is_copied {
                     copy(place.open_plain(OFlags::RDONLY)?, &Place::of(&to)?)?;
+                } else if let Ok(file) = place.open_plain(OFlags::RDONLY) {
+                    // The checksum must not vouch for bytes that a power cut would take.
+                    file.sync_all()?;
                 }
                 sync_folder(&self.folder)?;
                 let is_final = is_copied || is_last_name && !is_swapped;
