@@ -166,13 +166,7 @@ impl DryRun {
         if matches!(record, Record::Absent(_)) {
             take_tree(&mut self.missing, path);
         }
-        let mut has_folders = true;
-        for folder in paths.iter().filter_map(|path| path.parent()) {
-            if self.kind(folder)? != Some(FileType::Directory) {
-                has_folders = false;
-                self.miss(folder);
-            }
-        }
+        let has_folders = self.expect_folders(&paths)?;
         if matches!(record, Record::Moved { .. }) && found.is_none() {
             move_tree(&mut self.missing, paths[1], path);
         }
@@ -267,6 +261,17 @@ impl DryRun {
 
     fn size(&self, id: FileId) -> u64 {
         self.cuts.get(&id).copied().unwrap_or(self.bytes[&id][0].end)
+    }
+
+    fn expect_folders(&mut self, paths: &[&Path]) -> io::Result<bool> {
+        let mut has_folders = true;
+        for folder in paths.iter().filter_map(|path| path.parent()) {
+            if self.kind(folder)? != Some(FileType::Directory) {
+                has_folders = false;
+                self.miss(folder);
+            }
+        }
+        Ok(has_folders)
     }
 
     fn expect_mount(&mut self, path: &Path) -> io::Result<()> {
