@@ -61,6 +61,8 @@ pub(crate) struct Printer {
     patience: Sender<()>,
     /// Why the lines that were last handed over cannot be written for now.
     pub no_room: Option<String>,
+    /// The job is over, and what is printed no longer counts towards the ranks' streams.
+    pub has_ended: bool,
     /// How many chunks the thread has yet to print, and since when it has printed none.
     handed_over: (usize, Instant),
     arrived: usize,
@@ -100,6 +102,7 @@ impl Printer {
             thread: Some(thread),
             patience,
             no_room: None,
+            has_ended: false,
             handed_over: (0, Instant::now()),
             arrived: 0,
             stirred: Instant::now(),
@@ -136,6 +139,16 @@ impl Printer {
             self.handed_over = (count + chunks.len(), if count == 0 { now } else { since });
             // If the thread has stopped, it has said why.
             self.queue.send(chunks).ok();
+        }
+    }
+
+    /// Lets the ranks' unfinished lines go, and after them `late`, which is no part of their streams.
+    pub fn end_with(&mut self, late: &[u8]) {
+        self.lines.finish_all();
+        if !late.is_empty() {
+            self.has_ended = true;
+            self.lines.push(0, late);
+            self.lines.finish_all();
         }
     }
 

@@ -20,6 +20,7 @@ use serde_bytes::ByteBuf;
 use super::background::is_held;
 use super::capture::{Capture, Shared};
 use super::disk;
+use super::late_output::LateOutput;
 use super::rank_folders::RankFolders;
 use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
@@ -40,8 +41,8 @@ pub(super) struct Commands {
     filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
-    /// The output of commands that had left something running when they ended. None if there has been no such command.
-    background: Mutex<Option<Vec<Arc<File>>>>,
+    /// None if no command has left anything running when it ended.
+    background: Mutex<Option<LateOutput>>,
 }
 
 pub(super) struct Running {
@@ -234,7 +235,11 @@ impl Commands {
         capture.iter().for_each(|capture| capture.lock().expect("a panic aborts").copy());
         let (stdout, stderr) = (contents(&output[0])?, contents(&output[1])?);
         capture.iter().try_for_each(|capture| capture.lock().expect("a panic aborts").hold(held))?;
-        output.into_iter().filter(|it| is_held(it)).for_each(|output| self.add_background(output));
+        for (stream, (file, told)) in output.into_iter().zip([stdout.len() as u64, stderr.len() as u64]).enumerate() {
+            if is_held(&file) || file.metadata()?.len() > told {
+                self.background().get_or_insert_default().add(stream, file, told);
+            }
+        }
         Ok(Answer::Ran { wait_status: status.into_raw(), stdout, stderr })
     }
 
@@ -270,28 +275,30 @@ impl Commands {
         self.filters.lock().expect("a panic aborts")
     }
 
-    /// Counts whatever writes to `pipe` as left running.
-    pub fn await_end_of(&self, pipe: OwnedFd) -> io::Result<()> {
+    /// Counts whatever writes to `pipe` as left running. `first` has been read from it already.
+    pub fn await_end_of(&self, stream: usize, pipe: Option<OwnedFd>, first: &[u8]) -> io::Result<()> {
         let output = unnamed_file()?;
-        let held = held(&output)?;
-        rustix::io::ioctl_fionbio(&pipe, false)?;
-        std::thread::Builder::new().spawn(move || {
-            io::copy(&mut File::from(pipe), &mut io::sink()).ok();
-            drop(held);
-        })?;
-        self.add_background(output.into());
+        let mut held = held(&output)?;
+        held.write_all(first)?;
+        if let Some(pipe) = pipe {
+            rustix::io::ioctl_fionbio(&pipe, false)?;
+            std::thread::Builder::new().spawn(move || io::copy(&mut File::from(pipe), &mut held))?;
+        }
+        self.background().get_or_insert_default().add(stream, output.into(), 0);
         Ok(())
     }
 
-    fn add_background(&self, output: Arc<File>) {
-        let mut background = self.background.lock().expect("a panic aborts");
-        background.get_or_insert_default().retain(|it| is_held(it));
-        background.get_or_insert_default().push(output);
+    fn background(&self) -> MutexGuard<'_, Option<LateOutput>> {
+        self.background.lock().expect("a panic aborts")
+    }
+
+    pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+        self.background().as_mut().map(LateOutput::take).unwrap_or_default()
     }
 
     /// Whether anything still has a command's stdout or stderr open, which is what `mpiexec` waits for. None if nothing ever had.
     pub fn has_background(&self) -> Option<bool> {
-        self.background.lock().expect("a panic aborts").as_ref().map(|outputs| outputs.iter().any(|it| is_held(it)))
+        self.background().as_ref().map(LateOutput::is_open)
     }
 }
 

@@ -57,7 +57,9 @@ impl Waiting {
         if script.is_waiting() {
             self.0.lock().expect("a panic aborts").insert(rank, script);
         } else {
-            script.into_open_pipes().for_each(|pipe| _ = commands.await_end_of(pipe));
+            script
+                .into_late_output()
+                .for_each(|(stream, (pipe, first))| _ = commands.await_end_of(stream, pipe, &first));
         }
         Answer::Script(progress)
     }
@@ -194,6 +196,10 @@ impl Errands {
             Request::CloseFilter { filter } => self.start(rank, move || commands.close_filter((rank, filter))),
             _ => unreachable!("{request:?} is no command's"),
         }
+    }
+
+    pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+        self.commands.take_late_output()
     }
 
     pub fn has_background(&self) -> Option<bool> {

@@ -20,6 +20,7 @@ mod input;
 mod job_directory;
 mod keeper;
 mod kernel_locks;
+mod late_output;
 mod lent_files;
 mod lent_positions;
 mod locking;

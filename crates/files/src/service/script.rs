@@ -78,10 +78,10 @@ impl Script {
         self.stand_in.is_some()
     }
 
-    /// Its stdout and stderr, if something that it has left running still has them.
-    pub fn into_open_pipes(mut self) -> impl Iterator<Item = OwnedFd> {
+    /// Its stdout and stderr, if something that it has left running still has them, or has printed since the last cue.
+    pub fn into_late_output(mut self) -> impl Iterator<Item = (usize, (Option<OwnedFd>, Vec<u8>))> {
         self.take_output();
-        self.output.into_iter().filter_map(|(pipe, _)| pipe)
+        self.output.into_iter().enumerate().filter(|(_, (pipe, bytes))| pipe.is_some() || !bytes.is_empty())
     }
 
     pub fn follow(&mut self, cue: &Cue) -> io::Result<Progress> {

@@ -16,6 +16,9 @@ impl Session {
         let stream = Stream::to_launcher(Rank(rank), lane);
         let (start, printer) =
             (self.tapes.published(stream), if lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr });
+        if printer.has_ended {
+            return;
+        }
         printer.printed(rank, bytes.len(), Instant::now());
         self.publish(stream, bytes.len() as u64);
         if let Some(archive_publisher) = self.archive_publisher.as_mut().filter(|_| lane == Lane::Stdout) {

@@ -272,9 +272,9 @@ impl Session {
         }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);
-        for printer in [&mut self.stdout, &mut self.stderr] {
+        for (printer, late) in [&mut self.stdout, &mut self.stderr].into_iter().zip(self.files.take_late_output()) {
             if matches!(parting, Parting::Ended(_)) {
-                printer.lines.finish_all();
+                printer.end_with(&late);
             }
             printer.finish();
         }
