@@ -8,6 +8,8 @@ use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
 
+use holdfast_files::inherited;
+
 use crate::Error;
 use crate::child::Invocation;
 
@@ -44,6 +46,12 @@ impl Installation {
         let (appnum, app) = program.app_of(rank);
         let mut environment = program.environment_of(app);
         app.needs.iter().for_each(|needs| needs.confine(&mut environment));
+        let marks = environment.iter().filter(|(name, value)| app.variables.get(*name) != Some(value));
+        // Some of these differ between machines, and no command is sent them anyway.
+        let marks = marks.map(|(name, value)| (name.as_encoded_bytes(), value.as_encoded_bytes()));
+        let marks = marks.filter(|(name, _)| !name.starts_with(b"LD_") && !name.starts_with(b"HOLDFAST_"));
+        let marks = Vec::from_iter(marks.map(|(name, value)| inherited::mark(name, value)));
+        environment.insert(inherited::VARIABLE.into(), marks.join(",").into());
         self.add_library(&mut environment);
         // Job scripts know the last two from MPICH's launcher.
         let numbers = [("HOLDFAST_RANK", rank), ("HOLDFAST_JOB", job.0), ("PMI_RANK", rank), ("PMI_SIZE", size)];

@@ -12,6 +12,7 @@
 
 pub mod client;
 mod direct;
+pub mod inherited;
 mod service;
 pub mod wire;
 

@@ -1,5 +1,6 @@
 //! The part of a rank's environment that its commands get. The rest is the launcher's, or differs between machines.
 
+use holdfast_files::inherited;
 use holdfast_files::wire::Variables;
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStringExt;
@@ -18,7 +19,8 @@ impl Environment {
     pub fn at_start(has_script: bool) -> Environment {
         let is_ours = |name: &[u8]| name.starts_with(b"LD_") || name.starts_with(b"HOLDFAST_");
         let mut all = variables();
-        all.retain(|name, _| is_ours(name) || !(has_script || name.starts_with(b"PMI_")));
+        let marks = std::env::var(inherited::VARIABLE).unwrap_or_default();
+        all.retain(|name, value| is_ours(name) || !has_script && marks.contains(&inherited::mark(name, value)));
         Environment(all)
     }
 
