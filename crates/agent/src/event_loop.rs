@@ -411,8 +411,8 @@ impl Agent {
         }
         self.host.coordination.tend(&mut self.machine, now);
         self.host.services.tend_left_groups(self.machine.pool());
+        self.staging_service.follow(&self.machine, now);
         if self.standing == Standing::Member {
-            self.staging_service.follow(self.machine.pool(), self.machine.spec().id, now);
             self.damage.tend(&mut self.machine, &self.host.jobs, now);
         }
         if now < self.tidied_at + TIDY_EVERY / 2 {

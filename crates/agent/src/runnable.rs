@@ -11,6 +11,7 @@ use holdfast_shm::{FileVersion, SAMPLED_BYTES, file_version};
 use holdfast_wire::Program;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
+use std::io::ErrorKind;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -25,6 +26,7 @@ use crate::staging::Stock;
 const SEARCH_PATH: &str = "LD_LIBRARY_PATH";
 /// How often a machine that cannot run the program looks whether that has been put right.
 const CHECK_AGAIN: Duration = Duration::from_secs(5);
+const FETCH_AGAIN: Duration = Duration::from_secs(1);
 
 pub(crate) struct Runnable {
     /// The summary that the cluster log has.
@@ -101,10 +103,37 @@ impl Runnable {
 
     /// Checks before any rank comes, so that a spare does not first read the files while a job waits for it. Only a pass is
     /// remembered from that: a newcomer's files may yet arrive.
-    pub fn check_early(&self) {
+    pub fn check_early(self: &Arc<Self>) {
         let mut verdict = self.verdict.lock().expect("a panic aborts");
         if verdict.is_none() && !self.has_ended.load(Relaxed) {
             *verdict = self.check().ok().map(Ok);
+        }
+        let has_copies = matches!(&*verdict, Some(Ok(checked)) if checked.copies.iter().all(Option::is_some));
+        if !has_copies && !self.has_ended.load(Relaxed) {
+            let runnable = self.clone();
+            holdfast_net::spawn(c"staging", move || runnable.fetch_until_stocked());
+        }
+    }
+
+    /// Fit or not, this machine may come to have a rank's last copy, which is of no use without the job's files.
+    fn fetch_until_stocked(&self) {
+        // A try that is bound to fail would fill the disk for a moment.
+        let mut too_little = None;
+        loop {
+            std::thread::sleep(FETCH_AGAIN);
+            if self.has_ended.load(Relaxed) {
+                return;
+            }
+            let room = self.stock.room();
+            if too_little.is_some() && room <= too_little {
+                continue;
+            }
+            let Ok(program) = self.stock.fetch_program(self.submitter, &self.has_ended) else { continue };
+            match program.staged.iter().try_for_each(|file| self.stock.fetch_file(file, &self.has_ended)) {
+                Ok(()) => return,
+                Err(error) if error.kind() == ErrorKind::StorageFull => too_little = room,
+                Err(_) => std::thread::sleep(CHECK_AGAIN),
+            }
         }
     }
 

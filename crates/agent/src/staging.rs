@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use holdfast_net::RequestId;
 use holdfast_protocol::cluster::Pool;
-use holdfast_protocol::{MachineId, Millis, View};
+use holdfast_protocol::{Machine, MachineId, Millis, Standing, View};
 use holdfast_wire::{PIECE, Program, Request, Response, StagedFile, Staging, decode, random_id, request};
 use std::collections::HashMap;
 use std::fs::{self, File};
@@ -25,6 +25,8 @@ const ASKING_TIME: Range<Duration> = Duration::from_millis(500)..Duration::from_
 /// How long to look for a machine that has a file.
 const SEARCHING_TIME: Duration = Duration::from_secs(60);
 const PEERS_KNOWN: usize = 32;
+/// Without a majority, peers come and go while the view stays.
+const FOLLOW_EVERY: Millis = 250;
 /// Files whose job has not been submitted in this time were left by a launcher that failed.
 const UNCLAIMED_TIME: Duration = Duration::from_secs(3600);
 /// Files may still arrive after their job has ended.
@@ -36,7 +38,7 @@ const DESCRIPTION: &str = ".job";
 pub(crate) struct Stock {
     folder: PathBuf,
     secret: Vec<u8>,
-    /// The seats come first.
+    /// The likeliest to answer come first.
     peers: Mutex<Vec<String>>,
     /// Each job's encoded [`Program`], so that a machine with a full disk can run it too.
     descriptions: Mutex<HashMap<MachineId, (Bytes, Instant)>>,
@@ -56,6 +58,7 @@ pub(crate) struct StagingService {
     pub stock: Arc<Stock>,
     chores: Sender<Chore>,
     view: View,
+    followed_at: Millis,
     /// How many jobs there had been at the last tidying, and how many were running.
     jobs: (u32, usize),
     tidied_at: Millis,
@@ -78,7 +81,7 @@ impl StagingService {
                 }
             }
         });
-        StagingService { stock, chores, view: 0, jobs: (0, 0), tidied_at: 0 }
+        StagingService { stock, chores, view: 0, followed_at: 0, jobs: (0, 0), tidied_at: 0 }
     }
 
     /// The response comes as [`News::Answered`].
@@ -86,16 +89,30 @@ impl StagingService {
         self.chores.send(Chore::Answer(id, staging)).expect("the thread outlives the event loop");
     }
 
-    pub fn follow(&mut self, pool: &Pool, me: MachineId, now: Millis) {
-        let is_due = now >= self.tidied_at + TIDY_EVERY;
-        if std::mem::replace(&mut self.view, pool.view) == pool.view && !is_due {
+    /// A machine that cannot join is handed copies too, so it needs peers as much as a member does.
+    pub fn follow(&mut self, machine: &Machine, now: Millis) {
+        let (pool, me) = (machine.pool(), machine.spec().id);
+        if std::mem::replace(&mut self.view, pool.view) == pool.view && now < self.followed_at + FOLLOW_EVERY {
             return;
         }
+        self.followed_at = now;
         // The seats get files first. Ids are random, so the machines after this one are a fair sample of the rest.
         let live = &pool.members.live;
         let others = live.range(me..).chain(live.range(..me)).map(|(id, _)| id);
-        let peers = pool.members.seats.iter().chain(others).filter(|id| **id != me).take(PEERS_KNOWN);
-        *self.stock.peers.lock().expect("a panic aborts") = peers.map(|id| live[id].spec.address.clone()).collect();
+        let members = pool.members.seats.iter().chain(others).filter(|id| **id != me).map(|id| &*live[id].spec);
+        // Without a majority, any of those may be long dead.
+        let mut peers = Vec::from_iter(machine.heard_holders(now));
+        if peers.is_empty() || machine.standing() == Standing::Member {
+            peers.extend(members.take(PEERS_KNOWN));
+        }
+        *self.stock.peers.lock().expect("a panic aborts") = peers.iter().map(|spec| spec.address.clone()).collect();
+        if machine.standing() == Standing::Member {
+            self.tidy(pool, now);
+        }
+    }
+
+    fn tidy(&mut self, pool: &Pool, now: Millis) {
+        let is_due = now >= self.tidied_at + TIDY_EVERY;
         let jobs = (pool.jobs.last_key_value().map_or(0, |(id, _)| id.0), pool.running().count());
         if std::mem::replace(&mut self.jobs, jobs) != jobs || is_due {
             self.tidied_at = now;
@@ -170,30 +187,40 @@ impl Stock {
     /// here. The error is for the user.
     pub fn fetch(&self, files: &[StagedFile], has_ended: &AtomicBool) -> Result<(), String> {
         files.iter().try_for_each(|file| {
-            let fetch = || {
-                let (path, writer) = (self.path(file)?, random_id().to_string());
-                // The loader asks for a library by the name of a link, and a mapping has the name of the file.
-                let link = path.with_file_name(file.origin.file_name().unwrap_or_default());
-                if remove_if_damaged(&path, file) {
-                    let _ = fs::remove_file(&link);
-                }
-                let own = || fs::read(&file.origin).ok().filter(|own| holdfast_platform::hash(own) == file.hash);
-                match (!path.exists()).then(own).flatten() {
-                    Some(contents) => put(&path, &writer, 0, &contents, true),
-                    None => self.search(has_ended, |peer| self.fetch_from(peer, file, &writer)),
-                }?;
-                let _ = fs::hard_link(&path, link);
-                io::Result::Ok(())
-            };
-            fetch().map_err(|error| format!("it cannot get the staged file {}: {error}", file.name))
+            self.fetch_file(file, has_ended)
+                .map_err(|error| format!("it cannot get the staged file {}: {error}", file.name))
         })
     }
 
-    /// Tries peers at random, the seats first, until one will do or this machine's disk will not.
+    pub fn fetch_file(&self, file: &StagedFile, has_ended: &AtomicBool) -> io::Result<()> {
+        let (path, writer) = (self.path(file)?, random_id().to_string());
+        // The loader asks for a library by the name of a link, and a mapping has the name of the file.
+        let link = path.with_file_name(file.origin.file_name().unwrap_or_default());
+        if remove_if_damaged(&path, file) {
+            let _ = fs::remove_file(&link);
+        }
+        let own = || fs::read(&file.origin).ok().filter(|own| holdfast_platform::hash(own) == file.hash);
+        match (!path.exists()).then(own).flatten() {
+            Some(contents) => put(&path, &writer, 0, &contents, true),
+            None => self.search(has_ended, |peer| self.fetch_from(peer, file, &writer)),
+        }?;
+        let _ = fs::hard_link(&path, link);
+        Ok(())
+    }
+
+    /// The disk's free blocks.
+    pub fn room(&self) -> Option<u64> {
+        Some(rustix::fs::statvfs(self.folder.parent()?).ok()?.f_bfree)
+    }
+
+    /// Tries peers at random, the likeliest first, until one will do or this machine's disk will not.
     fn search<T>(&self, has_ended: &AtomicBool, attempt: impl Fn(Peer) -> io::Result<T>) -> io::Result<T> {
-        let (deadline, mut among) = (Instant::now() + SEARCHING_TIME, 2);
+        let (deadline, mut among, mut first) = (Instant::now() + SEARCHING_TIME, 2, None);
         loop {
             let peers = self.peers.lock().expect("a panic aborts").clone();
+            if first.as_ref() != peers.first() {
+                (first, among) = (peers.first().cloned(), 2);
+            }
             let peer = peers.get(random_id() as usize % peers.len().clamp(1, among));
             let limit = (ASKING_TIME.start * among as u32 / 2).min(ASKING_TIME.end);
             match attempt(peer.map(|peer| (peer.as_str(), limit))) {

@@ -1,5 +1,6 @@
 //! What a machine does for its pool's jobs while it has no news of a majority (`replica/hints.rs`).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::{Machine, Standing};
@@ -18,6 +19,14 @@ impl Machine {
         if self.node.pool.members.spec(spec.id).is_none() {
             self.node.outbox.unjoined.hear_of(spec, now);
         }
+    }
+
+    /// The machines that may hand copies to this one, members or not. They also have the jobs' staged files.
+    pub fn heard_holders(&self, now: Millis) -> impl Iterator<Item = &MachineSpec> {
+        let ids = BTreeSet::from_iter(self.shares.values().flat_map(|share| share.keep.heard_holders(now)));
+        let unjoined = |id| self.node.outbox.unjoined.get(id).map(|spec| &**spec);
+        let member = |id| self.node.pool.members.live.get(&id).map(|member| &*member.spec);
+        ids.into_iter().filter_map(move |id| member(id).or_else(|| unjoined(id)))
     }
 
     pub(super) fn tend_handoff(&mut self, now: Millis, host: &mut dyn Host) {

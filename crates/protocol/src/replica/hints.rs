@@ -76,6 +76,12 @@ impl ReplicaStore {
         }
     }
 
+    /// The machines that have lately said that they have copies.
+    pub fn heard_holders(&self, now: Millis) -> impl Iterator<Item = MachineId> {
+        let stocks = self.handoff.stocks.iter();
+        stocks.filter(move |(_, (stock, at))| !stock.ranks.is_empty() && now < *at + SILENCE).map(|(id, _)| *id)
+    }
+
     /// Whether there are hints and nothing else.
     pub fn has_only_hints(&self) -> bool {
         self.stored_replicas.is_empty()
