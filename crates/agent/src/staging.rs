@@ -35,6 +35,7 @@ const TIDY_EVERY: Millis = 5_000;
 const DESCRIPTION: &str = ".job";
 
 /// This machine's staged files. Its calls block.
+#[derive(Default)]
 pub(crate) struct Stock {
     folder: PathBuf,
     secret: Vec<u8>,
@@ -42,6 +43,8 @@ pub(crate) struct Stock {
     peers: Mutex<Vec<String>>,
     /// Each job's encoded [`Program`], so that a machine with a full disk can run it too.
     descriptions: Mutex<HashMap<MachineId, (Bytes, Instant)>>,
+    /// The jobs whose descriptions are not on the disk yet.
+    unwritten: Mutex<Vec<MachineId>>,
 }
 
 /// A machine to ask, and how long to wait for it.
@@ -66,8 +69,7 @@ pub(crate) struct StagingService {
 
 impl StagingService {
     pub fn start(folder: PathBuf, secret: &[u8], mailbox: Mailbox) -> StagingService {
-        let stock =
-            Arc::new(Stock { folder, secret: secret.into(), peers: Mutex::default(), descriptions: Mutex::default() });
+        let stock = Arc::new(Stock { folder, secret: secret.into(), ..Stock::default() });
         let ((chores, due), kept) = (channel(), stock.clone());
         std::thread::spawn(move || {
             for chore in due {
@@ -77,7 +79,10 @@ impl StagingService {
                             kept.answer(staging).unwrap_or_else(|error| Response::Refused(error.to_string()));
                         mailbox.send(News::Answered(id, response));
                     }
-                    Chore::Tidy(jobs) => kept.tidy(&jobs),
+                    Chore::Tidy(jobs) => {
+                        kept.tidy(&jobs);
+                        kept.write_unwritten();
+                    }
                 }
             }
         });
@@ -161,12 +166,24 @@ impl Stock {
     }
 
     fn put_description(&self, job: MachineId, description: Bytes) {
-        let (now, record) = (Instant::now(), pack_records(&[(job, &description)]));
-        let is_new =
-            self.descriptions.lock().expect("a panic aborts").insert(job, (description.clone(), now)).is_none();
-        if is_new && let Err(error) = put(&self.folder_of(job).join(DESCRIPTION), "given", 0, &record, true) {
-            tracing::warn!("a job's description is only in memory: {error}");
+        if self.descriptions.lock().expect("a panic aborts").insert(job, (description, Instant::now())).is_some() {
+            return;
         }
+        if let Err(error) = self.write_description(job) {
+            tracing::warn!("a job's description is only in memory until the disk takes it: {error}");
+            self.unwritten.lock().expect("a panic aborts").push(job);
+        }
+    }
+
+    fn write_description(&self, job: MachineId) -> io::Result<()> {
+        let known = self.descriptions.lock().expect("a panic aborts").get(&job).cloned();
+        let Some((description, _)) = known else { return Ok(()) };
+        put(&self.folder_of(job).join(DESCRIPTION), "given", 0, &pack_records(&[(job, &description)]), true)
+    }
+
+    /// Writes the descriptions that the disk has refused so far.
+    pub fn write_unwritten(&self) {
+        self.unwritten.lock().expect("a panic aborts").retain(|job| self.write_description(*job).is_err());
     }
 
     /// The whole of what a launcher has submitted. The error is for the user.
@@ -314,12 +331,7 @@ mod tests {
 
     #[test]
     fn a_name_from_the_network_cannot_leave_the_jobs_folder() {
-        let stock = Stock {
-            folder: "/data".into(),
-            secret: Vec::new(),
-            peers: Mutex::default(),
-            descriptions: Mutex::default(),
-        };
+        let stock = Stock { folder: "/data".into(), ..Stock::default() };
         let path = |name: &str| {
             stock.path(&StagedFile { job: MachineId(7), name: name.into(), origin: "/".into(), hash: 0 }).ok()
         };
