@@ -323,3 +323,15 @@ fn a_named_pipe_is_refused_by_name() {
     assert_eq!(job.ranks[0].open(&path, 0, 0), Err(Errno::NXIO));
     assert!(matches!(&job.launcher.borrow().told[..], [Action::Notice(text)] if text.contains("/pipe")));
 }
+
+/// Bug V4.
+#[test]
+fn a_change_of_a_name_is_seen_at_the_next_look() {
+    let mut job = Job::new();
+    let path = job.path("pending");
+    assert_eq!(job.ranks[0].status_at(&path, true), Err(Errno::NOENT));
+    std::fs::create_dir(job.folder.path().join("pending")).unwrap();
+    assert!(job.ranks[0].status_at(&path, true).is_ok());
+    std::fs::remove_dir(job.folder.path().join("pending")).unwrap();
+    assert_eq!(job.ranks[0].status_at(&path, true), Err(Errno::NOENT));
+}

@@ -62,9 +62,6 @@ impl<L: Link> Client<L> {
         let parsed = OFlags::from_bits_retain(flags);
         let readable = !parsed.intersects(OFlags::WRONLY | OFlags::PATH);
         let writable = parsed.intersects(OFlags::WRONLY | OFlags::RDWR) && !parsed.contains(OFlags::PATH);
-        if parsed.intersects(OFlags::CREATE | OFlags::TRUNC) {
-            self.lookups.clear();
-        }
         self.doubt_caches();
         self.handles_made += 1;
         let handle = Handle(self.handles_made);
@@ -247,7 +244,6 @@ impl<L: Link> Client<L> {
             && !self.handles[&handle].is_beside_children
             && self.write_directly(handle, offset, bytes)
         {
-            self.lookups.clear();
             let (cached, end) = (self.cached(handle), offset + bytes.len() as u64);
             cached.pages.clear();
             cached.is_touched = true;
@@ -319,7 +315,6 @@ impl<L: Link> Client<L> {
     }
 
     fn change(&mut self, handle: Handle, request: &Request) -> &mut Cached {
-        self.lookups.clear();
         self.exchange(request).ok();
         let cached = self.cached(handle);
         (cached.unsettled, cached.repeats, cached.is_touched) = (cached.shared.then_some(handle), 0, true);

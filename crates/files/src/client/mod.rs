@@ -2,7 +2,7 @@
 //!
 //! What a rank has learned stays true until it can tell that another rank has done something since: by a message, by the
 //! answer to a request on a name, or by finding a file changed. A rank that asks the same again and again is polling, and
-//! gets a new answer now and then. That is the whole rule for its caches.
+//! gets a new answer now and then. That is the whole rule for its caches, which hold only open files.
 
 mod contents;
 mod direct;
@@ -38,21 +38,12 @@ pub trait Link {
     fn mark_messages(&mut self) {}
 }
 
-/// How often an answer about a path is reused. A program that polls for a file must see it in the end; Python asks
-/// after the same folder at every import.
-const REUSES_FILE: u32 = 3;
-const REUSES_FOLDER: u32 = 500;
-const LOOKUPS_MAX: usize = 1024;
-
 /// One rank's view of the job's files.
 pub struct Client<L> {
     link: L,
     handles: BTreeMap<Handle, Opened>,
     files: BTreeMap<FileId, Cached>,
     handles_made: u64,
-    /// Answers to `Status` by path and whether links are followed, with the reuses that each has left.
-    lookups: BTreeMap<(Vec<u8>, bool), (Result<Status>, u32)>,
-    lookups_heard: u64,
     /// Bytes written since the last reply. A change of size counts as one.
     unanswered: usize,
     /// The count of messages heard at the last [`Request::Settle`].
@@ -69,8 +60,6 @@ impl<L: Link> Client<L> {
             handles: BTreeMap::new(),
             files: BTreeMap::new(),
             handles_made: 0,
-            lookups: BTreeMap::new(),
-            lookups_heard: 0,
             unanswered: 0,
             settled_at: 0,
             replies: 0,
@@ -80,12 +69,6 @@ impl<L: Link> Client<L> {
 
     /// Makes a request that does not touch an open file's contents, and waits for its answer if it has one.
     pub fn request(&mut self, request: &Request) -> Result<Answer> {
-        if !matches!(
-            request,
-            Request::Access { .. } | Request::ReadLink { .. } | Request::List { .. } | Request::Path { .. }
-        ) {
-            self.lookups.clear();
-        }
         if !request.is_one_way() {
             self.doubt_caches();
         }
@@ -111,30 +94,17 @@ impl<L: Link> Client<L> {
         Ok(progress)
     }
 
-    /// `stat` and `lstat`.
+    /// `stat` and `lstat`. It always asks, since a child or another rank may have changed the name without a message.
     pub fn status_at(&mut self, path: &[u8], follow: bool) -> Result<Status> {
-        if self.lookups_heard != self.link.heard() || self.lookups.len() >= LOOKUPS_MAX {
-            self.lookups.clear();
-            self.lookups_heard = self.link.heard();
-        }
-        let key = (path.to_vec(), follow);
-        if let Some((found, reuses @ 1..)) = self.lookups.get_mut(&key) {
-            *reuses -= 1;
-            return *found;
-        }
         self.doubt_caches();
-        let found = self.exchange(&Request::Status { path, follow }).map(|answer| match answer {
+        self.exchange(&Request::Status { path, follow }).map(|answer| match answer {
             Answer::Status(status) => status,
             other => unreachable!("{other:?} does not answer a request for status"),
-        });
-        let reuses = if found.is_ok_and(|status| status.is_folder()) { REUSES_FOLDER } else { REUSES_FILE };
-        self.lookups.insert(key, (found, reuses));
-        found
+        })
     }
 
     /// Makes the next use of each file ask the launcher.
     pub fn doubt_caches(&mut self) {
-        self.lookups.retain(|_, (found, _)| found.is_ok_and(|status| status.is_folder()));
         self.files.values_mut().for_each(|cached| cached.viewed_at = None);
     }
 
