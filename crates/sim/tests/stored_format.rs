@@ -1,7 +1,7 @@
 //! Every machine folds the cluster log for itself, so two builds may not meet if even a rule of placement differs.
 
 use holdfast_format::golden::{check, check_encoding, is_being_written, path};
-use holdfast_format::{from_stored, split, to_stored};
+use holdfast_format::{FIRST_COMPATIBLE, FORMAT, from_stored, split, to_stored};
 use holdfast_protocol::LogSnapshot;
 use holdfast_protocol::cluster::{Job, JobLogEntry, LogEntry, Pool};
 use holdfast_protocol::io::frame::Packet;
@@ -20,11 +20,13 @@ fn golden_cluster_logs_fold_as_they_did() {
     check("fold", fold(&std::fs::read(path("cluster-logs")).unwrap()));
 }
 
-/// A pool of format 2 goes on in its era, so one machine may fold an entry under each release.
+/// A pool of a compatible format goes on in its era, so one machine may fold an entry under each release.
 #[test]
-fn golden_cluster_logs_of_format_2_still_decode_and_fold_alike() {
-    let read = |name| std::fs::read(path("../format-2").join(name)).unwrap();
-    assert_eq!(format!("{:08x}\n", fold(&read("cluster-logs"))).into_bytes(), read("fold"));
+fn golden_cluster_logs_of_compatible_formats_still_decode_and_fold_alike() {
+    for format in FIRST_COMPATIBLE..FORMAT {
+        let read = |name| std::fs::read(path(&format!("../format-{format}")).join(name)).unwrap();
+        assert_eq!(format!("{:08x}\n", fold(&read("cluster-logs"))).into_bytes(), read("fold"), "format {format}");
+    }
 }
 
 /// A checksum of the state after every entry, as the logs' own format stores it. What no longer decodes gives another.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S830.
-"""`restart` of an archive in format 1 or 2 asks for its release, checks that against the job's record, and hands all over untouched.
+"""`restart` of an archive in an earlier format asks for its release, checks that against the job's record, and hands all over untouched.
 
 The repository has no old build, so the release here is a script, and the record is made to name its library."""
 import os
@@ -66,7 +66,7 @@ def faults(folder, number):
 
 
 def test(folder):
-    wrong = [f"format {number}: {it}" for number in (1, 2) for it in faults(fresh(folder, str(number)), number)]
+    wrong = [f"format {number}: {it}" for number in (1, 2, 3) for it in faults(fresh(folder, str(number)), number)]
     return not wrong, "; ".join(wrong) or "only the job's own release gets the archive, and gets it untouched"
 
 

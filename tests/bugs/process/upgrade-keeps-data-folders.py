@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S830.
-"""Data folders of format 1 or 2 become a working pool with the same jobs on record. One with a live job, or in an unknown format,
+"""Data folders of an earlier format become a working pool with the same jobs on record. One with a live job, or in an unknown format,
 is refused by name and left as it is. With "rebuild", the operator ends the wait for the other coordinators."""
 import json
 import os
@@ -45,18 +45,18 @@ def runs_a_job_and_keeps_the_old_ones(folder, pool):
     return True, "the upgraded pool runs a job, and has the old ones on record"
 
 
-def from_format_2(folder):
-    unpack("data-folders.tar.xz", folder, 2)
-    unpack("archive.tar.xz", folder, 2)
+def from_compatible_format(number, ports, folder):
+    unpack("data-folders.tar.xz", folder, number)
+    unpack("archive.tar.xz", folder, number)
     live, idle = (OldPool(folder / name, folder / "home") for name in ("live", "idle"))
     # Either is evidence enough: m1 is left with the history alone, and m2 with the records.
     shutil.rmtree(live.folder / "m1/records")
     shutil.copy(idle.folder / "m2/history", live.folder / "m2")
     for name in live.ports:
-        if not live.refuses(name, "format 2", "job 3", "let the job end"):
-            return False, f"a folder of format 2 with a live job was not left alone: {live.log(name)}"
+        if not live.refuses(name, f"format {number}", "job 3", "let the job end"):
+            return False, f"a folder of format {number} with a live job was not left alone: {live.log(name)}"
     # The era goes on, and its etcd knows these.
-    idle.ports = {"m0": 28030, "m1": 20970, "m2": 29180}
+    idle.ports = dict(zip(("m0", "m1", "m2"), ports, strict=True))
     for name in idle.ports:
         idle.start(name)
     wait_for("the pool", lambda: all("standing=Member" in idle.log(name) for name in idle.ports))
@@ -93,11 +93,13 @@ def from_format_1(folder):
 
 def test(folder):
     holds, line = from_format_1(fresh(folder, "1"))
-    if not holds or "rebuild" in sys.argv:
-        return holds, line
-    while cleanups:
-        cleanups.pop()()
-    return from_format_2(fresh(folder, "2"))
+    for number, ports in {2: (28030, 20970, 29180), 3: (22870, 20040, 20220)}.items():
+        if not holds or "rebuild" in sys.argv:
+            break
+        while cleanups:
+            cleanups.pop()()
+        holds, line = from_compatible_format(number, ports, fresh(folder, str(number)))
+    return holds, line
 
 
 # The folders name addresses, which must lead to nobody else's programs.

@@ -1,17 +1,17 @@
-//! Takes over a data folder of format 1 or 2, unless a job still needs it: a job's images contain its release's library.
+//! Takes over a data folder of an earlier format, unless a job still needs it: a job's images contain its release's library.
 //!
-//! Format 2 is used as it is. A history in format 1 is converted in memory. Those of two machines may differ in details, so
-//! one coordinator begins a new era from its own, with a fresh etcd, and all others take that whole. Until then the folder is
+//! From format 2 on it is used as it is. A history in format 1 is converted in memory. Those of two machines may differ in details,
+//! so one coordinator begins a new era from its own, with a fresh etcd, and all others take that whole. Until then the folder is
 //! as the old release left it, and that can be started on it again.
 
 mod conversion;
 mod format_1;
 
-use holdfast_format::{FORMAT, Unreadable, split};
+use holdfast_format::{FIRST_COMPATIBLE, FORMAT, Unreadable, split};
 use holdfast_protocol::cluster::{LogEntry, MachineSpec};
 use holdfast_protocol::{JobId, LogSnapshot, Machine, MachineId, Millis};
 use holdfast_wire::{Survey, decode};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -31,17 +31,19 @@ fn format_of(file: &Path) -> Option<u8> {
 /// The converted history of a folder of format 1. Changes nothing, and fails if this release must leave the folder alone.
 pub(crate) fn inspect(folder: &Path) -> Result<Option<LogSnapshot>, Error> {
     let records = fs::read_dir(folder.join("records")).into_iter().flatten().flatten().map(|entry| entry.path());
-    let (history, mut old, mut of_format_2) = (folder.join(HISTORY), Vec::new(), Vec::new());
+    let (history, mut old, mut compatible) = (folder.join(HISTORY), Vec::new(), BTreeMap::<u8, Vec<PathBuf>>::new());
     for file in records.chain([history.clone()]) {
         match format_of(&file) {
             None | Some(FORMAT) => {}
             Some(1) => old.push(file),
-            Some(2) => of_format_2.push(file),
+            Some(format @ FIRST_COMPATIBLE..FORMAT) => compatible.entry(format).or_default().push(file),
             Some(other) => return Err(Error::DataDirFormat(file, Unreadable::Format(other))),
         }
     }
-    if let Some(job) = live_job_of_format_2(folder, &of_format_2) {
-        return Err(Error::DataDirHasOldJob(folder.into(), 2, job.0));
+    for (format, files) in compatible {
+        if let Some(job) = live_job(folder, &files) {
+            return Err(Error::DataDirHasOldJob(folder.into(), format, job.0));
+        }
     }
     let (mut conversion, has_history) = (Conversion::default(), old.contains(&history));
     if has_history {
@@ -67,7 +69,7 @@ fn job_numbers(files: &[PathBuf]) -> impl Iterator<Item = u32> {
 }
 
 /// A job counts even if it has no files here: the era goes on, so upgraded coordinators would take its machines for lost.
-fn live_job_of_format_2(folder: &Path, files: &[PathBuf]) -> Option<JobId> {
+fn live_job(folder: &Path, files: &[PathBuf]) -> Option<JobId> {
     if files.is_empty() {
         return None;
     }
