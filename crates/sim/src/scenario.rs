@@ -123,6 +123,8 @@ pub enum DiskFate {
 #[derive(Clone, Debug)]
 pub enum Fault {
     KillRank(u32),
+    /// The rank's process makes no MPI call for a while, and so takes no snapshot.
+    LongStep(u32, Millis),
     /// The machine vanishes silently with its disk.
     Destroy(Target),
     /// The machine loses power, and comes back.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug K1. Expected to fail.
+# Bug K1.
 """Both holders of a rank are destroyed while it makes no MPI call. Its own machine must pass the saved checkpoint on, so that the
 job outlives that machine too."""
 import sys

@@ -42,7 +42,7 @@ impl LocalRank {
     /// Whether new holders can be given the checkpoint that the old ones have.
     fn can_repair(&self, context: &Context, around: &ShardContext) -> bool {
         let post = context.post(self.rank);
-        // Where no fresh snapshot could be saved alone, this machine's own copy is passed on.
+        // Where no fresh snapshot could be saved alone, this machine's own copy must do.
         let needs_own = !context.job.unavailable.is_empty() || context.job.spec.protect == Protect::Global;
         let has_source =
             post.sources(context.members).next().is_some() || self.committed_in == Some(post.replica_set_version);
@@ -88,26 +88,35 @@ impl LocalRank {
         self.draft.as_ref().and_then(|draft| draft.packed.as_ref()).is_some_and(|packed| packed.generation.is_none())
     }
 
+    /// Has the holders that lack it fetch the saved checkpoint: from the others, or else from the machine with its `own_copy`.
+    fn repair(&mut self, context: &mut Context, around: &mut ShardContext, own_copy: Option<MachineId>) {
+        let (post, has_failed) = (context.post(self.rank), self.copies.most_failures() > 0);
+        let mut sources: Vec<_> = post.sources(context.members).collect();
+        // A machine that is leaving needs its network for its own ranks.
+        let stays = |holder: &MachineId| !context.members.live[holder].draining;
+        if !has_failed && sources.iter().any(stays) {
+            sources.retain(stays);
+        }
+        sources.extend(own_copy.filter(|it| sources.is_empty() || has_failed && !sources.contains(it)));
+        // A full disk may have been excused from roll calls, so it must write again before it replaces another.
+        let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
+        let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
+        let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
+        let target = Target { manifest: &self.base, sources: &sources, generation: None };
+        if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
+            around.secured.push((self.rank, post.replica_set_version, 0));
+        }
+    }
+
     pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut ShardContext) {
         let post = context.post(self.rank);
         let may_go_alone = context.job.spec.protect != Protect::Global;
         let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context, around);
         let exposed = unrepaired && !self.can_repair(context, around);
-        if unrepaired && !exposed {
-            let mut sources: Vec<_> = post.sources(context.members).collect();
-            // A machine that is leaving needs its network for its own ranks.
-            let stays = |holder: &MachineId| !context.members.live[holder].draining;
-            if self.copies.most_failures() == 0 && sources.iter().any(stays) {
-                sources.retain(stays);
-            }
-            // A full disk may have been excused from roll calls, so it must write again before it replaces another.
-            let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
-            let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
-            let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
-            let target = Target { manifest: &self.base, sources: &sources, generation: None };
-            if self.copies.seal(context, around.gate, lacking.into_iter(), target) {
-                around.secured.push((self.rank, post.replica_set_version, 0));
-            }
+        // A fresh snapshot takes an MPI call, which may be hours away. Until then an own copy is passed on.
+        let own_copy = unrepaired.then(|| around.keep.own_copy_at(context, self.rank, &self.base)).flatten();
+        if unrepaired && (!exposed || own_copy.is_some()) {
+            self.repair(context, around, own_copy);
         }
         if self.moving.is_some() {
             return;
@@ -126,7 +135,8 @@ impl LocalRank {
             if ordered && !around.replaying || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
             }
-            return self.snapshot_despite_pause(context, around, exposed && may_go_alone);
+            let is_last_copy = exposed && (own_copy.is_none() || self.copies.most_failures() >= REPAIR_TRIES);
+            return self.snapshot_despite_pause(context, around, is_last_copy && may_go_alone);
         };
 
         if let Some(order) = order.filter(|_| ordered) {
@@ -194,9 +204,9 @@ impl LocalRank {
             let sent = around.streams.pin_owed(sent, generation);
             let manifest = Manifest { checksums, ..self.manifest(context, around, &draft, id, sent) };
             draft.packed = Some(Packed { manifest, generation });
+            self.copies.forget_seals();
         }
         self.draft = Some(draft);
-        self.copies.forget_seals();
     }
 
     /// Takes back the terms of a draft, which stays.

@@ -86,7 +86,10 @@ impl ReplicaStore {
         // Its other ranks need the network first.
         let is_leaving = context.members.live.get(&asker).is_some_and(|it| it.draining)
             && context.job.posts.hosted_by(asker).is_empty();
-        self.own_copies.entry(rank).and_modify(|copy| copy.holds_up_drain |= is_leaving);
+        if let Some(copy) = self.own_copies.get_mut(&rank) {
+            copy.holds_up_drain |= is_leaving;
+            copy.earlier_at = Some(asker);
+        }
         let is_done = |copy: &OwnCopy| {
             copy.is_refused || copy.is_excused || self.has_own_copy(context, rank) && self.answered >= self.replacing
         };

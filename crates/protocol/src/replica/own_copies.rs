@@ -58,6 +58,8 @@ pub(super) struct OwnCopy {
     pub is_replaced: bool,
     /// A machine that is being drained waits for it.
     pub holds_up_drain: bool,
+    /// The machine that the rank has come from, if that keeps its copy until this one is whole.
+    pub earlier_at: Option<MachineId>,
     /// The rank did not run here: its copy was handed off (`hints.rs`), by this machine unless that was before a restart.
     pub is_hint: bool,
     pub handed_by: Option<MachineId>,
@@ -181,6 +183,12 @@ impl ReplicaStore {
     /// Whether holders can get a checkpoint from this machine's disk.
     pub fn has_parcels(&self, manifest: &Manifest) -> bool {
         manifest.parcels().all(|parcel| self.stored.contains(&parcel))
+    }
+
+    /// The machine whose own copy may give holders the `base` of a rank that runs here: this one, or the rank's last.
+    pub fn own_copy_at(&self, context: &Context, rank: Rank, base: &Manifest) -> Option<MachineId> {
+        let earlier = || self.own_copies.get(&rank)?.earlier_at.filter(|it| context.members.is_live(*it));
+        self.has_parcels(base).then_some(context.me).or_else(earlier)
     }
 
     /// True if only an own copy wanted the parcel. The disk then has room for what it holds, for all that is known.

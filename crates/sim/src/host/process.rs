@@ -1,7 +1,7 @@
 //! A rank's process: the toy program on a runtime that records and replays as the real one does.
 
 use holdfast_protocol::io::host::Report;
-use holdfast_protocol::{Epoch, Lane, Offset, Rank, Stream};
+use holdfast_protocol::{Epoch, Lane, Millis, Offset, Rank, Stream};
 use std::collections::VecDeque;
 
 use super::connections::{Fate, Record};
@@ -81,6 +81,8 @@ pub(crate) struct Process {
     pub child: Option<(bytes::Bytes, bool)>,
     /// It has yet to be told that no rank replays.
     pub replays: bool,
+    /// It comes to no safe point before then.
+    pub busy_until: Millis,
     pub snapshot_wanted: bool,
     /// It is not frozen while that snapshot is wanted.
     pub runs_to_snapshot: bool,

@@ -208,6 +208,7 @@ impl Processes for Wing {
             demands: Demands::default(),
             child: None,
             replays,
+            busy_until: 0,
             snapshot_wanted: false,
             runs_to_snapshot: false,
             reaped: manifest.exited,

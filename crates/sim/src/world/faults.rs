@@ -83,6 +83,7 @@ impl World<'_> {
                 let running: Vec<_> = self.cluster_log.pool.running().map(|(id, job)| (id, job.spec.size)).collect();
                 self.rng.choice(running).into_iter().for_each(|(job, size)| self.kill(job, Rank(rank % size)));
             }
+            Fault::LongStep(rank, lasting) => self.prolong_step(site, Rank(rank), lasting),
             Fault::Destroy(_) => {
                 self.outcome.destroyed += 1;
                 self.halt(site);
@@ -295,6 +296,7 @@ fn targets(fault: &Fault) -> Vec<Target> {
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
         Fault::ShrinkDisk(target, _) => vec![*target],
+        Fault::LongStep(rank, _) => vec![Target::HostOf(*rank)],
         Fault::Meddle(target, _) | Fault::DeadLinkToLauncher(target) => vec![*target],
         Fault::Isolate { targets, .. } => targets.clone(),
         Fault::CutLink { ends, .. } | Fault::DeadLink { ends, .. } => vec![ends.0, ends.1],

@@ -2,7 +2,7 @@
 
 use holdfast_protocol::cluster::Crash;
 use holdfast_protocol::io::host::{Exit, Processes, Report};
-use holdfast_protocol::{Epoch, JobId, Lane, Rank, Stream, View};
+use holdfast_protocol::{Epoch, JobId, Lane, Millis, Rank, Stream, View};
 
 use super::{Local, SiteId, World};
 use crate::check::Sight;
@@ -70,7 +70,7 @@ impl World<'_> {
     }
 
     pub(super) fn step(&mut self, site: SiteId, job: JobId, rank: Rank, epoch: Epoch, timer: bool) {
-        let (flaky, mut entropy) = (self.is_flaky(), self.rng.fork());
+        let (flaky, mut entropy, now) = (self.is_flaky(), self.rng.fork(), self.now);
         let Some(wing) = self.wing(site, job) else { return };
         let Some(process) = wing.processes.get_mut(&rank).filter(|process| process.epoch == epoch) else { return };
         match process.state {
@@ -86,6 +86,10 @@ impl World<'_> {
             State::Computing if timer => {}
             State::Blocked => {}
             _ => return,
+        }
+        if let Some(left @ 1..) = process.busy_until.checked_sub(now).filter(|_| process.state != State::Starting) {
+            process.state = State::Computing;
+            return self.schedule_at(site, left, Local::Step { job, rank, epoch, timer: true });
         }
         process.state = State::Blocked;
         if wing.frozen && !(process.snapshot_wanted && process.runs_to_snapshot) {
@@ -157,6 +161,12 @@ impl World<'_> {
             }
         }
         verdict.err().into_iter().for_each(|(promise, what)| self.violate(promise, what));
+    }
+
+    pub(super) fn prolong_step(&mut self, site: SiteId, rank: Rank, lasting: Millis) {
+        let until = self.now + lasting;
+        let processes = self.node(site).body.wings.values_mut().filter_map(|wing| wing.processes.get_mut(&rank));
+        processes.for_each(|process| process.busy_until = until);
     }
 
     /// Kills the newest process of a rank.

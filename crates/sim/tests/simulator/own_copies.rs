@@ -204,3 +204,25 @@ fn the_machine_restarts_as_soon_as_a_paused_machines_rank_is_restored_there() {
         scenario.with(after("a restored rank starts", 1, timing * timing / 2), reboot())
     });
 }
+
+/// K1. From `at` after the `mark` on, the rank computes while it loses both holders, and much later its machine.
+fn lose_all_amid_a_long_step(scenario: Scenario, mark: &'static str, at: u64) -> Scenario {
+    let holders = Burst(vec![LongStep(RANK, 60_000), Destroy(HolderOf(RANK, 0)), Destroy(HolderOf(RANK, 1))]);
+    Scenario { store: Some(Store::Site), calm_at: 60_000, ..scenario }
+        .with(after(mark, 1, at), holders)
+        .with(after(mark, 1, at + 25_000), Destroy(HostOf(RANK)))
+}
+
+#[test]
+fn while_the_rank_can_take_no_snapshot() {
+    completes(|timing| lose_all_amid_a_long_step(plain(timing), "decree Commit", 37 * timing));
+}
+
+#[test]
+fn while_a_rank_that_has_just_moved_can_take_no_snapshot() {
+    completes(|timing| {
+        let mut scenario = displaced_by(Drain(HostOf(RANK)), timing);
+        scenario.delays.transfer = 1_500;
+        lose_all_amid_a_long_step(scenario, "decree Moved", 100 + 10 * timing)
+    });
+}

@@ -113,8 +113,13 @@ fn draining_machines_that_are_given_up_with_the_only_copies_come_back() {
 
 #[test]
 fn a_rank_that_loses_both_holders_in_a_pause_is_saved_again() {
+    [true, false].into_iter().for_each(lose_both_holders_in_a_pause);
+}
+
+fn lose_both_holders_in_a_pause(merges_sends: bool) {
     completes(|seed| {
         let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 6, 6) };
+        scenario.jobs[0].program.merges_sends = merges_sends;
         let at = match seed % 2 {
             0 => 4_000,
             _ => 25_000,
