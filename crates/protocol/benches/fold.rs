@@ -76,8 +76,13 @@ fn main() {
             timed.lose(*hosts.cycle().nth(loss as usize * 37).expect("the job has machines"));
             timed.join("arrival", machines + SPARES + loss, slots);
             let (layout, slacks) = (timed.job().layout, timed.job().roster.iter().map(|id| (*id, 30)).collect());
-            let commit =
-                JobLogEntry::Commit { generation: loss, settled: loss, closed: loss, layout, image_bytes: 1 << 20 };
+            let commit = JobLogEntry::Commit {
+                generation: loss,
+                settled: loss,
+                closed: loss,
+                layout,
+                images: [(holdfast_protocol::Rank(0), 1 << 20)].into_iter().collect(),
+            };
             timed.apply("commit", LogEntry::Job(JOB, commit));
             timed.apply(
                 "rebalance",

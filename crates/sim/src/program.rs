@@ -37,6 +37,14 @@ pub struct Program {
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.
     pub padding: u64,
+    /// Each rank that is a multiple of this number has an image of this size. The others have 1 MiB.
+    pub large_ranks: Option<(u32, u64)>,
+}
+
+impl Program {
+    pub(crate) fn image_bytes(&self, rank: Rank) -> u64 {
+        self.large_ranks.filter(|(step, _)| rank.0.is_multiple_of(*step)).map_or(1 << 20, |(_, bytes)| bytes)
+    }
 }
 
 pub(crate) fn mix(state: u64, value: u64) -> u64 {

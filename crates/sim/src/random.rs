@@ -325,6 +325,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         has_children: false,
         sees_order: false,
         merges_sends: true,
+        large_ranks: None,
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

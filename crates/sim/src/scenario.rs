@@ -263,6 +263,7 @@ impl Scenario {
             has_children: false,
             sees_order: false,
             merges_sends: true,
+            large_ranks: None,
             pipeline: false,
             padding: 24,
         };

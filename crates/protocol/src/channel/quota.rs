@@ -88,7 +88,7 @@ impl Need {
         let sharers =
             if spec.volume == 0 { 1 } else { live.values().filter(|it| it.spec.volume == spec.volume).count() };
         let hosted = job.posts.hosted_by(context.me).len().max(1) as u64;
-        let image = match job.image_bytes {
+        let image = match job.images.largest() {
             _ if job.spec.protect == Protect::None => 0,
             0 => space.refused.max(host.state_bytes() / hosted),
             bytes => bytes,
@@ -96,7 +96,9 @@ impl Need {
         let size = u64::from(job.spec.size);
         let each = size.div_ceil(live.len() as u64).max(spec.slots.into());
         let held = ((COPIES as u64 + 1) * size.min(sharers as u64 * each)).min(sharers as u64 * size);
-        Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * held * image }
+        // No machine has two copies of one rank.
+        let all = job.images.are_known().then(|| (sharers as u64).min(COPIES as u64 + 1) * size * job.mean_image());
+        Need { sharers: sharers as u64, image, checkpoints: GENERATIONS * (held * image).min(all.unwrap_or(u64::MAX)) }
     }
 }
 

@@ -51,7 +51,8 @@ impl Job {
         };
         self.has_all_disk_limits(members)
             && !self.awaits_room(members)
-            && hosts().map(|member| u64::from(self.rank_limit(member))).sum::<u64>() >= self.spec.size.into()
+            && hosts().map(|member| u64::from(self.rank_limit(member, self.mean_image()))).sum::<u64>()
+                >= self.spec.size.into()
             && zones(&|member| self.disk_limits.ranks(member.spec.id) > 0) == zones(&|_| true)
     }
 

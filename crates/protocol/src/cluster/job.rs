@@ -17,6 +17,7 @@ use crate::cluster::recovery::unsynced_tails::UnsyncedTails;
 use crate::cluster::recovery::verification::Unverified;
 use crate::types::idle_time::Slacks;
 use crate::types::ids::*;
+use crate::types::image_sizes::ImageSizes;
 use crate::types::piggyback::PiggybackCache;
 
 /// What a job may ask of the cluster log when all of its ranks are saved alone.
@@ -47,9 +48,9 @@ pub struct Job {
     pub roster: Vec<MachineId>,
     /// The last generation to be committed.
     pub generation: Generation,
-    /// The size of the largest image in the last generation.
-    pub image_bytes: u64,
-    /// The most of a machine's memory that its ranks have taken at a commit, in millionths, if each is of that size.
+    /// Those of the last generation.
+    pub images: ImageSizes,
+    /// The most of a machine's memory that its ranks have taken at a commit, in millionths.
     pub(super) fullest: u32,
     /// The view in which the last generation was committed.
     pub(super) committed_in: View,
@@ -127,7 +128,7 @@ impl Job {
             tree_versions: Vec::new(),
             roster: Vec::new(),
             generation: 0,
-            image_bytes: 0,
+            images: ImageSizes::default(),
             fullest: 0,
             committed_in: 0,
             rebalanced_in: 0,
@@ -264,6 +265,7 @@ impl Job {
 
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
+        self.images.forget_ranks();
         (self.posts, self.roster, self.unavailable, self.halt, self.tree_versions) = Default::default();
         (self.determinant_recoveries, self.unsynced_tails, self.disk_recovery, self.global_rollback) =
             Default::default();
@@ -398,11 +400,11 @@ impl Job {
                 self.hear_piggybacks(piggybacks);
             }
             JobLogEntry::Stable { tree_version, settled } => self.stabilise(tree_version, settled, members),
-            JobLogEntry::Commit { generation, settled, closed, layout, image_bytes }
+            JobLogEntry::Commit { generation, settled, closed, layout, ref images }
                 if layout == self.layout && generation > self.generation =>
             {
-                (self.generation, self.image_bytes, self.unsynced_tails) =
-                    (generation, image_bytes, UnsyncedTails::default());
+                (self.generation, self.images, self.unsynced_tails) =
+                    (generation, images.clone(), UnsyncedTails::default());
                 self.committed_below = (settled, closed);
                 self.piggybacked_below = self.piggybacked_below.map(|_| 0);
                 self.committed_in = view;

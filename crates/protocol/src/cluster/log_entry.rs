@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crate::types::determinant_log::{Journal, Mark};
 use crate::types::idle_time::Slacks;
 use crate::types::ids::*;
+use crate::types::image_sizes::ImageSizes;
 use crate::types::piggyback::Piggyback;
 
 /// What an agent says of its machine.
@@ -302,7 +303,7 @@ pub enum JobLogEntry {
     Fit(MachineId),
     /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
     /// in rounds below `closed`, and those rounds are over. All of their determinants are stamped below `settled`.
-    Commit { generation: Generation, settled: Stamp, closed: Stamp, layout: View, image_bytes: u64 },
+    Commit { generation: Generation, settled: Stamp, closed: Stamp, layout: View, images: ImageSizes },
     /// How idle the machines have been. A rank takes its sender log along, so they migrate only if `logs_are_short`.
     Rebalance { layout: View, slacks: Slacks, logs_are_short: bool },
     /// Find out whether the unavailable ranks alone can go back to what their holders have returned with.

@@ -357,8 +357,8 @@ pub struct RoundReply {
     pub urgency: Urgency,
     /// What the last checkpoint cost a core.
     pub cost: Millis,
-    /// The size of a rank's image.
-    pub image_bytes: u64,
+    /// The size of each rank's image. Only a commit needs them, so there are none while a rank is `unsealed`.
+    pub images: Vec<(Rank, u64)>,
     pub ranks_a_core: u32,
     /// The thousandths of a core that a rank takes.
     pub busiest_rank: u32,
@@ -397,7 +397,10 @@ impl RoundReply {
         self.backlogged |= other.backlogged;
         self.urgency = self.urgency.max(other.urgency);
         self.cost = self.cost.max(other.cost);
-        self.image_bytes = self.image_bytes.max(other.image_bytes);
+        match self.unsealed {
+            true => self.images.clear(),
+            false => self.images.extend(&other.images),
+        }
         self.ranks_a_core = self.ranks_a_core.max(other.ranks_a_core);
         self.busiest_rank = self.busiest_rank.max(other.busiest_rank);
         self.wants_haste |= other.wants_haste;

@@ -60,7 +60,7 @@ impl Arrival {
 
 /// None until a generation has shown how large the ranks are.
 fn small_ones_at_once(context: &Context) -> usize {
-    BYTES_AT_ONCE.checked_div(context.job.image_bytes).unwrap_or(0) as usize
+    BYTES_AT_ONCE.checked_div(context.job.images.largest()).unwrap_or(0) as usize
 }
 
 /// Gets a saved image of a rank that has just knocked: from this machine's own disk, or else from a holder that stays.

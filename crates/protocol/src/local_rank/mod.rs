@@ -130,7 +130,7 @@ pub(crate) struct LocalRank {
     saved_away: bool,
     parcels: u32,
     image_bytes: u64,
-    /// Until then that size is the largest of the job's.
+    /// Until then that size is the one of the last commit.
     has_snapshotted: bool,
     warned: Option<String>,
 }
@@ -167,7 +167,7 @@ impl LocalRank {
             failed_move: None,
             saved_away: false,
             parcels: 0,
-            image_bytes: context.job.image_bytes,
+            image_bytes: context.job.images.of(rank),
             has_snapshotted: false,
             warned: None,
         };
@@ -488,7 +488,7 @@ impl LocalRank {
             wants_generation: self.needs_generation(context, around)
                 || self.needs_trim(context, around)
                 || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
-            image_bytes: self.image_bytes,
+            images: Vec::from_iter(pledge.filter(|(_, kept)| *kept).map(|_| (self.rank, self.image_bytes))),
             ..RoundReply::default()
         }
     }

@@ -177,7 +177,7 @@ impl ReplicaStore {
             (COPIES as u64 + 1) * each
         };
         let taken = self.own_copies.values().filter(|copy| copy.is_hint).count() as u64;
-        let fit = host.space().free.saturating_sub(RESERVE) / (GENERATIONS * job.image_bytes).max(1);
+        let fit = host.space().free.saturating_sub(RESERVE) / (GENERATIONS * job.mean_image()).max(1);
         most.saturating_sub(taken).min(fit) as u32
     }
 

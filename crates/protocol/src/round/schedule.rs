@@ -120,7 +120,7 @@ const REBALANCE_EVERY: Millis = 40_000;
 
 /// A rank takes its sender log along, which should cost no more than a few images do.
 pub(crate) fn longest_log_to_migrate(job: &Job) -> u64 {
-    (3 * job.image_bytes).max(64 << 20)
+    (3 * job.images.largest()).max(64 << 20)
 }
 
 /// When the root of the tree reports the machines' idle time to the cluster log.

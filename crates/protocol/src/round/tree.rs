@@ -261,12 +261,12 @@ impl RollCall {
             }
             Some(order) => {
                 if order.pack && !reply.unsealed {
-                    root.commit.get_or_insert(JobLogEntry::Commit {
+                    root.commit.get_or_insert_with(|| JobLogEntry::Commit {
                         generation: order.generation,
                         settled: self.call.settled,
                         closed: root.closed,
                         layout: job.layout,
-                        image_bytes: reply.image_bytes,
+                        images: reply.images.iter().copied().collect(),
                     });
                 }
                 Some(Order { pack: order.pack || !reply.unpledged && !reply.insecure, ..order })

@@ -149,9 +149,9 @@ impl JobShard {
         let now = self.gauges(host).log_bytes;
         self.at_save.log_bytes = self.at_save.log_bytes.min(now);
         let grown = host.gauges().log_bytes.saturating_sub(self.at_save.log_bytes);
-        schedule::is_outgrown(context.job, grown, self.quota.warm, || match context.job.image_bytes {
+        schedule::is_outgrown(context.job, grown, self.quota.warm, || match context.job.images.largest() {
             0 => host.state_bytes(),
-            each => each * self.local_ranks.len() as u64,
+            _ => context.job.images.sum(self.local_ranks.keys()),
         })
     }
 
@@ -222,7 +222,7 @@ impl JobShard {
             self.write_numbers.forget_departed(context);
             if !context.job.roster.contains(&context.me) {
                 let slots = context.members.live[&context.me].spec.slots.min(context.job.spec.size);
-                host.warm(LOG_TO_IMAGE * context.job.image_bytes * u64::from(slots));
+                host.warm(LOG_TO_IMAGE * context.job.images.largest() * u64::from(slots));
             }
             self.with_local_ranks(context, host, |local_ranks, context, around| {
                 local_ranks.values_mut().for_each(|local_rank| local_rank.committed(context, around, generation));

@@ -69,7 +69,7 @@ impl JobShard {
     fn balance(&self, context: &Context, host: &dyn JobHost, usable: u64) -> Balance {
         let is_unknown = self.local_ranks.values().any(|local_rank| local_rank.measured_image().is_none());
         let guess = if is_unknown { host.state_bytes() / self.local_ranks.len() as u64 } else { 0 };
-        let guess = if guess == 0 { context.job.image_bytes } else { guess };
+        let guess = if guess == 0 { context.job.mean_image() } else { guess };
         let needs =
             self.local_ranks.iter().map(|(rank, it)| (GENERATIONS * it.measured_image().unwrap_or(guess), *rank));
         let mut needs = Vec::from_iter(needs);
@@ -111,7 +111,7 @@ impl Room {
             return known.filter(|it| it.ranks <= limit.ranks && it.lacking >= balance.lacking).or(Some(limit));
         }
         // With each newcomer come as many ranks to hold as it has holders.
-        let each = job.disk_limits.short().map(|(_, it)| it.each).max()?.max(GENERATIONS * job.image_bytes);
+        let each = job.disk_limits.short().map(|(_, it)| it.each).max()?.max(GENERATIONS * job.mean_image());
         let newcomers = balance.spare / ((COPIES as u64 + 1) * each).max(1);
         let most = (u64::from(ranks) + newcomers).min(job.spec.size.into()) as u32;
         let Some(known) = known else {

@@ -5,6 +5,7 @@ pub mod determinant_log;
 pub mod envelope;
 pub mod idle_time;
 pub(crate) mod ids;
+pub mod image_sizes;
 pub mod manifest;
 pub mod piggyback;
 pub mod rope;

@@ -119,7 +119,7 @@ impl Wing {
             |ends: &BTreeMap<Stream, Traffic>| ends.iter().map(|(stream, end)| (*stream, end.offset)).collect();
         let Image { toy, journal, index } = &process.image;
         let snapshot = Snapshot {
-            image_bytes: (!process.reaped).then_some(1 << 20),
+            image_bytes: (!process.reaped).then_some(toy.program.image_bytes(rank)),
             sent: offsets(&toy.sent),
             received: offsets(&toy.received),
             journal: *journal,

@@ -21,6 +21,7 @@ mod seats;
 mod seeds;
 mod stalls;
 mod stores;
+mod unlike_ranks;
 mod unrepeatable;
 
 const THREADS: usize = 8;

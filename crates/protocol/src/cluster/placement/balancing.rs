@@ -202,7 +202,7 @@ impl Job {
     fn room_for_strangers(&self, machine: MachineId, member: &Member) -> usize {
         let slots = member.spec.slots.min(self.spec.size);
         // Those that it gives back may still be there when lost ranks come.
-        let memory = self.rank_limit(member).saturating_sub(slots) as usize;
+        let memory = self.rank_limit(member, self.images.largest()).saturating_sub(slots) as usize;
         let (residents, own) = (self.posts.residents_of(machine).len(), self.own_residents(machine));
         let most = if own == 0 { slots } else { slots.div_ceil(2) } as usize;
         most.min(memory).saturating_sub(residents - own)

@@ -1,6 +1,6 @@
 //! Which machine each rank should live on, and where a lost one replays.
 //!
-//! Both look at each machine once, and only at the posts of ranks that need a place.
+//! Both look at each machine once, and only at the posts of ranks that need a place. Each rank counts with its own size.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,15 +10,28 @@ use crate::cluster::{Job, Member, Members, Origin, Place};
 use crate::marks::mark;
 use crate::types::ids::*;
 
-const PER_MILLION: u128 = 1_000_000;
+const PER_MILLION: i128 = 1_000_000;
 
-/// Ranks by machine.
-pub(in crate::cluster) type Loads = BTreeMap<MachineId, u32>;
+/// Other jobs' ranks on one machine.
+#[derive(Clone, Copy, Default)]
+pub(in crate::cluster) struct Load {
+    ranks: u32,
+    /// How many of them have no known size, and the size of the others.
+    unmeasured: u32,
+    bytes: i128,
+}
+
+pub(in crate::cluster) type Loads = BTreeMap<MachineId, Load>;
 
 /// Adds this job's ranks to `loads` by their homes.
 pub(in crate::cluster) fn count_homes(job: &Job, loads: &mut Loads) {
     for (machine, part) in job.posts.parts().iter() {
-        *loads.entry(machine).or_default() += part.residents.len() as u32;
+        let load = loads.entry(machine).or_default();
+        load.ranks += part.residents.len() as u32;
+        match job.images.are_known() {
+            true => load.bytes += i128::from(job.images.sum(&part.residents)),
+            false => load.unmeasured += part.residents.len() as u32,
+        }
     }
 }
 
@@ -27,15 +40,42 @@ struct Host<'a> {
     member: &'a Member,
     /// The ranks of all jobs whose home it is.
     load: u32,
-    /// How many it has the memory and the disk for, and how many would be its share.
+    /// How many it has the disk for; how many the memory too, if newcomers are of their mean size; and its share.
+    disk_limit: u32,
     limit: u32,
     fair: u32,
+    /// The size of the further images that it has the memory for.
+    free: i128,
 }
 
 impl Host<'_> {
     fn room(&self) -> u32 {
         self.fair.min(self.limit).saturating_sub(self.load)
     }
+
+    fn fits(&self, image: u64) -> bool {
+        self.load < self.disk_limit && self.free >= image.into()
+    }
+}
+
+/// Finds each of these ranks a host, and says whether it is beyond the slots there. The largest choose first. Each takes the
+/// first host that is short of its share, or else the least crowded one that it fits in.
+fn assign(hosts: &mut [Host], mut ranks: Vec<(Rank, u64)>) -> Vec<(Rank, Option<(MachineId, bool)>)> {
+    ranks.sort_by_key(|(_, image)| Reverse(*image));
+    let mut first = 0;
+    let bed = |(rank, image): (Rank, u64)| {
+        first += hosts[first..].iter().take_while(|host| host.room() == 0).count();
+        let fitting = |from| (from..hosts.len()).filter(|at| hosts[*at].fits(image));
+        let crowding = |at: &usize| hosts[*at].load * 16 / hosts[*at].member.spec.slots.max(1);
+        let at = fitting(first).find(|at| hosts[*at].room() > 0).or_else(|| fitting(0).min_by_key(crowding));
+        let bed = at.map(|at| {
+            let host = &mut hosts[at];
+            (host.load, host.free) = (host.load + 1, host.free - i128::from(image));
+            (host.member.spec.id, host.load > host.member.spec.slots)
+        });
+        (rank, bed)
+    };
+    ranks.into_iter().map(bed).collect()
 }
 
 /// Shares `demand` ranks among the hosts, by their slots. What one has no memory for falls to the others.
@@ -61,9 +101,12 @@ impl Job {
         !member.draining && !self.unfit.contains_key(&id)
     }
 
-    /// Whether a machine could take one more of its ranks.
-    pub(in crate::cluster) fn has_memory_to_spare(&self, id: MachineId, member: &Member) -> bool {
-        self.can_host(id, member) && self.posts.hosted_by(id).len() < self.rank_limit(member) as usize
+    /// Whether a machine could run this rank too.
+    pub(in crate::cluster) fn has_room_for(&self, rank: Rank, member: &Member) -> bool {
+        let (id, hosted) = (member.spec.id, self.posts.hosted_by(member.spec.id));
+        self.can_host(id, member)
+            && hosted.len() < self.disk_limits.ranks(id) as usize
+            && self.capacity(member) >= self.images.sum(hosted.iter().chain([&rank])).into()
     }
 
     /// Whether some rank has no machine to live on.
@@ -89,27 +132,36 @@ impl Job {
         }
     }
 
-    /// How many ranks fit in a machine's memory, each with its snapshot, when a quarter is left to the logs. But what has
-    /// run and been saved on one machine fits on another like it, whose kernel may report a little less.
-    fn memory_limit(&self, machine: &Member) -> u32 {
-        let (memory, each) = (u128::from(machine.spec.memory), u128::from(self.image_bytes.max(1)));
-        let reckoned = memory / 4 * 3 / (2 * each);
-        let proven = (memory + memory / 16) * u128::from(self.fullest) / PER_MILLION / each;
-        reckoned.max(proven).min(u32::MAX.into()) as u32
+    /// Zero before the first commit.
+    pub(crate) fn mean_image(&self) -> u64 {
+        self.images.mean(self.spec.size)
     }
 
-    /// How many it has both the memory and the disk for.
-    pub(in crate::cluster) fn rank_limit(&self, machine: &Member) -> u32 {
-        self.memory_limit(machine).min(self.disk_limits.ranks(machine.spec.id))
+    /// The size of the ranks that fit in a machine's memory, each with its snapshot, when a quarter is left to the logs. But
+    /// what has run and been saved on one machine fits on another like it, whose kernel may report a little less.
+    fn capacity(&self, machine: &Member) -> i128 {
+        let memory = i128::from(machine.spec.memory);
+        (memory / 4 * 3 / 2).max((memory + memory / 16) * i128::from(self.fullest) / PER_MILLION)
     }
 
-    /// Follows a commit. `loads` counts other jobs' ranks, which placement reckons at this job's size too.
+    /// How many ranks of this size it has both the memory and the disk for.
+    pub(in crate::cluster) fn rank_limit(&self, machine: &Member, image: u64) -> u32 {
+        (self.capacity(machine) / i128::from(image.max(1))).min(self.disk_limits.ranks(machine.spec.id).into()) as u32
+    }
+
+    /// The size of these `own` ranks and of other jobs'. Those that have yet to be saved are taken to be like this job's.
+    fn memory_of(&self, own: &[Rank], others: Load) -> i128 {
+        i128::from(self.images.sum(own)) + others.bytes + i128::from(others.unmeasured) * i128::from(self.mean_image())
+    }
+
+    /// Follows a commit.
     pub(in crate::cluster) fn note_fullest(&mut self, members: &Members, loads: &Loads) {
-        for (id, part) in self.posts.parts().iter().filter(|(_, part)| !part.hosted.is_empty()) {
-            let ranks = part.hosted.len() as u128 + u128::from(loads.get(&id).copied().unwrap_or(0));
+        for (id, part) in self.posts.parts().iter().filter(|(_, it)| !it.hosted.is_empty() && self.images.largest() > 0)
+        {
+            let taken = self.memory_of(&part.hosted, loads.get(&id).copied().unwrap_or_default());
             let memory = members.spec(id).map_or(u64::MAX, |spec| spec.memory.max(1));
-            let share = (ranks * u128::from(self.image_bytes) * PER_MILLION).div_ceil(memory.into());
-            self.fullest = self.fullest.max(share.min(u64::from(u32::MAX).into()) as u32);
+            let share = (taken * PER_MILLION).unsigned_abs().div_ceil(memory.into());
+            self.fullest = self.fullest.max(share.min(u32::MAX.into()) as u32);
         }
     }
 
@@ -124,16 +176,22 @@ impl Job {
                 homeless.extend(&no_host.residents);
             }
             let disk_limit = if heeds_disks { self.disk_limits.ranks(*id) } else { u32::MAX };
-            let own = homes.next_if(|(home, _)| home == id).map_or(0, |(_, part)| {
-                homeless.extend(part.residents.iter().skip(disk_limit as usize));
-                disk_limit.min(part.residents.len() as u32)
-            });
-            let others = loads.get(id).copied().unwrap_or(0);
-            demand += u64::from(others);
-            let limit = self.memory_limit(member).min(disk_limit.saturating_add(others));
-            hosts.push(Host { member, load: own + others, limit, fair: 0 });
+            let residents = homes.next_if(|(home, _)| home == id).map_or(&[][..], |(_, part)| &part.residents);
+            let (own, too_many) = residents.split_at(residents.len().min(disk_limit as usize));
+            homeless.extend(too_many);
+            let others = loads.get(id).copied().unwrap_or_default();
+            demand += u64::from(others.ranks);
+            let (load, disk_limit) = (own.len() as u32 + others.ranks, disk_limit.saturating_add(others.ranks));
+            // A job's own size is unknown at its start, and others' do not keep it from starting.
+            let taken = if self.images.largest() > 0 { self.memory_of(own, others) } else { load.into() };
+            hosts.push(Host { member, load, disk_limit, limit: 0, fair: 0, free: self.capacity(member) - taken });
         }
         homeless.extend(homes.flat_map(|(_, no_host)| &no_host.residents));
+        let each = self.images.sum(&homeless).checked_div(homeless.len() as u64).unwrap_or(self.mean_image()).max(1);
+        for host in &mut hosts {
+            let limit = i128::from(host.load) + host.free.div_euclid(each.into());
+            host.limit = limit.clamp(0, host.disk_limit.into()) as u32;
+        }
         share_out(&mut hosts, demand);
 
         // Ranks that have a home give it up only for room that the homeless leave over, and that the disks are known to have.
@@ -147,11 +205,14 @@ impl Job {
         let crowded = hosts.iter().enumerate().filter(|(_, host)| left_over > 0 && host.load > host.fair);
         let residents = |(at, host): (usize, &Host)| parts.of(host.member.spec.id).residents.iter().zip(repeat(at));
         let mut residents: Vec<_> = crowded.flat_map(residents).collect();
-        residents.retain(|(rank, _)| !self.offloaded.contains_key(rank));
+        let most_free = hosts.iter().filter(|host| host.room() > 0).map(|host| host.free).max().unwrap_or(0);
+        residents.retain(|(rank, _)| !self.offloaded.contains_key(rank) && most_free >= self.images.of(**rank).into());
         residents.sort_by_key(|(rank, _)| Reverse((self.posts[rank.0 as usize].crowding, **rank)));
-        let leaves = |(_, at): &(&Rank, usize)| {
-            let is_too_many = hosts[*at].load > hosts[*at].fair;
-            hosts[*at].load -= u32::from(is_too_many);
+        let leaves = |&(rank, at): &(&Rank, usize)| {
+            let (is_too_many, host) = (hosts[at].load > hosts[at].fair, &mut hosts[at]);
+            if is_too_many {
+                (host.load, host.free) = (host.load - 1, host.free + i128::from(self.images.of(*rank)));
+            }
             is_too_many
         };
         homeless.extend(residents.into_iter().filter(leaves).take(left_over as usize).map(|(rank, _)| rank));
@@ -165,7 +226,7 @@ impl Job {
         let mut changed = false;
         let (homeless, mut hosts) = loop {
             let ((homeless, mut hosts), parties) = (self.evict(members, loads), self.balancing_machines());
-            hosts.retain(|host| host.room() > 0 && !parties.contains(&host.member.spec.id));
+            hosts.retain(|host| !parties.contains(&host.member.spec.id));
             let room: u64 = hosts.iter().map(|host| u64::from(host.room())).sum();
             if room >= homeless.len() as u64 || !self.free_a_taker() {
                 break (homeless, hosts);
@@ -178,13 +239,9 @@ impl Job {
         // last, since it would then need another.
         let holds = |host: &Host| first.holders.iter().any(|holder| holder.machine == host.member.spec.id);
         hosts.sort_by_cached_key(|host| (Reverse(host.room()), holds(host), host.member.order()));
-        let mut beds = hosts.iter().flat_map(|host| {
-            let spec = &host.member.spec;
-            (host.load..host.load + host.room()).map(|bed| (spec.id, bed >= spec.slots))
-        });
-        for rank in homeless {
+        for (rank, bed) in assign(&mut hosts, homeless.iter().map(|rank| (*rank, self.images.of(*rank))).collect()) {
             self.offloaded.remove(&rank);
-            let (bed, post) = (beds.next(), &mut self.posts[rank.0 as usize]);
+            let post = &mut self.posts[rank.0 as usize];
             let home = bed.map(|(home, _)| home);
             changed |= post.home != home;
             (post.home, post.crowding) = (home, bed.map_or(post.crowding, |(_, crowding)| crowding));
@@ -207,12 +264,13 @@ impl Job {
         let mut lodgings = self.lodgings(members);
         let mut vacancies: BTreeSet<_> = lodgings.iter().enumerate().filter_map(Lodging::vacancy).collect();
         for rank in due {
-            let post = &mut self.posts[rank.0 as usize];
+            let (image, post) = (i128::from(self.images.of(rank)), &mut self.posts[rank.0 as usize]);
             let mut machine = post.home.expect("filtered");
             if post.origin == Origin::Failure {
                 let home = lodgings.binary_search_by_key(&machine, |lodging| lodging.id).ok();
                 let holds = |at: &usize| post.wanted_holders().any(|holder| holder == lodgings[*at].id);
-                let abroad = vacancies.iter().map(|(.., at)| *at).find(|at| Some(*at) != home && !holds(at));
+                let mut fitting = vacancies.iter().map(|(.., at)| *at).filter(|at| lodgings[*at].free >= image);
+                let abroad = fitting.find(|at| Some(*at) != home && !holds(at));
                 let preference = |at: &usize| {
                     // A home that cannot take them all is busy inheriting the lost machine's copies.
                     let (lodging, is_home) = (&lodgings[*at], Some(*at) == home);
@@ -226,6 +284,7 @@ impl Job {
                 if let Some(at) = home.filter(|_| !is_last_replica).into_iter().chain(abroad).min_by_key(preference) {
                     Lodging::vacancy((at, &lodgings[at])).map(|vacancy| vacancies.remove(&vacancy));
                     lodgings[at].replaying += 1;
+                    lodgings[at].free -= image;
                     vacancies.extend(Lodging::vacancy((at, &lodgings[at])));
                     machine = lodgings[at].id;
                 }
@@ -240,10 +299,12 @@ impl Job {
         let ranking: BTreeMap<_, _> = self.slacks.idlest().zip(1..).collect();
         let mut part_of = self.posts.parts().in_turn();
         let lodging = |(&id, member): (&MachineId, &Member)| {
-            let (part, cores, limit) = (part_of(id), member.spec.cores, self.rank_limit(member));
+            let (part, cores, limit) = (part_of(id), member.spec.cores, self.disk_limits.ranks(id));
+            let guests = part.hosted.iter().filter(|it| part.guests > 0 && self.posts[it.0 as usize].home != Some(id));
+            let free = self.capacity(member) - i128::from(self.images.sum(part.residents.iter().chain(guests)));
             let residents = part.residents.len() as u32;
             let busyness = if residents == 0 { 0 } else { ranking.get(&id).copied().unwrap_or(u32::MAX) };
-            Lodging { id, cores, limit, residents, busyness, replaying: part.guests }
+            Lodging { id, cores, limit, free, residents, busyness, replaying: part.guests }
         };
         members.live.iter().filter(|(id, member)| self.can_host(**id, member)).map(lodging).collect()
     }
@@ -253,7 +314,9 @@ impl Job {
 struct Lodging {
     id: MachineId,
     cores: u32,
+    /// How many it has the disk for, and the size of the further images that it has the memory for.
     limit: u32,
+    free: i128,
     residents: u32,
     /// Its place among the idlest.
     busyness: u32,
@@ -266,10 +329,10 @@ impl Lodging {
         self.replaying / self.cores.max(1)
     }
 
-    /// Its place in the queue for guests, if it has the memory for one.
+    /// Its place in the queue for guests, if it has the disk for one.
     fn vacancy((at, lodging): (usize, &Lodging)) -> Option<(u32, u32, u32, usize)> {
-        let has_memory = lodging.residents + lodging.replaying < lodging.limit;
-        has_memory.then(|| (lodging.sharing(), lodging.busyness, lodging.residents, at))
+        let has_disk = lodging.residents + lodging.replaying < lodging.limit;
+        has_disk.then(|| (lodging.sharing(), lodging.busyness, lodging.residents, at))
     }
 }
 
@@ -277,6 +340,52 @@ impl Lodging {
 mod tests {
     use super::*;
     use crate::cluster::{JobLogEntry, JobSpec, LogEntry, MachineSpec, Pool, ReplicaReport};
+
+    /// Four machines with three slots each, and the memory for 384 MiB of ranks.
+    fn small_pool() -> Pool {
+        let mut pool = Pool::default();
+        for number in 1..=4 {
+            let (id, disk, name) = (MachineId(number), DiskId(number), format!("m{number}"));
+            let hardware = MachineSpec { slots: 3, cores: 1, memory: 1 << 30, ..MachineSpec::default() };
+            pool.apply(&LogEntry::Join(MachineSpec { id, disk, address: name.clone(), name, ..hardware }.into()));
+        }
+        pool
+    }
+
+    fn run_and_save(pool: &mut Pool, mebibytes: &[u64]) -> JobId {
+        let (id, size) = (JobId(pool.jobs.len() as u32 + 1), mebibytes.len() as u32);
+        pool.apply(&LogEntry::Submit(JobSpec { size, submitter: MachineId(id.0.into()), ..JobSpec::default() }.into()));
+        let (layout, images) =
+            (pool.jobs[&id].layout, (0..).map(Rank).zip(mebibytes.iter().map(|it| it << 20)).collect());
+        pool.apply(&LogEntry::Job(id, JobLogEntry::Commit { generation: 1, settled: 0, closed: 0, layout, images }));
+        id
+    }
+
+    fn homes_after_losing(machine: u64, pool: &mut Pool, id: JobId) -> Vec<u64> {
+        pool.apply(&LogEntry::Lost(MachineId(machine)));
+        pool.jobs[&id].posts.iter().map(|post| post.home.map_or(0, |home| home.0)).collect()
+    }
+
+    #[test]
+    fn a_lost_rank_gets_a_home_where_its_own_size_fits_and_nowhere_else() {
+        for (mebibytes, homes) in [
+            ([380, 1, 1, 9, 9, 9, 9, 9, 9, 40, 40, 40], [2, 2, 3]),
+            ([200, 9, 9, 200, 9, 9, 9, 9, 9, 9, 9, 300], [1, 2, 3]),
+            ([200, 9, 9, 200, 9, 9, 200, 9, 9, 9, 9, 300], [1, 2, 0]),
+        ] {
+            let mut pool = small_pool();
+            let id = run_and_save(&mut pool, &mebibytes);
+            assert_eq!(homes_after_losing(4, &mut pool, id)[9..], homes);
+        }
+    }
+
+    #[test]
+    fn the_ranks_of_another_job_count_with_their_own_sizes() {
+        let mut pool = small_pool();
+        let large = run_and_save(&mut pool, &[120; 3]);
+        run_and_save(&mut pool, &[1; 9]);
+        assert_eq!(homes_after_losing(1, &mut pool, large), [2, 3, 4]);
+    }
 
     #[test]
     fn lost_ranks_replay_on_the_idlest_machines_that_do_not_hold_them() {

@@ -65,7 +65,7 @@ impl Job {
             self.unfit.insert(host, format!("rank {rank} is killed again and again, by {signal}; is memory short?"));
         }
         // The last try before the program is blamed is on another machine, since this one may have bad memory.
-        let other = members.live.iter().find(|(id, it)| **id != host && self.has_memory_to_spare(**id, it));
+        let other = members.live.iter().find(|(id, it)| **id != host && self.has_room_for(rank, it));
         let other = other.map(|(id, _)| *id).filter(|_| can_leave && !crash.is_from_outside && count == REPEATS - 1);
         let post = &mut self.posts[rank.0 as usize];
         if protect == Protect::Global {
