@@ -282,6 +282,8 @@ pub enum Reply {
     StoredReplica(Option<Box<(Manifest, Journal)>>),
     /// To the knock or handover of this number. Unless `done`, it has failed.
     Received { number: u32, done: bool },
+    /// From the rank's machine, to a query of one that it has left: that need not keep its own copy any longer.
+    Released,
 }
 
 /// What the ranks should do about the present generation.

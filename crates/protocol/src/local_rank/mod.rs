@@ -362,7 +362,7 @@ impl LocalRank {
         match reply {
             Reply::Sealed { number, done } => self.copies.handle_sealed(from, number, done, now),
             Reply::Received { number, done } => self.handle_received(around, number, done, now),
-            Reply::Cached(_) | Reply::StoredReplica(_) => {}
+            Reply::Cached(_) | Reply::StoredReplica(_) | Reply::Released => {}
         }
     }
 

@@ -95,7 +95,7 @@ impl ReplicaStore {
         };
         let is_written = !self.reshaped && !self.holds_without_checkpoint(context, rank);
         if is_written && self.own_copies.get(&rank).is_none_or(is_done) || !self.can_write() {
-            context.send(asker, JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { number: 0, done: true } });
+            context.send(asker, JobFrame::ToHost { rank, epoch, frame: Reply::Released });
         }
     }
 

@@ -33,7 +33,7 @@ impl JobShard {
             JobFrame::ToHost { rank, epoch, frame } if context.is_current(rank, epoch, context.me) => {
                 self.handle_reply(context, host, (rank, epoch, from), frame);
             }
-            JobFrame::ToHost { rank, epoch, frame: Reply::Sealed { .. } } if context.is_current(rank, epoch, from) => {
+            JobFrame::ToHost { rank, epoch, frame: Reply::Released } if context.is_current(rank, epoch, from) => {
                 self.keep.handle_release(rank)
             }
             JobFrame::Outcomes { batch, stamp, recipients, warning, pieces } => {

@@ -97,3 +97,10 @@ fn the_only_current_disk_stalls_after_it_has_reported_to_a_global_rollback() {
 fn a_disk_fills_just_after_it_has_lent_a_synced_log() {
     holds(1, |_| Scenario::blackout(970_361_038));
 }
+
+/// K6.
+#[test]
+fn the_answer_to_a_late_query_about_an_own_copy_does_not_pass_for_a_seal() {
+    holds(2, |at| Scenario::random([1_306_141_184, 1_306_207_786][at as usize]));
+    holds(1, |_| Scenario::stores(1_302_036_598));
+}
