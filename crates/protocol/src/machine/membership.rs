@@ -58,7 +58,10 @@ impl Machine {
 
         let Node { pool, outbox, serving, .. } = &mut self.node;
         for (id, event) in self.fenced.drain(..) {
-            outbox.frames.push((pool.jobs[&id].launcher.1, Frame::Job(id, JobFrame::Event(event))));
+            // The pool may have forgotten the job while this machine was away.
+            outbox
+                .frames
+                .extend(pool.jobs.get(&id).map(|job| (job.launcher.1, Frame::Job(id, JobFrame::Event(event)))));
         }
         let has_seat = pool.members.seats.contains(&me);
 
@@ -164,5 +167,35 @@ impl Machine {
                 outbox.proposals.extend(remedy.map(|log_entry| LogEntry::Job(id, log_entry)));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::MachineSpec;
+    use crate::io::event::{Event, RankEvent};
+    use crate::io::frame::Packet;
+
+    struct Unplugged;
+
+    impl Network for Unplugged {
+        fn send(&mut self, _: MachineId, _: Option<&str>, _: Packet) {}
+        fn forget(&mut self, _: MachineId) {}
+        fn append(&mut self, _: LogEntry) {}
+        fn is_deaf(&self, _: MachineId) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn a_machine_rejoins_although_the_pool_has_forgotten_the_job_of_its_fenced_rank() {
+        let spec = MachineSpec { id: MachineId(1), ..MachineSpec::default() };
+        let mut machine = Machine::new(spec.clone(), 1_000, 0);
+        let fenced = Event::Rank { rank: Rank(0), epoch: Epoch(0), machine: spec.id, what: RankEvent::Fenced };
+        machine.fenced.push((JobId(1), fenced));
+        std::sync::Arc::make_mut(&mut machine.node.pool).apply(&LogEntry::Join(spec.into()));
+        machine.tend_membership(0, &Unplugged);
+        assert!(machine.fenced.is_empty());
     }
 }
