@@ -253,11 +253,13 @@ impl Machine {
         self.node.kept = kept;
     }
 
-    /// Whether it cannot join, because a live machine of another name has a disk with the same id. Either this disk has
-    /// been moved, and that machine is about to be given up, or it is a copy.
+    /// Whether it cannot join, because another live machine has a disk with the same id. Either this disk has been moved, and
+    /// that machine is about to be given up, or it is a copy. A namesake is taken for this machine before a restart, unless it
+    /// has joined since this very process did.
     pub fn has_twin(&self) -> bool {
         let is_twin = |it: &MachineSpec| {
-            it.disk == self.spec.disk && it.name != self.spec.name && it.address != self.spec.address
+            let is_later = self.spec.id != self.spec.process && it.process != self.spec.process;
+            it.disk == self.spec.disk && it.address != self.spec.address && (it.name != self.spec.name || is_later)
         };
         self.standing == Standing::Joining && self.node.pool.members.live.values().any(|member| is_twin(&member.spec))
     }
