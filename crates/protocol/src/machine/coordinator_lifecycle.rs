@@ -45,7 +45,8 @@ pub enum Finding {
     Nothing,
     /// It is in another pool.
     Stranger,
-    /// Its disk may be an old or an empty one, and it may know the way to nobody who knows better. Have it ask here.
+    /// Its disk may be an old or an empty one, and it may know the way to nobody who knows better. Or it looks
+    /// for this machine at an old address. Have it ask here.
     KnowsLess,
     /// It has other log entries in the same era, and there is no proof that this machine's do not count. If it has `fewer_seats`,
     /// have it ask here.
@@ -266,13 +267,15 @@ impl CoordinatorLifecycle {
         let (length, in_touch) = (survey.cluster_history.length(), survey.in_touch);
         let finding = self.compare(machine, survey, now);
         let is_ours = era == self.era && matches!(finding, Finding::Nothing | Finding::KnowsLess);
+        let is_missed =
+            is_ours && !in_touch && has_moved(machine) && self.resumption.may_introduce(respondent.disk, now);
         if !is_ours {
             self.resumption.hear(Respondent { seat: SeatState::Empty, ..respondent }, now);
         } else if length <= machine.pool().view && (!in_touch || finding == Finding::KnowsLess) {
             // Otherwise it has log entries that may name other seats, or its log is still growing.
             self.resumption.hear(respondent, now);
         }
-        finding
+        if is_missed { Finding::KnowsLess } else { finding }
     }
 
     fn compare(&mut self, machine: &mut Machine, survey: Survey, now: Millis) -> Finding {
@@ -452,6 +455,12 @@ fn patrol(machine: &Machine, random: u64) -> Option<MachineId> {
     let lost = |log_entry: &LogEntry| if let LogEntry::Lost(id) = log_entry { Some(*id) } else { None };
     let lost: Vec<_> = machine.excerpt(0).1.iter().rev().filter_map(lost).take(PATROL_LOST).collect();
     lost.get(random as usize % (2 * lost.len()).max(1)).copied()
+}
+
+/// Whether the pool has this machine's disk at another address.
+fn has_moved(machine: &Machine) -> bool {
+    let me = machine.spec();
+    machine.pool().members.live.values().any(|it| it.spec.disk == me.disk && it.spec.address != me.address)
 }
 
 fn seat_disks(machine: &Machine) -> Vec<DiskId> {

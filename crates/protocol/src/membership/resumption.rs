@@ -18,6 +18,8 @@ use crate::types::ids::{DiskId, MachineId, Millis};
 const TURN: Millis = 2_000;
 /// A seat that has not answered again for this long may have gone on, or gone.
 const ANSWER_LASTS: Millis = 10_000;
+/// Two machines at new addresses would otherwise answer each other's introductions without a pause.
+const INTRODUCE_EVERY: Millis = 400;
 
 /// Begins the last part of an agent's complaint, if that names the seats that it has not heard.
 pub const AWAITING: &str = "the coordinators await";
@@ -111,6 +113,7 @@ pub fn declaration(members: &Members, machines: &[MachineId]) -> String {
 #[derive(Default)]
 pub(crate) struct Resumption {
     heard: BTreeMap<DiskId, (Respondent, Millis)>,
+    introduced_at: BTreeMap<DiskId, Millis>,
     /// On the user's word.
     pub destroyed: Vec<MachineId>,
     all_heard_at: Option<Millis>,
@@ -122,6 +125,13 @@ impl Resumption {
     pub fn hear(&mut self, respondent: Respondent, now: Millis) {
         self.heard.retain(|_, (_, at)| now < *at + ANSWER_LASTS);
         self.heard.insert(respondent.disk, (respondent, now));
+    }
+
+    /// Whether it is time to tell the machine with this disk of this one's new address again.
+    pub fn may_introduce(&mut self, disk: DiskId, now: Millis) -> bool {
+        let is_due = self.introduced_at.get(&disk).is_none_or(|at| now >= at + INTRODUCE_EVERY);
+        self.introduced_at.extend(is_due.then_some((disk, now)));
+        is_due
     }
 
     fn respondents(&self) -> impl Iterator<Item = &Respondent> + Clone {
