@@ -441,7 +441,7 @@ impl Agent {
         let me = self.machine.spec().id;
         let pool = self.machine.pool();
         let has_successor = || pool.members.live.iter().any(|(id, member)| *id != me && !member.draining);
-        let needed = pool.counts_on(self.data.disk) || self.host.coordination.is_voting() && has_successor();
+        let needed = self.machine.is_needed() || self.host.coordination.is_voting() && has_successor();
         if needed && now < since + if has_successor() { DRAIN_LIMIT } else { HOPELESS_DRAIN_LIMIT } {
             self.needed_at = now;
             return false;

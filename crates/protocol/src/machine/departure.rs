@@ -6,6 +6,11 @@ use crate::io::host::Host;
 use crate::types::ids::*;
 
 impl Machine {
+    /// Whether a job would be short of a rank or a copy if this draining machine stopped now.
+    pub fn is_needed(&self) -> bool {
+        self.has_unreplaced_copy || self.node.pool.counts_on(self.spec.disk)
+    }
+
     pub(super) fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {
         let may_go = self.draining && !self.node.pool.counts_on(self.spec.disk);
         let (machine, rejoins) = (self.spec.id, lost && !may_go);

@@ -30,6 +30,7 @@ impl Machine {
     pub(super) fn tend_membership(&mut self, now: Millis, network: &dyn Network) {
         let me = self.spec.id;
         let shaken = std::mem::take(&mut self.shaken);
+        self.has_unreplaced_copy = false;
         let Some(member) = self.node.pool.members.live.get(&me).cloned() else {
             if self.standing == Standing::Joining {
                 // A founder's seat serves before it has read the log entry that makes it a member.
@@ -46,12 +47,13 @@ impl Machine {
             self.overlay = overlay(me, &self.node.pool.members);
             self.broadcast_tree.follow_members(&self.node);
         }
-        let (mut needed, mut may_leave) = (BTreeSet::new(), member.draining && !self.voting);
+        let mut needed = BTreeSet::new();
         for (id, share) in &self.shares {
             let Some(context) = Context::new(&mut self.node, *id, now) else { continue };
             share.needs(&context, &mut needed);
-            may_leave = may_leave && !share.keep.has_unreplaced_copy(&context);
+            self.has_unreplaced_copy |= (self.draining || member.draining) && share.keep.has_unreplaced_copy(&context);
         }
+        let may_leave = member.draining && !self.voting && !self.has_unreplaced_copy;
         needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
         self.detector.watch(&self.node, &self.overlay, &needed);
         self.detector.tick(&mut self.node, network, now);

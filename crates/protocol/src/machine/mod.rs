@@ -50,6 +50,7 @@ pub struct Machine {
     stalls: Stalls,
     shares: BTreeMap<JobId, JobShard>,
     draining: bool,
+    has_unreplaced_copy: bool,
     voting: bool,
     /// Its cluster log is embedded, and begins with whoever joins first.
     needs_no_founder: bool,
@@ -90,6 +91,7 @@ impl Machine {
             stalls: Stalls::default(),
             shares: BTreeMap::new(),
             draining: false,
+            has_unreplaced_copy: false,
             voting: false,
             needs_no_founder: false,
             fenced: Vec::new(),
