@@ -33,7 +33,7 @@ use crate::patience::Patience;
 use crate::promptness::{Standstills, keep_freed_memory, reserve_descriptors, run_ahead_of_workers, take_precedence};
 use crate::services::Services;
 use crate::spawner::Spawner;
-use crate::staging::{StagingService, Stock};
+use crate::staging::StagingService;
 use crate::vitals::vitals;
 use crate::wait_strategy::{self, WaitStrategy};
 use crate::{Config, Error};
@@ -120,14 +120,9 @@ fn describe_machine(config: &Config, bound: SocketAddr, data: &DataDir) -> Machi
     }
 }
 
-fn open_blob_store(config: &Config, data: &DataDir, stock: Arc<Stock>, mailbox: Mailbox) -> Result<BlobStore, Error> {
-    let blob_store = BlobStore::open(data.path.join("parcels"), &config.secret, move |pulled| {
-        // A checkpoint is of no use without its job's description, so that is written before the parcel counts.
-        if pulled.result.is_ok() {
-            stock.write_unwritten();
-        }
-        mailbox.send(News::Pulled(pulled))
-    });
+fn open_blob_store(config: &Config, data: &DataDir, mailbox: Mailbox) -> Result<BlobStore, Error> {
+    let blob_store =
+        BlobStore::open(data.path.join("parcels"), &config.secret, move |pulled| mailbox.send(News::Pulled(pulled)));
     let blob_store = blob_store.map_err(|error| Error::DataDir(data.path.clone(), error))?;
     blob_store.set_encryption(!config.plain_bulk);
     Ok(blob_store)
@@ -169,7 +164,7 @@ impl Agent {
         poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
         let wait_strategy = WaitStrategy::new(&doorbell)?;
         let staging_service = StagingService::start(data.path.join("staged"), &config.secret, mailbox.clone());
-        let blob_store = open_blob_store(&config, &data, staging_service.stock.clone(), mailbox.clone())?;
+        let blob_store = open_blob_store(&config, &data, mailbox.clone())?;
         let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let (patience, for_disk_writer) = (Patience::new(config.patience), mailbox.clone());

@@ -34,6 +34,8 @@ pub(crate) enum JobNews {
     Compared(u64, Option<u64>),
     /// A transfer has met a block on disk that does not match its checksum.
     Damaged(Parcel),
+    /// Whether the job's description and staged files are on the disk.
+    Stocked(io::Result<()>),
 }
 
 /// What other threads have done.

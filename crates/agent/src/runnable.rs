@@ -11,7 +11,7 @@ use holdfast_shm::{FileVersion, SAMPLED_BYTES, file_version};
 use holdfast_wire::Program;
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -35,6 +35,10 @@ pub(crate) struct Runnable {
     pub folder: PathBuf,
     /// It has refused to run a rank, and the check still fails.
     pub is_unfit: AtomicBool,
+    /// The job's description and staged files are on this machine's disk.
+    pub is_stocked: AtomicBool,
+    /// A check is waiting for them.
+    pub is_fetching: AtomicBool,
     /// Ends the threads that fetch and check.
     pub has_ended: AtomicBool,
     submitter: MachineId,
@@ -92,6 +96,8 @@ impl Runnable {
             program,
             folder: stock.folder_of(submitter),
             is_unfit: false.into(),
+            is_stocked: false.into(),
+            is_fetching: false.into(),
             has_ended: false.into(),
             submitter,
             installation,
@@ -109,10 +115,32 @@ impl Runnable {
             *verdict = self.check().ok().map(Ok);
         }
         let has_copies = matches!(&*verdict, Some(Ok(checked)) if checked.copies.iter().all(Option::is_some));
-        if !has_copies && !self.has_ended.load(Relaxed) {
+        if has_copies && self.stock.persist_description(self.submitter).is_ok() {
+            self.is_stocked.store(true, Relaxed);
+        } else if !self.has_ended.load(Relaxed) {
             let runnable = self.clone();
             holdfast_net::spawn(c"staging", move || runnable.fetch_until_stocked());
         }
+    }
+
+    /// Gets all that a restore reads, but for the checkpoint, onto this machine's disk. `NotFound` means that no machine has given it.
+    pub fn stock_up(&self) -> io::Result<()> {
+        // A check that is under way fetches the same files.
+        drop(self.verdict.lock());
+        let program = self.stock.fetch_program(self.submitter, &self.has_ended);
+        let program = program.map_err(|reason| io::Error::new(ErrorKind::NotFound, reason))?;
+        self.stock.persist_description(self.submitter)?;
+        let mut missing = program.staged.iter().filter(|file| !self.folder.join(&file.name).exists());
+        missing.try_for_each(|file| self.stock.fetch_file(file, &self.has_ended))?;
+        self.is_stocked.store(true, Relaxed);
+        Ok(())
+    }
+
+    fn while_fetching<T>(&self, fetch: impl FnOnce() -> T) -> T {
+        self.is_fetching.store(true, Relaxed);
+        let fetched = fetch();
+        self.is_fetching.store(false, Relaxed);
+        fetched
     }
 
     /// Fit or not, this machine may come to have a rank's last copy, which is of no use without the job's files.
@@ -128,8 +156,7 @@ impl Runnable {
             if too_little.is_some() && room <= too_little {
                 continue;
             }
-            let Ok(program) = self.stock.fetch_program(self.submitter, &self.has_ended) else { continue };
-            match program.staged.iter().try_for_each(|file| self.stock.fetch_file(file, &self.has_ended)) {
+            match self.stock_up() {
                 Ok(()) => return,
                 Err(error) if error.kind() == ErrorKind::StorageFull => too_little = room,
                 Err(_) => std::thread::sleep(CHECK_AGAIN),
@@ -186,11 +213,12 @@ impl Runnable {
     }
 
     fn check(&self) -> Result<Arc<Checked>, String> {
-        let own = self.stock.fetch_program(self.submitter, &self.has_ended)?;
+        let own = self.while_fetching(|| self.stock.fetch_program(self.submitter, &self.has_ended))?;
         self.confinement.spare_searches(&own.private_paths);
         let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
         needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;
-        let (before, fetched) = (versions(&own), self.stock.fetch(&own.staged, &self.has_ended));
+        let (before, fetched) =
+            (versions(&own), self.while_fetching(|| self.stock.fetch(&own.staged, &self.has_ended)));
         let copies = self.copies(&own);
         // With a full disk there are no copies, and the user's files may do.
         if own.stage_also.is_none() && self.check_files(&own, &[]).is_ok() {

@@ -6,7 +6,7 @@ use holdfast_net::RequestId;
 use holdfast_protocol::cluster::Pool;
 use holdfast_protocol::{Machine, MachineId, Millis, Standing, View};
 use holdfast_wire::{PIECE, Program, Request, Response, StagedFile, Staging, decode, random_id, request};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read, Seek, SeekFrom};
 use std::ops::Range;
@@ -44,7 +44,7 @@ pub(crate) struct Stock {
     /// Each job's encoded [`Program`], so that a machine with a full disk can run it too.
     descriptions: Mutex<HashMap<MachineId, (Bytes, Instant)>>,
     /// The jobs whose descriptions are not on the disk yet.
-    unwritten: Mutex<Vec<MachineId>>,
+    unwritten: Mutex<HashSet<MachineId>>,
 }
 
 /// A machine to ask, and how long to wait for it.
@@ -159,31 +159,44 @@ impl Stock {
 
     fn description(&self, job: MachineId) -> io::Result<Bytes> {
         let known = self.descriptions.lock().expect("a panic aborts").get(&job).map(|(bytes, _)| bytes.clone());
-        // A copy that is damaged or unreadable counts as missing, so that another machine's is fetched.
-        let stored = || unpack_records(&fs::read(self.folder_of(job).join(DESCRIPTION)).ok()?).pop();
-        let checked = || stored().filter(|(of, _): &(MachineId, Bytes)| *of == job).map(|(_, bytes)| bytes);
-        known.or_else(checked).ok_or(ErrorKind::NotFound.into())
+        known.or_else(|| self.stored_description(job)).ok_or(ErrorKind::NotFound.into())
+    }
+
+    /// A copy that is damaged or unreadable counts as missing, so that another machine's is fetched.
+    fn stored_description(&self, job: MachineId) -> Option<Bytes> {
+        let stored = unpack_records(&fs::read(self.folder_of(job).join(DESCRIPTION)).ok()?).pop();
+        stored.filter(|(of, _): &(MachineId, Bytes)| *of == job).map(|(_, bytes)| bytes)
     }
 
     fn put_description(&self, job: MachineId, description: Bytes) {
+        let mut unwritten = self.unwritten.lock().expect("a panic aborts");
         if self.descriptions.lock().expect("a panic aborts").insert(job, (description, Instant::now())).is_some() {
             return;
         }
         if let Err(error) = self.write_description(job) {
             tracing::warn!("a job's description is only in memory until the disk takes it: {error}");
-            self.unwritten.lock().expect("a panic aborts").push(job);
+            unwritten.insert(job);
         }
     }
 
     fn write_description(&self, job: MachineId) -> io::Result<()> {
         let known = self.descriptions.lock().expect("a panic aborts").get(&job).cloned();
-        let Some((description, _)) = known else { return Ok(()) };
-        put(&self.folder_of(job).join(DESCRIPTION), "given", 0, &pack_records(&[(job, &description)]), true)
+        let Some((description, _)) = known.filter(|_| self.stored_description(job).is_none()) else { return Ok(()) };
+        let path = self.folder_of(job).join(DESCRIPTION);
+        let _ = fs::remove_file(&path);
+        put(&path, "given", 0, &pack_records(&[(job, &description)]), true)
     }
 
     /// Writes the descriptions that the disk has refused so far.
-    pub fn write_unwritten(&self) {
+    fn write_unwritten(&self) {
         self.unwritten.lock().expect("a panic aborts").retain(|job| self.write_description(*job).is_err());
+    }
+
+    /// Fails unless a description that has been fetched is on the disk by now.
+    pub fn persist_description(&self, job: MachineId) -> io::Result<()> {
+        self.write_unwritten();
+        let is_refused = self.unwritten.lock().expect("a panic aborts").contains(&job);
+        if is_refused { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     /// The whole of what a launcher has submitted. The error is for the user.

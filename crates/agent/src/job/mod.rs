@@ -9,6 +9,7 @@ mod process;
 mod processes;
 mod signals;
 mod spilling;
+mod staged;
 mod storage;
 mod supervised;
 mod tapes;
@@ -77,6 +78,8 @@ pub(crate) struct Job {
     fetches: BTreeMap<Rank, Fetch>,
     published: BTreeSet<Parcel>,
     storing: BTreeSet<Parcel>,
+    /// While the job's files are being fetched, the parcels that are stored and do not count yet.
+    awaiting_files: Option<BTreeSet<Parcel>>,
     frozen: bool,
     snapshot_micros: u64,
     overhead: overhead::OverheadMeter,
@@ -112,6 +115,7 @@ impl Job {
             fetches: BTreeMap::new(),
             published: BTreeSet::new(),
             storing: BTreeSet::new(),
+            awaiting_files: None,
             frozen: false,
             snapshot_micros: 0,
             overhead: Default::default(),
@@ -173,6 +177,7 @@ impl Job {
             JobNews::Damaged(parcel) if !self.published.contains(&parcel) => {}
             JobNews::Damaged(_) => self.arena.iter().for_each(|arena| arena.report_unsound()),
             JobNews::Dialled(id, socket) => drop(self.hand_over_socket(id, socket)),
+            JobNews::Stocked(result) => self.handle_stocked(result),
             JobNews::Spilled(serial, result) => self.handle_spilled(serial, result),
         }
     }

@@ -144,8 +144,10 @@ impl Job {
         result.iter().for_each(|it| tracing::debug!("parcel {name}: received {} bytes for {}", it.received, it.length));
         if into == Place::Disk {
             if self.storing.remove(&parcel) {
-                let result = result.and_then(|delivery| self.check_stored(parcel, delivery.checksum));
-                self.reports.push_back(Report::Stored(parcel, result));
+                match result.and_then(|delivery| self.check_stored(parcel, delivery.checksum)) {
+                    Ok(()) => self.report_once_stocked(parcel),
+                    failure => self.reports.push_back(Report::Stored(parcel, failure)),
+                }
             }
             return;
         }
@@ -282,7 +284,8 @@ impl Job {
     pub(super) fn drop_transfers(&mut self) {
         let fetching = self.fetches.values().flat_map(Fetch::parcels);
         fetching.for_each(|parcel| self.services.blob_store.cancel(&name(self.id, parcel)));
-        self.storing.iter().for_each(|parcel| self.services.blob_store.remove(&name(self.id, *parcel)));
+        let unreported = self.storing.iter().chain(self.awaiting_files.iter().flatten());
+        unreported.for_each(|parcel| self.services.blob_store.remove(&name(self.id, *parcel)));
         self.published.iter().for_each(|parcel| self.services.blob_store.withdraw(&name(self.id, *parcel)));
     }
 }
@@ -356,6 +359,7 @@ impl Storage for Job {
 
     fn remove(&mut self, parcel: Parcel) {
         self.storing.remove(&parcel);
+        self.awaiting_files.iter_mut().for_each(|parcels| _ = parcels.remove(&parcel));
         self.services.blob_store.remove(&name(self.id, parcel));
     }
 

@@ -57,6 +57,7 @@ pub(crate) struct Quota {
     pub is_backlogged: bool,
     pub awaited_transfer: Option<u64>,
     pub stopped: Option<Rank>,
+    pub awaits_files: bool,
     began_at: Option<Millis>,
     next_at: Millis,
     doublings: u32,
@@ -137,7 +138,7 @@ impl Quota {
         let (cores, age) =
             (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));
         self.warm = WARM_AT_FIRST + WARMED_A_MILLISECOND * u64::from(cores) * age;
-        (self.is_computing, self.stopped) = (space.is_computing, space.stopped);
+        (self.is_computing, self.stopped, self.awaits_files) = (space.is_computing, space.stopped, space.awaits_files);
         (self.is_backlogged, self.awaited_transfer) = (space.is_backlogged, space.awaited_transfer);
         // In need, the logs take the room of the next checkpoints, and their memory a second time.
         let most = for_logs(0) + 2 * space.log_budget;

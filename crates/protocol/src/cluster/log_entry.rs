@@ -197,6 +197,8 @@ pub enum Stall {
     Reader,
     /// The end of a roll call, for no reason that any machine has reported; the answer of this machine, if of any.
     RollCall(Option<MachineId>),
+    /// The job's description or staged files, without which a rank cannot start.
+    Files,
 }
 
 /// How many of a job's ranks a machine can run, since its disk has room for copies of no more.

@@ -42,6 +42,9 @@ impl Job {
                 format!("{by} waits for {} to confirm what the job has done; see that agent's log", members.name(of))
             }
             (by, Stall::RollCall(None)) => format!("{by} waits for a recovery or a write to end; see its agent's log"),
+            (by, Stall::Files) => {
+                format!("{by} is still fetching the job's description and program; a machine that has them must be up")
+            }
             (by, Stall::Archive) => {
                 format!("{by} is still reading ranks from the archive, whose store is slow or down")
             }

@@ -214,6 +214,8 @@ pub struct Space {
     pub awaited_transfer: Option<u64>,
     /// A rank that somebody else has stopped with a signal.
     pub stopped: Option<Rank>,
+    /// A rank cannot start until the job's description and program have come.
+    pub awaits_files: bool,
 }
 
 /// A rank that waits shows so more often than this.
