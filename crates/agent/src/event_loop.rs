@@ -266,7 +266,7 @@ impl Agent {
             self.host.transport.links.tick(instant);
             self.host.transport.links.flush();
             // A record that cannot be written counts as a full disk, and then no checkpoint comes that could fail.
-            if self.machine.pool().members.has_full_disk(self.machine.spec().id) {
+            if self.machine.pool().members.live.get(&self.machine.spec().id).is_some_and(|me| me.disk_full.any()) {
                 self.data.check_intact()?;
             }
             self.tell_twins_apart(now)?;

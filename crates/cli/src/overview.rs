@@ -91,7 +91,7 @@ impl Overview {
                 copies: held.get(&member.spec.id).copied().unwrap_or(0),
                 state: match () {
                     () if member.draining => "draining",
-                    () if member.disk_full => "disk full",
+                    () if member.disk_full.any() => "disk full",
                     () if ranks_by_job.is_empty() => "spare",
                     () => "working",
                 },

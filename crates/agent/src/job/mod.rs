@@ -80,6 +80,8 @@ pub(crate) struct Job {
     storing: BTreeSet<Parcel>,
     /// While the job's files are being fetched, the parcels that are stored and do not count yet.
     awaiting_files: Option<BTreeSet<Parcel>>,
+    /// The size of its last parcel to be stored, if that did not fit.
+    refused: u64,
     frozen: bool,
     snapshot_micros: u64,
     overhead: overhead::OverheadMeter,
@@ -116,6 +118,7 @@ impl Job {
             published: BTreeSet::new(),
             storing: BTreeSet::new(),
             awaiting_files: None,
+            refused: 0,
             frozen: false,
             snapshot_micros: 0,
             overhead: Default::default(),

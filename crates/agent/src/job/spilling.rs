@@ -283,7 +283,7 @@ impl Job {
             free: if self.spilling.has_failed() { 0 } else { usage.free },
             checkpoints: usage.stored + usage.spare,
             logs: arena.map_or(0, |arena| arena.spill_length()),
-            refused: usage.refused,
+            refused: self.refused,
             is_full: arena.is_some_and(|arena| arena.is_full()),
             is_computing: !computing.is_empty(),
             is_backlogged: self.backlog_of(&computing) >= BACKLOG,

@@ -143,6 +143,8 @@ impl Job {
         let result = if cannot_store { Err(TransferError::DiskFull) } else { result };
         result.iter().for_each(|it| tracing::debug!("parcel {name}: received {} bytes for {}", it.received, it.length));
         if into == Place::Disk {
+            let is_refused = matches!(result, Err(TransferError::DiskFull));
+            self.refused = if is_refused { self.services.blob_store.usage().refused } else { 0 };
             if self.storing.remove(&parcel) {
                 match result.and_then(|delivery| self.check_stored(parcel, delivery.checksum)) {
                     Ok(()) => self.report_once_stocked(parcel),

@@ -64,7 +64,8 @@ impl Conversion {
         for (id, spec, flags) in log_snapshot.live {
             self.pool.apply(&LogEntry::Join(machine(spec)));
             if let Some(member) = self.pool.members.live.get_mut(&MachineId(id)) {
-                [member.draining, member.disk_full, member.seated, member.resigned] = flags;
+                [member.draining, _, member.seated, member.resigned] = flags;
+                member.disk_full = flags[1].into();
             }
         }
         self.pool.members.seats = log_snapshot.seats.into_iter().map(MachineId).collect();

@@ -194,7 +194,7 @@ fn examine_pool(sight: &Sight, secret: &[u8], findings: &mut Findings) {
         let problem = match vitals {
             Err(error) => format!("{}: {error}", member.spec.address),
             Ok(vitals) if vitals.version != ours => format!("it has Holdfast {}; install {ours}", vitals.version),
-            Ok(vitals) if member.disk_full || vitals.disk_free < DISK_MIN => {
+            Ok(vitals) if member.disk_full.any() || vitals.disk_free < DISK_MIN => {
                 format!("its disk has only {} free for checkpoints; make room", HumanBytes(vitals.disk_free))
             }
             Ok(_) => {

@@ -164,7 +164,11 @@ impl Quota {
 
     fn watch_for_deadlock(&mut self, context: &Context, space: &Space, situation: &Situation, is_at_most: bool) {
         // Short of disks, roll calls and checkpoints may never end, so the last call is not believed.
-        let call = if space.is_full && context.members.is_short_of_disks() { Call::default() } else { situation.call };
+        let call = if space.is_full && context.members.is_short_of_disks(&context.job.spec) {
+            Call::default()
+        } else {
+            situation.call
+        };
         let all_wait = space.is_full && !space.is_computing && !call.computing && !situation.paused;
         let (is_saving, now) = (self.tries < TRIES && call.order.is_some_and(|order| order.pack), context.now);
         self.tries = if all_wait { self.tries } else { 0 };
@@ -198,7 +202,7 @@ impl Quota {
     }
 
     fn plan_retry(&mut self, context: &Context, need: &Need, fits: bool, free: u64) {
-        let is_full = context.members.has_full_disk(context.me);
+        let is_full = context.has_full_disk(context.me);
         self.retries += u32::from(!is_full && self.retry_at.is_some_and(|at| context.now >= at));
         let later = context.now + (RETRY_ANYWAY << self.retries.min(16));
         let is_hopeless = free < need.image.max(1);

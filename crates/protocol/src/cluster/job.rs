@@ -217,7 +217,7 @@ impl Job {
     /// Whether full disks would leave what the job does next on one machine alone. Its ranks then stand still and no
     /// roll call is answered, so nothing is published or sealed that the copies which exist could not repeat.
     pub(crate) fn awaits_room(&self, members: &Members) -> bool {
-        self.spec.protect != Protect::None && members.lacks_room()
+        self.spec.protect != Protect::None && members.lacks_room(&self.spec)
     }
 
     /// Whether the job's output has nowhere to go. Ranks then stand still, and do not fill their logs with it.
@@ -246,7 +246,7 @@ impl Job {
         } else if let Some(reason) = self.why_unavailable(members) {
             Some(reason)
         } else if self.awaits_room(members) {
-            let full = members.name_full_disks();
+            let full = members.name_full_disks(&self.spec);
             Some(format!("the disks of {full} are full, and the job needs room on two machines; free some or add one"))
         } else if let Some(reason) = self.why_over_disk_limit(members) {
             Some(reason)
@@ -474,6 +474,7 @@ impl Job {
         if self.committed_in == view {
             self.unsynced.clear();
         }
-        self.unsynced.extend(members.live.iter().filter(|(_, member)| member.disk_full).map(|(id, _)| *id));
+        self.unsynced
+            .extend(members.live.iter().filter(|(_, it)| it.disk_full.contains(&self.spec)).map(|(id, _)| *id));
     }
 }

@@ -251,7 +251,7 @@ pub enum LogEntry {
     Resign(MachineId),
     /// The machine is to give up its ranks, copies and seat.
     Drain(MachineId),
-    /// Whether the machine's disk is full.
+    /// Whether the machine's disk is full, for all jobs alike.
     DiskFull(MachineId, bool),
     /// The machine is given up, and that id is fenced for good.
     Lost(MachineId),
@@ -259,6 +259,12 @@ pub enum LogEntry {
     Left(MachineId),
     Submit(Arc<JobSpec>),
     Job(JobId, JobLogEntry),
+    /// Whether the machine's disk is too full for the job of this submitter.
+    DiskFullFor {
+        machine: MachineId,
+        submitter: MachineId,
+        is_full: bool,
+    },
 }
 
 /// One change to a job.

@@ -1,10 +1,10 @@
 //! Who belongs to the pool, and who holds the coordinators' seats.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::MachineSpec;
+use super::{JobSpec, MachineSpec};
 use crate::marks::mark;
 use crate::types::ids::*;
 
@@ -13,12 +13,52 @@ pub const SEATS: usize = 5;
 /// A message names no more machines than this.
 const NAMED: usize = 8;
 
+/// The jobs that a disk is full for. It may have too little room for one, and ample for another.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum FullFor {
+    #[default]
+    None,
+    /// As formats up to 3 recorded it.
+    All,
+    /// By their submitters.
+    Jobs(BTreeSet<MachineId>),
+}
+
+impl From<bool> for FullFor {
+    fn from(is_full: bool) -> FullFor {
+        if is_full { FullFor::All } else { FullFor::None }
+    }
+}
+
+impl FullFor {
+    /// Whether there is such a job.
+    pub fn any(&self) -> bool {
+        *self != FullFor::None
+    }
+
+    /// Whether this is one.
+    pub fn contains(&self, job: &JobSpec) -> bool {
+        *self == FullFor::All || matches!(self, FullFor::Jobs(jobs) if jobs.contains(&job.submitter))
+    }
+
+    pub(super) fn set(&mut self, submitter: MachineId, is_full: bool) {
+        let mut jobs = match self {
+            FullFor::None => BTreeSet::new(),
+            FullFor::All => return,
+            FullFor::Jobs(jobs) => std::mem::take(jobs),
+        };
+        jobs.remove(&submitter);
+        jobs.extend(is_full.then_some(submitter));
+        *self = if jobs.is_empty() { FullFor::None } else { FullFor::Jobs(jobs) };
+    }
+}
+
 /// A live machine.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
     pub spec: Arc<MachineSpec>,
     pub draining: bool,
-    pub disk_full: bool,
+    pub disk_full: FullFor,
     /// Whether its seat has a vote yet.
     pub seated: bool,
     /// It has given up a seat that it could not run, so it is the last to get another.
@@ -27,7 +67,7 @@ pub struct Member {
 
 impl Member {
     fn suits_a_seat(&self) -> bool {
-        !self.disk_full && !self.resigned
+        !self.disk_full.any() && !self.resigned
     }
 
     /// Sorts `m2` before `m10`.
@@ -53,9 +93,9 @@ impl Members {
         self.live.contains_key(&machine)
     }
 
-    /// Whether it is live and has said that its disk is full.
-    pub fn has_full_disk(&self, machine: MachineId) -> bool {
-        self.live.get(&machine).is_some_and(|member| member.disk_full)
+    /// Whether it is live and has said that its disk is too full for this job.
+    pub fn has_full_disk(&self, machine: MachineId, job: &JobSpec) -> bool {
+        self.live.get(&machine).is_some_and(|member| member.disk_full.contains(job))
     }
 
     /// The draining machines that have given up their seats. They keep their votes until the others can do without
@@ -81,18 +121,19 @@ impl Members {
     }
 
     /// Whether it is, but fewer than two of its disks have room.
-    pub(super) fn lacks_room(&self) -> bool {
-        self.can_protect() && self.staying().filter(|member| !member.disk_full).nth(1).is_none()
+    pub(super) fn lacks_room(&self, job: &JobSpec) -> bool {
+        self.can_protect() && self.staying().filter(|member| !member.disk_full.contains(job)).nth(1).is_none()
     }
 
     /// Whether full disks leave fewer than three machines with room.
-    pub(crate) fn is_short_of_disks(&self) -> bool {
-        self.live.values().any(|member| member.disk_full) && self.staying().filter(|it| !it.disk_full).nth(2).is_none()
+    pub(crate) fn is_short_of_disks(&self, job: &JobSpec) -> bool {
+        self.live.values().any(|member| member.disk_full.contains(job))
+            && self.staying().filter(|it| !it.disk_full.contains(job)).nth(2).is_none()
     }
 
     /// The first few machines whose disks are full, for the user.
-    pub(super) fn name_full_disks(&self) -> String {
-        self.name_all(self.staying().filter(|member| member.disk_full).map(|member| member.spec.id))
+    pub(super) fn name_full_disks(&self, job: &JobSpec) -> String {
+        self.name_all(self.staying().filter(|member| member.disk_full.contains(job)).map(|member| member.spec.id))
     }
 
     /// The first few of these machines, for the user.
@@ -150,7 +191,10 @@ impl Members {
 
     pub(super) fn add(&mut self, spec: Arc<MachineSpec>) {
         self.by_disk.insert(spec.disk, spec.id);
-        self.live.insert(spec.id, Member { spec, draining: false, disk_full: false, seated: false, resigned: false });
+        self.live.insert(
+            spec.id,
+            Member { spec, draining: false, disk_full: FullFor::None, seated: false, resigned: false },
+        );
     }
 
     pub(super) fn remove(&mut self, machine: MachineId, view: View) -> bool {

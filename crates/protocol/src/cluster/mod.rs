@@ -16,7 +16,7 @@ pub(crate) mod stalls;
 
 pub use job::Job;
 pub use log_entry::*;
-pub use members::{Member, Members, SEATS};
+pub use members::{FullFor, Member, Members, SEATS};
 pub use placement::machine_index::COPIES;
 pub use placement::rank::{Holder, Origin, Place, Post};
 pub use placement::table::Posts;
@@ -119,7 +119,10 @@ impl Pool {
             }
             LogEntry::Resign(machine) => self.members.resign(*machine),
             LogEntry::Drain(machine) => self.update(*machine, |member| member.draining = true),
-            LogEntry::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
+            LogEntry::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = (*full).into()),
+            &LogEntry::DiskFullFor { machine, submitter, is_full } => {
+                self.update(machine, |member| member.disk_full.set(submitter, is_full))
+            }
             LogEntry::Lost(machine) if self.members.is_live(*machine) => self.remove(*machine, true, &mut changes),
             // A rank may have arrived since the machine found itself empty.
             LogEntry::Left(machine) if self.is_idle(*machine) => self.remove(*machine, false, &mut changes),

@@ -25,7 +25,9 @@ impl Job {
     pub fn why_waiting(&self, members: &Members) -> Option<String> {
         let describe = |(by, stall)| match (members.name(by), stall) {
             (by, Stall::Link(to)) => format!("{by} cannot reach {}, directly or through others", members.name(to)),
-            (name, Stall::Disk) if members.has_full_disk(by) => format!("the disk of {name} is full; free some space"),
+            (name, Stall::Disk) if members.has_full_disk(by, &self.spec) => {
+                format!("the disk of {name} is full; free some space")
+            }
             (by, Stall::Disk) => format!("the disk of {by} does not complete a write; repair or stop that machine"),
             (by, Stall::Stopped(rank)) => format!("rank {rank} on {by} has been stopped; send it SIGCONT, or kill it"),
             (by, Stall::Restore(rank)) => {

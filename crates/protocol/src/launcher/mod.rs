@@ -471,7 +471,7 @@ impl Launcher {
             self.pause = pause;
         }
         for &machine in job.into_iter().flat_map(|job| &job.roster) {
-            if pool.members.has_full_disk(machine) && self.full.insert(machine) {
+            if job.is_some_and(|job| pool.members.has_full_disk(machine, &job.spec)) && self.full.insert(machine) {
                 self.news.ready.push_back(Event::DiskFull(machine));
             }
         }

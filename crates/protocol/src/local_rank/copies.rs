@@ -56,7 +56,7 @@ impl Copies {
         self.copies.retain(|machine, _| live().any(|holder| holder == *machine));
         let is_wanted = |holder| context.post(self.rank).wanted_holders().any(|wanted| wanted == holder);
         for (holder, copy) in &mut self.copies {
-            copy.failures_in_a_row *= u32::from(is_wanted(*holder) && !context.members.has_full_disk(*holder));
+            copy.failures_in_a_row *= u32::from(is_wanted(*holder) && !context.has_full_disk(*holder));
         }
         for holder in live() {
             if self.copies.entry(holder).or_default().told.is_none() {

@@ -99,7 +99,7 @@ impl LocalRank {
         }
         sources.extend(own_copy.filter(|it| sources.is_empty() || has_failed && !sources.contains(it)));
         // A full disk may have been excused from roll calls, so it must write again before it replaces another.
-        let lacks = |holder: &&Holder| !holder.ready || context.members.has_full_disk(holder.machine);
+        let lacks = |holder: &&Holder| !holder.ready || context.has_full_disk(holder.machine);
         let lacking = post.holders.iter().filter(|holder| holder.wanted).filter(lacks);
         let lacking: Vec<_> = lacking.map(|holder| holder.machine).collect();
         let target = Target { manifest: &self.base, sources: &sources, generation: None };

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::{Machine, Standing};
-use crate::cluster::{JobLogEntry, LogEntry, Member};
+use crate::cluster::{FullFor, JobLogEntry, LogEntry, Member};
 use crate::io::frame::{Frame, JobFrame};
 use crate::io::host::Network;
 use crate::marks::mark;
@@ -68,27 +68,45 @@ impl Machine {
         let has_seat = pool.members.seats.contains(&me);
 
         self.draining |= member.draining;
-        if member.disk_full {
-            let last = self.disk_retry.filter(|(at, _)| now < at + DISK_RETRY.1);
-            let factor = if self.disk_full_since.is_none() { 2 } else { 1 };
-            self.disk_retry = Some((now, last.map_or(DISK_RETRY.0, |(_, wait)| DISK_RETRY.1.min(factor * wait))));
-        }
-        self.disk_full_since = member.disk_full.then(|| self.disk_full_since.unwrap_or(now));
-        // Its records must be current again, since it may have been excused from roll calls.
-        let has_room = self.disk_full_since.zip(self.disk_retry).is_some_and(|(since, (_, wait))| now >= since + wait)
-            && self.shares.values().all(|share| share.keep.can_write() && share.quota.has_room(now));
         let wishes = [
             (*serving && has_seat && !member.seated, LogEntry::Seated(me)),
             (self.draining && !member.draining, LogEntry::Drain(me)),
             (may_leave && pool.is_idle(me), LogEntry::Left(me)),
-            (has_room, LogEntry::DiskFull(me, false)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, log_entry)| log_entry));
+        self.retry_disk(&member.disk_full, now);
         self.review_seat(&member, now);
         self.tend_unavailable_jobs(now);
         self.count_machines(now);
         self.order_repairs(now);
         self.report_stalls(now);
+    }
+
+    /// Has a full disk tried again, for the jobs that it may have the room for by now.
+    fn retry_disk(&mut self, full: &FullFor, now: Millis) {
+        if full.any() {
+            let last = self.disk_retry.filter(|(at, _)| now < at + DISK_RETRY.1);
+            let factor = if self.disk_full_since.is_none() { 2 } else { 1 };
+            self.disk_retry = Some((now, last.map_or(DISK_RETRY.0, |(_, wait)| DISK_RETRY.1.min(factor * wait))));
+        }
+        self.disk_full_since = full.any().then(|| self.disk_full_since.unwrap_or(now));
+        if self.disk_full_since.zip(self.disk_retry).is_none_or(|(since, (_, wait))| now < since + wait) {
+            return;
+        }
+        // Its records must be current again, since it may have been excused from roll calls.
+        let has_room = |id: &JobId| self.shares.get(id).is_none_or(|it| it.keep.can_write() && it.quota.has_room(now));
+        let (Node { pool, outbox, .. }, machine) = (&mut self.node, self.spec.id);
+        let jobs = || pool.running().filter(|(_, job)| full.contains(&job.spec));
+        if jobs().all(|(id, _)| has_room(&id)) {
+            outbox.proposals.push(LogEntry::DiskFull(machine, false));
+        } else if *full != FullFor::All {
+            let submitters = jobs().filter(|(id, _)| has_room(id)).map(|(_, job)| job.spec.submitter);
+            outbox.proposals.extend(submitters.map(|submitter| LogEntry::DiskFullFor {
+                machine,
+                submitter,
+                is_full: false,
+            }));
+        }
     }
 
     /// Has the lost copies of ranks that run nowhere replaced.
@@ -113,7 +131,7 @@ impl Machine {
             self.seat_was_sound_at = now;
         }
         let has_failed = now > self.seat_was_sound_at + if member.seated { RESIGN_AFTER.0 } else { RESIGN_AFTER.1 };
-        if has_seat && (has_failed || member.disk_full) && members.successor().is_some() {
+        if has_seat && (has_failed || member.disk_full.any()) && members.successor().is_some() {
             self.node.outbox.proposals.push(LogEntry::Resign(me));
         }
     }

@@ -75,7 +75,7 @@ impl Waits {
         elapsed: Millis,
     ) -> [Option<(Millis, Stall)>; 7] {
         let (reads, stopped, restore) = (share.reads_archive(job), share.quota.stopped, share.failing_restore());
-        let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder));
+        let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder, &job.spec));
         let files = share.quota.awaits_files;
         let is_tree_root = job.roster.first() == Some(&me) && job.spec.protect != Protect::None;
         let (call, awaited) = share.last_call();

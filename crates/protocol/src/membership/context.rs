@@ -67,9 +67,14 @@ impl<'a> Context<'a> {
         self.outbox.proposals.push(LogEntry::Job(self.id, log_entry));
     }
 
+    pub fn has_full_disk(&self, machine: MachineId) -> bool {
+        self.members.has_full_disk(machine, &self.job.spec)
+    }
+
     pub fn propose_disk_full(&mut self) {
-        if !self.members.has_full_disk(self.me) {
-            self.outbox.proposals.push(LogEntry::DiskFull(self.me, true));
+        if !self.has_full_disk(self.me) {
+            let (machine, submitter) = (self.me, self.job.spec.submitter);
+            self.outbox.proposals.push(LogEntry::DiskFullFor { machine, submitter, is_full: true });
         }
     }
 

@@ -177,7 +177,7 @@ impl Node {
     pub fn lacks_majority(&self, now: Millis) -> bool {
         let (age, members) = (self.majority_age(now), &self.pool.members);
         age > PAUSE_AFTER
-            || age > self.adrift_after() + PAUSE_WHEN_FULL && members.live.values().any(|member| member.disk_full)
+            || age > self.adrift_after() + PAUSE_WHEN_FULL && members.live.values().any(|member| member.disk_full.any())
     }
 
     pub fn ping(&mut self, peer: MachineId, now: Millis) {

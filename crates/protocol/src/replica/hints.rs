@@ -166,7 +166,7 @@ impl ReplicaStore {
     /// One of the job's machines takes a third machine's copies, as in any repair. A spare or a newcomer has none yet, and
     /// takes as many as such a machine has with its own.
     fn room_for_hints(&self, context: &Context, host: &dyn JobHost) -> u32 {
-        if context.now < self.own_room_at || !self.can_write() || context.members.has_full_disk(context.me) {
+        if context.now < self.own_room_at || !self.can_write() || context.has_full_disk(context.me) {
             return 0;
         }
         let job = context.job;

@@ -396,7 +396,7 @@ impl ReplicaStore {
 
     /// Whether every rank that is held here has another holder with room on its disk.
     pub fn is_dispensable(&self, context: &Context) -> bool {
-        let has_room = |holder: &Holder| !context.members.live[&holder.machine].disk_full;
+        let has_room = |holder: &Holder| !context.has_full_disk(holder.machine);
         self.stored_replicas.keys().all(|rank| context.post(*rank).live_holders(context.members).any(has_room))
     }
 

@@ -99,8 +99,7 @@ impl ReplicaStore {
             }
         }
         let before = self.own_copies.len();
-        let can_spare =
-            has_room && !self.has_refused_own_copy(context.now) && !context.members.has_full_disk(context.me);
+        let can_spare = has_room && !self.has_refused_own_copy(context.now) && !context.has_full_disk(context.me);
         self.own_copies.retain(|rank, copy| {
             let post = context.post(*rank);
             if !copy.stored_replica.following {

@@ -98,7 +98,7 @@ impl JobShard {
             None => {}
             Some(piggybacked_below) => {
                 // A full disk must not stop the job. The pool then knows not to trust it.
-                let is_excused = !self.keep.can_write() && context.members.has_full_disk(context.me);
+                let is_excused = !self.keep.can_write() && context.has_full_disk(context.me);
                 let synced = self.gate.follow_disk(|ticket| is_excused || self.keep.is_durable(ticket));
                 self.write_numbers.hear(synced.map(|ticket| (context.me, ticket)).as_slice());
                 if self.roll_call.durable >= piggybacked_below {

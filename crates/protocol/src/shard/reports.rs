@@ -54,7 +54,7 @@ impl JobShard {
     /// Whether a rank that is being restored here has no holder that can write down a roll call. Its new holders,
     /// which have nothing yet, would excuse the others from that.
     fn has_unwritable(&self, context: &Context) -> bool {
-        let is_full = |holder| context.members.has_full_disk(holder);
+        let is_full = |holder| context.has_full_disk(holder);
         self.restores.keys().any(|rank| context.post(*rank).sources(context.members).all(is_full))
     }
 
@@ -108,7 +108,8 @@ impl JobShard {
         self.roll_call.open.as_mut().expect("seen above").awaits = Some((barrier, ticket));
         let member = &context.members.live[&context.me];
         // A full disk is being replaced as a holder, which may itself need roll calls.
-        let written = self.keep.is_durable(ticket) || member.disk_full && self.keep.is_dispensable(context);
+        let written =
+            self.keep.is_durable(ticket) || context.has_full_disk(context.me) && self.keep.is_dispensable(context);
         if !written
             || context.job.awaits_room(context.members)
             || self.has_unwritable(context)

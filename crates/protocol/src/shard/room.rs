@@ -76,7 +76,7 @@ impl JobShard {
         needs.sort();
         // The ranks that it holds are taken to be like its middling one. If they are larger, the disk refuses a copy.
         let typical = needs.get(needs.len().saturating_sub(1) / 2).map_or(GENERATIONS * guess, |(need, _)| *need);
-        let (mut total, is_full) = (typical * self.keep.held_count(), context.members.has_full_disk(context.me));
+        let (mut total, is_full) = (typical * self.keep.held_count(), context.has_full_disk(context.me));
         let (mut fitting, mut refused) = (0, 0);
         for &(need, rank) in &needs {
             if self.keep.holds(rank) {

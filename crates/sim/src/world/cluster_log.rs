@@ -346,7 +346,7 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
         LogEntry::Seated(_) => "decree Seated",
         LogEntry::Resign(_) => "decree Resign",
         LogEntry::Drain(_) => "decree Drain",
-        LogEntry::DiskFull(..) => "decree DiskFull",
+        LogEntry::DiskFull(..) | LogEntry::DiskFullFor { .. } => "decree DiskFull",
         LogEntry::Lost(_) => "decree Lost",
         LogEntry::Left(_) => "decree Left",
         LogEntry::Submit(_) => "decree Submit",

@@ -95,10 +95,10 @@ impl World<'_> {
                 && std::mem::replace(&mut epochs.generation, generation) != generation
             {
                 epochs.committed_at = [epochs.committed_at[1], self.now];
-                let full = members.live.iter().filter(|(_, member)| member.disk_full);
+                let full = members.live.iter().filter(|(_, member)| member.disk_full.contains(&job.spec));
                 epochs.full_until.extend(full.map(|(machine, _)| (self.directory[machine], self.now + 1)));
             }
-            if let LogEntry::DiskFull(machine, _) = log_entry {
+            if let LogEntry::DiskFull(machine, _) | LogEntry::DiskFullFor { machine, .. } = log_entry {
                 epochs.full_until.insert(self.directory[machine], self.now);
             }
         }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::cluster::placement::machine_index::{COPIES, Part, Parts, Ties, runs, shift};
-use crate::cluster::{Holder, Job, Member, Members, Origin, Place, Post};
+use crate::cluster::{Holder, Job, JobSpec, Member, Members, Origin, Place, Post};
 use crate::marks::mark;
 use crate::types::ids::*;
 
@@ -19,6 +19,7 @@ const SHORTLIST_WITHOUT_ZONES: usize = 8;
 
 struct Copysets<'a> {
     members: &'a Members,
+    job: &'a JobSpec,
     parts: &'a Parts,
     /// Not all machines that can hold are in one zone.
     has_zones: bool,
@@ -36,8 +37,8 @@ struct Choice {
     holders: Vec<MachineId>,
 }
 
-pub(in crate::cluster) fn can_hold(member: &Member) -> bool {
-    !member.draining && !member.disk_full
+pub(in crate::cluster) fn can_hold(member: &Member, job: &JobSpec) -> bool {
+    !member.draining && !member.disk_full.contains(job)
 }
 
 impl Copysets<'_> {
@@ -68,7 +69,7 @@ impl Copysets<'_> {
     }
 
     fn can_hold(&self, machine: MachineId) -> bool {
-        self.members.live.get(&machine).is_some_and(can_hold)
+        self.members.live.get(&machine).is_some_and(|member| can_hold(member, self.job))
     }
 
     fn key(&self, machine: MachineId) -> (usize, bool, MachineId) {
@@ -129,7 +130,7 @@ impl Copysets<'_> {
         }
         let is_outsider = |machine: &MachineId| {
             let member = &self.members.live[machine];
-            member.disk_full && !member.draining && !self.in_same_zone(*machine, home)
+            member.disk_full.contains(self.job) && !member.draining && !self.in_same_zone(*machine, home)
         };
         let holders = post.sources(self.members).chain(post.live_holders(self.members).map(|holder| holder.machine));
         let strangers = self.members.live.keys().copied().filter(|machine| post.host() != Some(*machine));
@@ -143,7 +144,7 @@ impl Copysets<'_> {
     /// Too few other disks have room in a pool that is large enough. There are two holders all the same, so that no copy
     /// is struck off while it is the only one off the rank's machine, be that its host or the home that it moves to.
     fn make_up_numbers(&self, post: &Post, home: MachineId, chosen: &mut Vec<MachineId>) {
-        let lacks_room = self.members.lacks_room();
+        let lacks_room = self.members.lacks_room(self.job);
         let preference = |&machine: &MachineId| {
             let is_own = machine == home || post.host() == Some(machine);
             let listed = post.holders.iter().find(|holder| holder.machine == machine);
@@ -161,7 +162,7 @@ impl Copysets<'_> {
     /// either, the present holders stay, above all one that has room though it drains: only its disk is sure to have all
     /// that has been relied on.
     fn make_do(&self, post: &Post, home: MachineId, chosen: &mut Vec<MachineId>) {
-        let is_full = |machine: &MachineId| self.members.has_full_disk(*machine);
+        let is_full = |machine: &MachineId| self.members.has_full_disk(*machine, self.job);
         if is_full(&home) && chosen.is_empty() {
             chosen.extend(post.live_holders(self.members).map(|holder| holder.machine).filter(|it| !is_full(it)));
         }
@@ -251,7 +252,8 @@ impl Job {
 
     /// The ranks that list a holder which cannot go on holding, in rising order.
     fn forsaken(&self, members: &Members) -> BTreeSet<Rank> {
-        let mut able = members.live.iter().filter(|(_, member)| can_hold(member)).map(|(id, _)| *id).peekable();
+        let mut able =
+            members.live.iter().filter(|(_, member)| can_hold(member, &self.spec)).map(|(id, _)| *id).peekable();
         let is_unable = |(machine, _): &(MachineId, _)| {
             while able.next_if(|id| id < machine).is_some() {}
             able.peek() != Some(machine)
@@ -262,9 +264,17 @@ impl Job {
     /// Reads only the posts that lack a holder.
     fn choices(&self, members: &Members) -> Vec<Choice> {
         let (parts, mut forsaken) = (self.posts.parts(), self.forsaken(members));
-        let mut zones = members.live.values().filter(|member| can_hold(member)).map(|member| &member.spec.zone);
+        let mut zones =
+            members.live.values().filter(|member| can_hold(member, &self.spec)).map(|member| &member.spec.zone);
         let has_zones = zones.next().is_some_and(|first| zones.any(|zone| zone != first));
-        let mut sets = Copysets { members, parts, has_zones, ties: BTreeMap::new(), by_partners: BTreeSet::new() };
+        let mut sets = Copysets {
+            members,
+            job: &self.spec,
+            parts,
+            has_zones,
+            ties: BTreeMap::new(),
+            by_partners: BTreeSet::new(),
+        };
         forsaken.extend(sets.confined(self));
         let with_post = |rank: &Rank| (*rank, &self.posts[rank.0 as usize]);
         let mut needy = runs(forsaken.union(&parts.ill_held).map(with_post));
@@ -277,7 +287,7 @@ impl Job {
             let part = part_of(id);
             (part.ties.partners().len(), part.abiding == 0, id)
         };
-        sets.by_partners = members.live.iter().filter(|(_, member)| can_hold(member)).map(key).collect();
+        sets.by_partners = members.live.iter().filter(|(_, member)| can_hold(member, &self.spec)).map(key).collect();
         for (ranks, post) in runs(forsaken.iter().map(with_post)) {
             sets.strike_off(post, ranks.len() as i32);
         }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 use crate::cluster::placement::copysets::can_hold;
-use crate::cluster::{COPIES, Holder, Job, Members, Origin, Place, Post, Protect};
+use crate::cluster::{COPIES, Holder, Job, JobSpec, Members, Origin, Place, Post, Protect};
 use crate::marks::mark;
 use crate::types::ids::*;
 
@@ -68,32 +68,33 @@ impl Post {
     }
 
     /// The machines that have or are getting a copy, and can keep it. None unless more are needed, and can be made.
-    fn too_few_keepers(&self, members: &Members) -> Option<BTreeSet<MachineId>> {
+    fn too_few_keepers(&self, members: &Members, job: &JobSpec) -> Option<BTreeSet<MachineId>> {
         let mut keepers = Some(self.disks_with_copy(members)).filter(|disks| !disks.is_empty())?;
         if self.is_ready_to_start(members) {
             // Roll calls go on, and a disk that has returned takes no part in them. Its log would soon be too old.
             keepers = self.sources(members).collect();
         }
         keepers.extend(self.repairs.iter().map(|repair| repair.holder));
-        keepers.retain(|machine| members.live.get(machine).is_some_and(can_hold));
+        keepers.retain(|machine| members.live.get(machine).is_some_and(|member| can_hold(member, job)));
         let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
         Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)
     }
 
-    fn is_due_for_repair(&self, members: &Members) -> bool {
-        let others = members.live.values().filter(|member| can_hold(member) && self.host() != Some(member.spec.id));
-        self.too_few_keepers(members)
+    fn is_due_for_repair(&self, members: &Members, job: &JobSpec) -> bool {
+        let others =
+            members.live.values().filter(|member| can_hold(member, job) && self.host() != Some(member.spec.id));
+        self.too_few_keepers(members, job)
             .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
     }
 
     /// Whether it waits for a machine with one replica of its log, and a repair is to make another. If the pool has no
-    /// machine for that, one must come before a job with these `min_machines` goes on, and it may be a holder that is away.
-    pub(crate) fn awaits_second_replica(&self, members: &Members, min_machines: usize) -> bool {
+    /// machine for that, one must come before a job that is below its minimum goes on, and it may be a holder that is away.
+    pub(crate) fn awaits_second_replica(&self, members: &Members, job: &JobSpec) -> bool {
         let is_under_way = || self.live_holders(members).any(|holder| self.awaits_copy_at(holder.machine));
-        let awaits_machine = self.holders.len() > 1 && members.live.len() < min_machines;
+        let awaits_machine = self.holders.len() > 1 && members.live.len() < job.min_machines as usize;
         self.place == Place::Waiting
             && self.sources(members).count() == 1
-            && (awaits_machine || is_under_way() || self.is_due_for_repair(members))
+            && (awaits_machine || is_under_way() || self.is_due_for_repair(members, job))
     }
 }
 
@@ -111,21 +112,23 @@ impl Job {
         }
         let holders = post.live_holders(members).map(|holder| holder.machine);
         let idle = holders.filter(|holder| post.repairs.iter().all(|repair| repair.holder != *holder));
-        idle.filter(|holder| can_hold(&members.live[holder]) && self.has_whole_log(rank, *holder, members)).collect()
+        idle.filter(|holder| can_hold(&members.live[holder], &self.spec) && self.has_whole_log(rank, *holder, members))
+            .collect()
     }
 
     /// The first rank that runs nowhere, and should have a further holder which the pool could give it.
     pub(crate) fn first_to_repair(&self, members: &Members) -> Option<(Rank, Epoch)> {
         let (rank, post) = self.ranks_that_run_nowhere().find(|(rank, post)| {
             self.spec.protect != Protect::None
-                && (post.is_due_for_repair(members) || !self.holders_without_checkpoint(*rank, members).is_empty())
+                && (post.is_due_for_repair(members, &self.spec)
+                    || !self.holders_without_checkpoint(*rank, members).is_empty())
         })?;
         Some((rank, post.epoch))
     }
 
     /// Gives all such ranks further holders. True if there were any.
     pub(in crate::cluster) fn begin_repairs(&mut self, members: &Members) -> bool {
-        let able = members.live.iter().filter(|(_, member)| can_hold(member));
+        let able = members.live.iter().filter(|(_, member)| can_hold(member, &self.spec));
         let mut by_load: BTreeSet<_> = able.map(|(id, _)| (self.posts.held_by(*id).len(), *id)).collect();
         let (zone, mut changed) = (|machine: &MachineId| members.live[machine].spec.zone.as_ref(), false);
         for rank in Vec::from_iter(self.ranks_that_run_nowhere().map(|(rank, _)| rank)) {
@@ -133,7 +136,7 @@ impl Job {
             let post = &mut self.posts[rank.0 as usize];
             changed |= !holders.is_empty();
             post.repairs.extend(holders.into_iter().map(|holder| Repair { holder, is_done: false }));
-            while let Some(keepers) = post.too_few_keepers(members) {
+            while let Some(keepers) = post.too_few_keepers(members, &self.spec) {
                 // A rank that has been placed has new holders already, which its machine cannot supply yet.
                 let wanted = by_load.iter().filter(|(_, id)| post.wanted_holders().any(|holder| holder == *id));
                 let others = wanted.take(COPIES * usize::from(post.host().is_some())).chain(&by_load);

@@ -458,9 +458,10 @@ impl Job {
             return (self.sound_cut(possible) >= need).then_some(Prospect::MustBorrow(borrowing));
         }
         let lagging = offers.iter().filter(|(rank, claims)| {
-            let from_host = |it| disk_recovery.whole_journals(*rank).any(|start| can_borrow(it, start, members));
+            let from_host =
+                |it| disk_recovery.whole_journals(*rank).any(|start| can_borrow(it, start, members, &self.spec));
             let mut behind = claims.iter().filter(|(_, claim)| claim.settled < below);
-            behind.any(|it| from_host(it) || disk_recovery.inventories.has_lender(it, below, members))
+            behind.any(|it| from_host(it) || disk_recovery.inventories.has_lender(it, below, members, &self.spec))
         });
         let lagging: Vec<_> = lagging.map(|(rank, _)| *rank).collect();
         Some(if lagging.is_empty() { Prospect::Ready(offers, below) } else { Prospect::MustBorrow(lagging) })

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crate::cluster::{Change, Claim, Holder, Job, Members, Origin, Place, Post, Protect, whole};
+use crate::cluster::{Change, Claim, Holder, Job, JobSpec, Members, Origin, Place, Post, Protect, whole};
 use crate::marks::mark;
 use crate::types::determinant_log::Mark;
 use crate::types::ids::*;
@@ -47,10 +47,10 @@ impl GlobalRollback {
 
     /// Whether a holder can borrow a journal that is whole below this stamp. It must before the rank is freed, or that would
     /// go on with one copy.
-    pub fn has_lender(&self, holder: &(MachineId, Claim), below: Stamp, members: &Members) -> bool {
+    pub fn has_lender(&self, holder: &(MachineId, Claim), below: Stamp, members: &Members, job: &JobSpec) -> bool {
         let mut lenders = self.heard.values().flatten().filter(|it| it.rank == holder.1.rank && it.settled >= below);
         let reaches = |lender: &Claim| holder.1.checkpoint.is_some_and(|(_, offset)| offset <= lender.tip.end);
-        lenders.any(|lender| reaches(lender) && can_borrow(holder, lender.journal_start, members))
+        lenders.any(|lender| reaches(lender) && can_borrow(holder, lender.journal_start, members, job))
     }
 
     pub fn hear(&mut self, began: View, witness: MachineId, claims: &[Claim]) {
@@ -61,8 +61,13 @@ impl GlobalRollback {
 }
 
 /// Whether a holder can take a journal that begins at `start`, and write it down.
-pub(in crate::cluster) fn can_borrow((holder, claim): &(MachineId, Claim), start: Offset, members: &Members) -> bool {
-    !members.has_full_disk(*holder) && claim.checkpoint.is_some_and(|(_, offset)| start <= offset)
+pub(in crate::cluster) fn can_borrow(
+    (holder, claim): &(MachineId, Claim),
+    start: Offset,
+    members: &Members,
+    job: &JobSpec,
+) -> bool {
+    !members.has_full_disk(*holder, job) && claim.checkpoint.is_some_and(|(_, offset)| start <= offset)
 }
 
 /// The live machines whose disks should have this rank.
@@ -306,7 +311,9 @@ impl Job {
             }
         }
         let (below, began) = (self.before_voids(cut), global_rollback.began);
-        let lags = |it: &(MachineId, Claim)| it.1.settled < below && global_rollback.has_lender(it, below, members);
+        let lags = |it: &(MachineId, Claim)| {
+            it.1.settled < below && global_rollback.has_lender(it, below, members, &self.spec)
+        };
         let lagging = offers.iter().filter(|(_, claims)| claims.iter().any(lags)).map(|(rank, _)| *rank);
         let borrowing = if unavailable.is_empty() { lagging.collect() } else { unavailable.clone() };
         self.unavailable = unavailable;

@@ -87,7 +87,8 @@ impl Job {
     /// Full disks must not stop the job, so ranks start at once if no replica of one can write. A disk recovery then needs disks
     /// that reach this view.
     pub(in crate::cluster) fn excuse_full_disks(&mut self, members: &Members, view: View) {
-        let cannot_write = |post: &Post| post.sources(members).map(|it| members.has_full_disk(it)).min() == Some(true);
+        let cannot_write =
+            |post: &Post| post.sources(members).map(|it| members.has_full_disk(it, &self.spec)).min() == Some(true);
         if self.has_unstable()
             && !self.has_outcomes_in_doubt(members)
             && self.posts.iter().any(|post| post.is_unstable() && cannot_write(post))
