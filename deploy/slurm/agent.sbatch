@@ -15,7 +15,18 @@ set -euo pipefail
 
 # Several of these may share a node, and each takes ten ports.
 port=$((10000 + SLURM_JOB_ID % 2000 * 10))
-# Any user can see the job's id, and could make a folder of that name first.
-data=$(mktemp -d "${TMPDIR:-/tmp}/holdfast-$SLURM_JOB_ID-XXXXXXXX")
+
+# A folder that an earlier agent of this pool has left on the node may have a rank's last copy, so a free one is used again.
+# Any user could make a folder of such a name, so it must be this user's own.
+stem=${TMPDIR:-/tmp}/holdfast-$(cksum <<< "$HOLDFAST_POOL" | cut -d ' ' -f 1)
+claim() { [[ -d $1 && ! -L $1 && -O $1 ]] && exec 9< "$1" && flock --nonblock 9; }
+data='' tries=0
+for folder in "$stem-$SLURM_JOB_ID"-* "$stem"-*; do
+  if claim "$folder"; then data=$folder/data && break; fi
+done
+while [[ -z $data ]]; do
+  folder=$(mktemp -d "$stem-$SLURM_JOB_ID-XXXXXXXX")
+  if claim "$folder"; then data=$folder/data; elif [[ $((++tries)) -gt 9 ]]; then echo "cannot lock $folder" >&2 && exit 1; fi
+done
 exec holdfast agent --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --listen "0.0.0.0:$port" --join "$HOLDFAST_POOL" \
   --slots "$SLURM_CPUS_ON_NODE" --data-dir "$data"
