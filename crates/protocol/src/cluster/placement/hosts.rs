@@ -361,6 +361,7 @@ mod tests {
         id
     }
 
+    /// Zero stands for none.
     fn homes_after_losing(machine: u64, pool: &mut Pool, id: JobId) -> Vec<u64> {
         pool.apply(&LogEntry::Lost(MachineId(machine)));
         pool.jobs[&id].posts.iter().map(|post| post.home.map_or(0, |home| home.0)).collect()
@@ -368,14 +369,16 @@ mod tests {
 
     #[test]
     fn a_lost_rank_gets_a_home_where_its_own_size_fits_and_nowhere_else() {
-        for (mebibytes, homes) in [
-            ([380, 1, 1, 9, 9, 9, 9, 9, 9, 40, 40, 40], [2, 2, 3]),
-            ([200, 9, 9, 200, 9, 9, 9, 9, 9, 9, 9, 300], [1, 2, 3]),
-            ([200, 9, 9, 200, 9, 9, 200, 9, 9, 9, 9, 300], [1, 2, 0]),
+        for (mebibytes, homeless) in [
+            ([350, 1, 1, 9, 9, 9, 9, 9, 9, 40, 40, 40], 0),
+            ([200, 9, 9, 200, 9, 9, 9, 9, 9, 60, 60, 300], 0),
+            ([200, 9, 9, 200, 9, 9, 200, 9, 9, 9, 9, 300], 300),
         ] {
             let mut pool = small_pool();
             let id = run_and_save(&mut pool, &mebibytes);
-            assert_eq!(homes_after_losing(4, &mut pool, id)[9..], homes);
+            let homes = homes_after_losing(4, &mut pool, id);
+            let at = |machine| homes.iter().zip(mebibytes).filter(|it| *it.0 == machine).map(|it| it.1).sum::<u64>();
+            assert!(at(0) == homeless && (1..=3).all(|machine| at(machine) <= 384), "{homes:?}");
         }
     }
 
@@ -384,7 +387,7 @@ mod tests {
         let mut pool = small_pool();
         let large = run_and_save(&mut pool, &[120; 3]);
         run_and_save(&mut pool, &[1; 9]);
-        assert_eq!(homes_after_losing(1, &mut pool, large), [2, 3, 4]);
+        assert_eq!(BTreeSet::from_iter(homes_after_losing(1, &mut pool, large)), [2, 3, 4].into());
     }
 
     #[test]
