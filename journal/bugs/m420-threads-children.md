@@ -24,3 +24,7 @@ The thread's last call does not either, since that may be of its task before.
 
 **The second fix was attacked** with pools, `asyncio`, `multiprocessing`, OpenMP and Fortran. Two programs that had replayed no longer did ([M710](m710-timed-command.md), [M711](m711-server-beside-threads.md)), and two never had ([M712](m712-logging-threads.md), [M713](m713-teams-commands.md)).
 Pools whose commands name a free slot, or start under a lock, pay the 2 s or 10 s.
+
+**Fourth fix.** `threads-children-share-log.py` once stopped under load, with only one child's line in the log. We looked for a fault in the replay, and 33 reruns showed nothing. But that line was missing from the first run.
+A loop without any fault lost it in 3 rounds of 260: one thread had collected its child while the other was starting one. The start's own request to the launcher then found no child, and ended the loan of the log,
+so the new child got no descriptor for it. Now nothing ends while a start is under way (`starts::is_under_way`). The test is `child-starts-as-another-ends.py`.

@@ -53,6 +53,7 @@ impl DataDir {
         close_to_others(path, &lock).map_err(failed)?;
         lock.try_lock().map_err(|_| Error::DataDirInUse(path.into()))?;
         let path = path.canonicalize().map_err(failed)?;
+        sync_contents(&path);
         let migrated = crate::migration::inspect(&path)?;
         let _ = fs::remove_dir_all(path.join("scratch"));
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
@@ -109,6 +110,30 @@ fn close_to_others(path: &Path, folder: &File) -> io::Result<()> {
         Some(owner) => Err(io::Error::other(format!("it, or something in it, belongs to another user ({owner})"))),
         None => Ok(()),
     }
+}
+
+/// The pool will count on what the folder has, but a copy of one, or a killed agent's last writes, may be in memory only
+/// (journal/bugs/s842-found-files-not-synced.md). A disk that cannot sync may still have the last copy of a rank, so the agent goes on.
+fn sync_contents(folder: &Path) {
+    for path in ["disk", "history", "parcels", "records", "seats"].map(|name| folder.join(name)) {
+        if path.exists()
+            && let Err(error) = sync_tree(&path).and_then(|()| File::open(folder)?.sync_all())
+        {
+            tracing::warn!("cannot sync {}, so a power cut may lose it: {error}", path.display());
+        }
+    }
+}
+
+fn sync_tree(path: &Path) -> io::Result<()> {
+    if path.is_dir() {
+        for entry in fs::read_dir(path)? {
+            let entry = entry?;
+            if entry.file_type().is_ok_and(|kind| kind.is_dir() || kind.is_file()) {
+                sync_tree(&entry.path())?;
+            }
+        }
+    }
+    File::open(path)?.sync_all()
 }
 
 /// Under another name a folder is the same disk if it has copies, which may be the last. Otherwise it is taken for one of

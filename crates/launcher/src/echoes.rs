@@ -40,18 +40,20 @@ struct Awaited {
     matched: usize,
 }
 
+/// The sum of those `lengths` that are of stdout, for each rank.
+pub(crate) fn by_rank(lengths: &[(Stream, u64)]) -> BTreeMap<u32, Offset> {
+    let mut sums = BTreeMap::<u32, Offset>::new();
+    let of_stdout = lengths.iter().filter(|(stream, _)| stream.lane == Lane::Stdout);
+    of_stdout.for_each(|(stream, length)| *sums.entry(stream.from.0).or_default() += length);
+    sums
+}
+
 /// What a job's spool has beyond the offsets of a `set`. The spool begins after the bytes that were `skipped`.
 pub(crate) fn beyond(
     set: &[(Stream, Offset)],
     skipped: &[(Stream, u64)],
     chunks: impl Iterator<Item = io::Result<Chunk>>,
 ) -> io::Result<Vec<Passage>> {
-    let by_rank = |lengths: &[(Stream, u64)]| {
-        let mut sums = BTreeMap::<u32, Offset>::new();
-        let of_stdout = lengths.iter().filter(|(stream, _)| stream.lane == Lane::Stdout);
-        of_stdout.for_each(|(stream, length)| *sums.entry(stream.from.0).or_default() += length);
-        sums
-    };
     let (starts, mut ends, mut passages) = (by_rank(set), by_rank(skipped), Vec::new());
     for chunk in chunks {
         let Chunk { rank, bytes } = chunk?;

@@ -135,6 +135,12 @@ impl UndoFolder {
         Ok((skipped, end))
     }
 
+    /// How many bytes of each rank in the last job's spool come before the set of `legacy`, and so are not written again.
+    pub fn spooled_before(&self, legacy: &Legacy) -> io::Result<impl Fn(u32) -> u64> {
+        let (set, skipped) = (echoes::by_rank(&legacy.printed), echoes::by_rank(&self.skipped()?.0));
+        Ok(move |rank| set.get(&rank).map_or(0, |at| at.saturating_sub(skipped.get(&rank).copied().unwrap_or(0))))
+    }
+
     /// Keeps what the last job has printed after the set of `legacy`, from all `chunks` of its spool. Its launcher's own
     /// note of that may have been cut short.
     pub fn note_spooled(&self, legacy: &Legacy, chunks: impl Iterator<Item = io::Result<Chunk>>) -> io::Result<()> {

@@ -30,7 +30,7 @@ int main(int argc, char **argv) {
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 1) {
         if (!strcmp(argv[1], "swap")) rename("older", "data");
-        pclose(stream), put("read", "w"), await("../change");
+        put("amid", "w"), pclose(stream), put("read", "w"), await("../change");
         if (!strcmp(argv[1], "remove")) fopen("data", "r+"), unlink("data");
         else if (!strcmp(argv[1], "replace")) put("new", "w"), rename("new", "data");
         else if (!strcmp(argv[1], "move")) rename("data", "moved");
@@ -61,6 +61,7 @@ def fault(folder, program, way, reading):
     # Nothing else holds the set back now. The child stays, so that a set which does not wait for it has the time to show.
     deadline = time.monotonic() + 2
     job.until("a set has had its chance", lambda: job.events("archived") or time.monotonic() > deadline)
+    is_early, made_at = bool(job.events("archived")), (cwd / "amid").stat().st_mtime_ns
     (top / "leave").touch()
     job.until_event("archived")
     (top / "change").touch()
@@ -75,6 +76,9 @@ def fault(folder, program, way, reading):
         stop(first)
     (top / "end").touch()
     again = subprocess.run(command, **place, capture_output=True, timeout=60)
+    # A set that is published amid the child must have been taken before it, and a restart from that makes `amid` anew.
+    if is_early and not again.returncode and (cwd / "amid").stat().st_mtime_ns == made_at:
+        return f"{way}, `{reading}`: a set was taken amid the child"
     return again.returncode and f"{way}, `{reading}`: `restart` exited with {again.returncode}: {again.stderr[-300:]}"
 
 

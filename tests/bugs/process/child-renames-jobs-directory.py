@@ -33,13 +33,14 @@ def test(folder):
     for name, words in cases.items():
         cwd = fresh(fresh(folder, name), "run")
         (cwd / "mark").touch(), (cwd / "../other").mkdir()
-        jobs[name] = Job(cwd, "-n", 1, "--allow-write", folder, *words)
+        jobs[name] = Job(cwd, "-n", 1, "--allow-write", folder, *words, env={"LC_ALL": "C"})
 
     def holds(name, job):
         if name == "into":
             return job.wait() == 0 and (folder / "into/run/own").is_dir()
         # The script goes on after its `mv` has failed.
-        return job.wait() == (name != "script") and (folder / name / "run/mark").exists()
+        has_failed = job.wait() == (name != "script") and (folder / name / "run/mark").exists()
+        return has_failed and (name in ("rank", "exchange") or "Permission denied" in job.stderr)
 
     wrong = {name: job.last_words() for name, job in jobs.items() if not holds(name, job)}
     return not wrong, str(wrong or jobs["child"].last_words())

@@ -33,9 +33,7 @@ impl Drain {
         let machines = self.machines.iter().map(find).collect::<Result<Vec<_>>>()?;
         let stays = sight.pool.members.live.iter().any(|(id, member)| !member.draining && !machines.contains(id));
         ensure!(stays, "no machine would be left to drain to; to end a pool, kill its agents");
-        for machine in &machines {
-            start_draining(&mut sight, *machine)?;
-        }
+        start_draining(&mut sight, &machines)?;
         let deadline = Instant::now() + self.timeout;
         for mut machine in machines {
             let name = sight.pool.members.name(machine);
@@ -62,7 +60,7 @@ impl Drain {
                     Some(heir) => machine = heir,
                     None => break,
                 }
-                start_draining(&mut sight, machine)?;
+                start_draining(&mut sight, &[machine])?;
             }
             let how = if was_lost(&sight, machine) { "was lost while it drained" } else { "has left the pool" };
             say(format!("{name} {how}"));
@@ -71,8 +69,9 @@ impl Drain {
     }
 }
 
-fn start_draining(sight: &mut Sight, machine: MachineId) -> Result<()> {
-    sight.enact(LogEntry::Drain(machine), |pool| pool.members.live.get(&machine).is_none_or(|it| it.draining))
+fn start_draining(sight: &mut Sight, machines: &[MachineId]) -> Result<()> {
+    let drains = |pool: &Pool, id| pool.members.live.get(id).is_none_or(|member| member.draining);
+    sight.enact(LogEntry::DrainTogether(machines.into()), |pool| machines.iter().all(|id| drains(pool, id)))
 }
 
 fn was_lost(sight: &Sight, machine: MachineId) -> bool {

@@ -27,6 +27,8 @@ use crate::{archived_jobs, archiving, earlier_release};
 const CHECKED_AT_ONCE: usize = 256;
 /// In bytes a second. The launcher reads a rank itself if a machine is slower than this.
 const SLOWEST_CHECK: u64 = 4 << 20;
+/// The agent that answers may not have heard of the job's end yet.
+const NEWS_SPREADS_WITHIN: Duration = Duration::from_secs(3);
 const NAMED: usize = 3;
 const STILL_RUNS: &str = "the job's launcher still runs, or another restart; cancel the job first, or pass --force";
 
@@ -115,11 +117,11 @@ impl Restart {
         let (local, contact) = self.pool(spec.size)?;
         // Whoever held it before has submitted its job by now, or never will.
         let lock = folder.lock();
-        let (sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
+        let (mut sight, earlier) = (contact.look()?, folder.owner().map(|(submitter, _)| submitter));
         let earlier = earlier.map(Some).or_else(|error| if self.force { Ok(None) } else { Err(error) });
         let earlier =
             earlier.context("it is not known whether the old job still runs; if it does not, pass --force")?;
-        refuse_while_it_runs(&sight, earlier)?;
+        refuse_while_it_runs(&mut sight, earlier)?;
         ensure!(lock.is_some() || self.force, STILL_RUNS);
         let data_folders = confinement::data_folders(&sight.pool).into_iter().filter(|_| local.is_none());
         grants
@@ -184,6 +186,9 @@ impl Restart {
         // On a local pool their records lie beside the undo log.
         let has_commands =
             records.as_ref().is_some_and(JobFolder::has_commands) || folder.0.join(COMMANDS_FOLDER).exists();
+        if spool.exists() {
+            Spool::drop_unshown_end(&spool, folder.spooled_before(legacy)?)?;
+        }
         let output = records.map(|records| Output::spooled(records, true)).transpose()?;
         if output.is_none() && spool.exists() {
             Spool::open(&spool, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
@@ -310,7 +315,8 @@ fn find_undo_folder(archive: &Archive) -> Result<(u8, UndoFolder)> {
     Err(failure)
 }
 
-fn refuse_while_it_runs(sight: &Sight, submitter: Option<MachineId>) -> Result<()> {
+fn refuse_while_it_runs(sight: &mut Sight, submitter: Option<MachineId>) -> Result<()> {
+    sight.wait(NEWS_SPREADS_WITHIN, |pool| pool.running().all(|(_, job)| Some(job.spec.submitter) != submitter))?;
     match sight.pool.running().find(|(_, job)| Some(job.spec.submitter) == submitter) {
         Some((id, _)) => bail!("it is job {id}, which has not ended; attach to that, or cancel it first"),
         None => Ok(()),

@@ -126,6 +126,29 @@ impl Spool {
         Ok(Spool { needs_outlet: true, ..spool })
     }
 
+    /// Takes back the last frame if its launcher was lost before it showed any of that, as if it had been lost a moment earlier.
+    /// Else a restart would begin with lines that it then disowns. So many bytes of each rank are `needed` in any case.
+    pub fn drop_unshown_end(path: &Path, needed: impl Fn(u32) -> u64) -> io::Result<()> {
+        let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"), Syncing::Auto)?;
+        let (mut reader, mut lengths, mut total) = (Reader::open(path)?, BTreeMap::<u32, u64>::new(), 0);
+        while total < cursor.shown
+            && let Some(Chunk { rank, bytes }) = reader.next_chunk()?
+        {
+            total += bytes.len() as u64;
+            *lengths.entry(rank).or_default() += bytes.len() as u64;
+        }
+        let (end, is_between_frames) = (reader.position, total == cursor.shown && reader.chunks.is_empty());
+        let Some(first) = reader.next_chunk()?.filter(|_| is_between_frames && doubtful == 0) else { return Ok(()) };
+        let has_begun =
+            writing.is_some_and(|(path, at)| File::open(path).map_or(true, |it| already_in(&it, at, &first.bytes) > 0));
+        let comes_again = |chunk: Chunk| lengths.get(&chunk.rank).copied().unwrap_or(0) >= needed(chunk.rank);
+        if !has_begun && reader.chunks.drain(..).chain([first]).all(comes_again) && reader.next_chunk()?.is_none() {
+            let file = records::open(path, File::options().write(true))?;
+            file.set_len(end).and_then(|()| file.sync_data())?;
+        }
+        Ok(())
+    }
+
     /// What cannot be deleted only wastes space.
     pub fn remove(path: &Path) {
         fs::remove_file(path).and_then(|()| fs::remove_file(path.with_extension("shown"))).ok();

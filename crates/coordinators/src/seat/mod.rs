@@ -10,6 +10,7 @@ mod log_lines;
 mod mending;
 mod plan;
 mod process;
+mod quota;
 mod reconciler;
 mod tempo;
 mod wal;
@@ -211,6 +212,11 @@ impl Keeper<'_> {
                 Err(failure) => failure,
             };
             tracing::trace!(%failure, "the seat does not serve");
+            if matches!(failure, Failure::Unwritable(_))
+                && let Ok(client) = self.cluster.connect(&local).await
+            {
+                quota::reclaim_space(client).await.ok();
+            }
             // It cannot hand over, since that needs an heir with its whole log.
             if matches!(failure, Failure::Uncommitted) && self.cluster.is_leader(&local).await {
                 return Exit::Failed("it led, and no write was committed".into());

@@ -210,3 +210,24 @@ fn a_failed_etcd_is_restarted_only_once_its_disk_takes_writes() {
     std::fs::remove_file(trial).unwrap();
     assert_one_log(&machines);
 }
+
+#[test]
+fn seats_disarm_their_own_space_alarm() {
+    use etcd_client::{
+        AlarmAction, AlarmOptions, AlarmType, Certificate, Client, ConnectOptions, Identity, TlsOptions,
+    };
+    let machines = pool(3);
+    let read = |name| std::fs::read(machines[0].host.seat_dir().join("tls").join(name)).unwrap();
+    let tls = TlsOptions::new().ca_certificate(Certificate::from_pem(read("authority.pem")));
+    let options = ConnectOptions::new().with_tls(tls.identity(Identity::from_pem(read("seat.pem"), read("seat.key"))));
+    let mut alarm = AlarmOptions::new();
+    alarm.with_member(u64::from_str_radix(&machines[1].member_id(), 16).unwrap());
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let mut client =
+            Client::connect([format!("https://{}:{}", machines[0].host.ip, PORT + 1)], Some(options)).await.unwrap();
+        client.alarm(AlarmAction::Activate, AlarmType::Nospace, Some(alarm)).await.unwrap();
+        assert!(client.put("refused", "", None).await.is_err());
+    });
+    machines[0].commit("after the alarm");
+    assert_one_log(&machines);
+}

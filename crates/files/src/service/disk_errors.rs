@@ -24,6 +24,18 @@ impl FileService {
         std::mem::take(&mut self.blocked).into_iter().for_each(|rank| self.advance(rank));
     }
 
+    /// As [`Self::answer`], for a command whose record in the undo log has met an `error`.
+    pub(super) fn withhold_command(&mut self, rank: u32, error: Errno) -> bool {
+        let folder = self.files.undo_log.as_ref().expect("it has failed").folder_in_use();
+        let text = format!("{}: {error}, before a command of rank {rank}", folder.display());
+        if is_full(error) || self.witness.is_none() {
+            (self.outage, self.no_room) = (self.outage.or((!is_full(error)).then_some(error)), text);
+            return false;
+        }
+        self.actions.push_back(Action::Failed(format!("cannot write to {text}")));
+        true
+    }
+
     /// False if the request must wait, and be tried again.
     pub(super) fn answer(&mut self, rank: u32, request: &Request, outcome: Result<Answer, Errno>) -> bool {
         match outcome {

@@ -9,6 +9,12 @@ use super::open_files::OpenFiles;
 use super::paths::errno;
 use super::unsynced::is_outage;
 use crate::wire::Request;
+use crate::wire::script::Cue;
+
+/// Whether the log has it as a command.
+pub(super) fn starts_command(request: &Request) -> bool {
+    matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(Cue::Exit { .. }))
+}
 
 impl OpenFiles {
     /// Has the undo log note what `request` will change. Fails if that may work later: otherwise the log is given up.

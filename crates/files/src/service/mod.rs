@@ -385,6 +385,11 @@ impl FileService {
 
     /// False if the disk has no room, and the request has had no effect that repeating it would not have.
     fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
+        // A command whose start cannot be logged must not run, nor be in doubt: its first change would cost the log.
+        let starts_command = logging::starts_command(request);
+        if starts_command && let Err(error) = self.files.log_change(rank, request) {
+            return self.withhold_command(rank, error);
+        }
         if let Err(error) = self.announce(rank, request) {
             self.no_room = format!("its records of the job: {error}");
             return false;
@@ -392,7 +397,7 @@ impl FileService {
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
-        let logged = self.files.log_change(rank, request);
+        let logged = if starts_command { Ok(()) } else { self.files.log_change(rank, request) };
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
         {

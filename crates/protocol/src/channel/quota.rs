@@ -100,6 +100,17 @@ impl Need {
     }
 }
 
+/// A disk is usually found to be full when it refuses a write, but a job that waits for room for own copies writes nothing.
+/// Its disks would then keep their seats and count as having room (journal/full-disks.md).
+fn notice_full_disk(context: &mut Context, space: &Space) {
+    let limits = &context.job.disk_limits;
+    let is_awaited = limits.are_exceeded && limits.of.get(&context.me).is_some_and(|limit| limit.lacking > 0);
+    // The next copies that it must hold are at least a third of all that it stores.
+    if is_awaited && space.free <= RESERVE.min(space.checkpoints / 3) {
+        context.propose_disk_full();
+    }
+}
+
 impl Quota {
     /// Whether a checkpoint is what the job waits for.
     pub fn wants_generation(&self) -> bool {
@@ -153,6 +164,7 @@ impl Quota {
         host.limit_logs(LogLimits { on_disk: for_logs(0).min(in_all - space.log_budget), in_all });
 
         self.tell_of_pause(context, in_all);
+        notice_full_disk(context, &space);
         self.plan_retry(context, &need, usable >= need.checkpoints && space.free >= space.refused.max(1), space.free);
         if usable < need.checkpoints + u64::from(on_disk == 0 && space.log_disk > 0) {
             self.warn(context, &need, usable, space.log_disk);

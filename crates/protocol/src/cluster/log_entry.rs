@@ -256,6 +256,8 @@ pub enum LogEntry {
     Left(MachineId),
     Submit(Arc<JobSpec>),
     Job(JobId, JobLogEntry),
+    /// Drains them at one moment, so that none takes another's ranks.
+    DrainTogether(Vec<MachineId>),
 }
 
 /// One change to a job.

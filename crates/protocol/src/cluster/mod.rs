@@ -119,6 +119,9 @@ impl Pool {
             }
             LogEntry::Resign(machine) => self.members.resign(*machine),
             LogEntry::Drain(machine) => self.update(*machine, |member| member.draining = true),
+            LogEntry::DrainTogether(machines) => {
+                machines.iter().for_each(|machine| self.update(*machine, |member| member.draining = true))
+            }
             LogEntry::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = *full),
             LogEntry::Lost(machine) if self.members.is_live(*machine) => self.remove(*machine, true, &mut changes),
             // A rank may have arrived since the machine found itself empty.

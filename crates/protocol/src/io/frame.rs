@@ -79,6 +79,11 @@ pub enum Frame {
     /// To a seat: not even the kernel of this machine answers.
     Deaf(MachineId),
     Job(JobId, JobFrame),
+    /// From a seat, and back if it `wants_echo`. A link that carries only small packets is stuck behind it.
+    Padding {
+        bytes: Bytes,
+        wants_echo: bool,
+    },
 }
 
 /// A frame about one job.

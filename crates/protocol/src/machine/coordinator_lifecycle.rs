@@ -184,7 +184,9 @@ impl CoordinatorLifecycle {
             _ if self.is_retired => SeatState::Empty,
             _ if self.is_behind => SeatState::Behind,
             _ if self.store == Store::Site => SeatState::Site,
-            Some(SeatLog { end, .. }) => SeatState::Log { end, runs: !self.has_old_seat || self.resumed.is_some() },
+            Some(SeatLog { end, quorum }) => {
+                SeatState::Log { end, quorum, runs: !self.has_old_seat || self.resumed.is_some() }
+            }
             None => SeatState::Empty,
         };
         let spec = machine.spec();

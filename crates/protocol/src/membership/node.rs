@@ -319,7 +319,10 @@ impl Node {
             }
             Frame::Propose(LogEntry::Found { .. }) => {}
             Frame::Propose(log_entry) if self.serving => self.outbox.proposals.push(log_entry),
-            Frame::Propose(_) => {}
+            Frame::Padding { bytes, wants_echo: true } => {
+                self.outbox.frames.push((from, Frame::Padding { bytes, wants_echo: false }))
+            }
+            Frame::Propose(_) | Frame::Padding { .. } => {}
             Frame::Accuse(_) | Frame::Reached(_) | Frame::Deaf(_) => accusation = Some(frame),
             Frame::Job(job, frame) => self.waiting.entry(from).or_default().push_back((view, era, job, frame)),
         }

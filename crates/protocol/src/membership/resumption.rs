@@ -43,7 +43,7 @@ pub enum SeatState {
     #[default]
     Empty,
     /// A seat's log. Unless the seat `runs`, an earlier agent has left it.
-    Log { end: LogEnd, runs: bool },
+    Log { end: LogEnd, quorum: usize, runs: bool },
     /// The way to a site's etcd, with which any one machine can go on.
     Site,
     /// The verdict that the store has lost entries.
@@ -160,7 +160,7 @@ impl Resumption {
     fn turn(&self, disk: DiskId, quorum: usize, former: &[MachineSpec], members: &Members) -> Option<usize> {
         let seats: Vec<_> = members.judges().map(|id| &members.live[&id]).collect();
         let log_of = |it: &Respondent| match it.seat {
-            SeatState::Log { end, runs } => Some((runs, end, it.disk)),
+            SeatState::Log { end, runs, .. } => Some((runs, end, it.disk)),
             _ => None,
         };
         let longest = self.respondents().filter_map(log_of).map(|(_, end, _)| end).max();
@@ -173,7 +173,16 @@ impl Resumption {
         let (mut chosen, unseated): (Vec<_>, Vec<_>) = self.respondents().filter(is_shorter).partition(is_seat);
         // A machine that has been given a seat and has yet to take it does not raise the majority.
         let has_log = |of: &MachineSpec| self.respondents().any(|it| it.answers_for(of) && log_of(it).is_some());
-        chosen.sort_by_key(|it| Reverse(log_of(it)));
+        // A seat that is coming or going may have no vote to give.
+        let is_steady =
+            |it: &Respondent| seats.iter().any(|seat| seat.seated && !seat.draining && it.answers_for(&seat.spec));
+        chosen.sort_by_key(|it| Reverse(log_of(it).map(|log| (log.0, is_steady(it), log))));
+        // No more run than a longest log needs. One more, such as a learner, might keep all of them from starting.
+        let votes_needed = |it: &Respondent| match it.seat {
+            SeatState::Log { end, quorum, .. } if Some(end) == longest => quorum.saturating_sub(1),
+            _ => 0,
+        };
+        chosen.truncate(self.respondents().map(votes_needed).max().unwrap_or(0));
         chosen.truncate(seats.iter().filter(|it| it.seated || has_log(&it.spec)).count() / 2);
         // A seat that was dropped behind a cut may still run, and an old log still counts its vote.
         let running = unseated.iter().filter(|it| matches!(it.seat, SeatState::Log { runs: true, .. }));
@@ -214,7 +223,7 @@ mod tests {
         let respondent = |seat: usize, runs| Respondent {
             disk: DiskId(seat as u64 + past.renumbered),
             address: spec(seat).address,
-            seat: SeatState::Log { end: LogEnd { term: 1, index: seats[seat].0 }, runs },
+            seat: SeatState::Log { end: LogEnd { term: 1, index: seats[seat].0 }, quorum: seats.len() / 2 + 1, runs },
             ..Default::default()
         };
         let (former, quorum) = (Vec::from_iter((0..seats.len()).map(spec)), past.quorum.unwrap_or(seats.len() / 2 + 1));
@@ -246,6 +255,20 @@ mod tests {
                 assert!(2 * running.len() > seats.len() && 2 * shorter <= seats.len(), "{seats:?}: {running:?}");
             }
         }
+    }
+
+    #[test]
+    fn a_learner_keeps_no_voter_from_starting() {
+        let (mut pool, mut resumption) = (Pool::default(), Resumption::default());
+        (0..6).for_each(|seat| _ = pool.apply(&LogEntry::Join(spec(seat).into())));
+        (0..5).for_each(|seat| _ = pool.apply(&LogEntry::Seated(spec(seat).id)));
+        pool.apply(&LogEntry::Drain(spec(4).id));
+        for (MachineSpec { disk, address, .. }, index) in (0..).map(spec).zip([9, 7, 6, 5, 8, 8]) {
+            let seat = SeatState::Log { end: LogEnd { term: 1, index }, quorum: 3, runs: false };
+            resumption.hear(Respondent { disk, address, seat, ..Default::default() }, 0);
+        }
+        let turns = [0, 1, 2, 3, 4, 5].map(|seat| resumption.turn(spec(seat).disk, 3, &[], &pool.members));
+        assert_eq!(turns, [Some(0), Some(1), Some(2), None, None, None]);
     }
 
     #[test]

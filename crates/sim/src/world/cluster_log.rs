@@ -345,7 +345,7 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
         LogEntry::Join(_) => "decree Join",
         LogEntry::Seated(_) => "decree Seated",
         LogEntry::Resign(_) => "decree Resign",
-        LogEntry::Drain(_) => "decree Drain",
+        LogEntry::Drain(_) | LogEntry::DrainTogether(_) => "decree Drain",
         LogEntry::DiskFull(..) => "decree DiskFull",
         LogEntry::Lost(_) => "decree Lost",
         LogEntry::Left(_) => "decree Left",

@@ -53,6 +53,11 @@ impl Made {
 }
 
 impl UndoLog {
+    /// The one in which the last record has failed, if it has.
+    pub(in crate::service) fn folder_in_use(&self) -> &Path {
+        self.unsynced.first().unwrap_or(&self.folder)
+    }
+
     /// For when the calls that have used these `names` are over, whether or not they have failed.
     pub(super) fn cancel_free(&mut self, names: impl IntoIterator<Item = PathBuf>) -> io::Result<()> {
         let mut offsets = Vec::new();

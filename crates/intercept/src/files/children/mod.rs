@@ -456,7 +456,7 @@ fn end_transcript_if_last() {
 /// Records that the children have done all that they would, if that is so. The files must be entered, so that no other
 /// thread starts one, and `/proc` is the kernel's.
 fn note_end() {
-    if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !has_real_children() {
+    if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !starts::is_under_way() && !has_real_children() {
         let ended = with_children(|children| take(&mut children.unended));
         if Tree::own_orphan().is_none() {
             loans::close_all(true);

@@ -8,7 +8,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, getpid, kill_process, test_kill_process_group};
 use rustix::time::{ClockId, clock_gettime};
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use super::guard::{Guard, Standing, monitor_name};
@@ -31,6 +31,13 @@ type Start = (u64, Option<Tree>, (Vec<u8>, u64));
 static LAST_START: AtomicU64 = AtomicU64::new(0);
 /// With it, that of the first of those which have followed each other while a child lived, as a pool's workers do.
 static FIRST_START: AtomicU64 = AtomicU64::new(0);
+static IS_UNDER_WAY: AtomicBool = AtomicBool::new(false);
+
+/// Whether a child is about to start. Another thread may collect the last one meanwhile, which must not end the loans and the
+/// supervision that the new one counts on.
+pub(super) fn is_under_way() -> bool {
+    IS_UNDER_WAY.load(Relaxed)
+}
 
 pub(super) fn nanoseconds(clock: ClockId) -> u64 {
     Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_nanos() as u64
@@ -49,6 +56,7 @@ pub(super) fn announce(
     key: u64,
     is_input: impl Fn(i32) -> bool,
 ) -> (Option<Guard>, Option<Vec<u8>>) {
+    IS_UNDER_WAY.store(true, Relaxed);
     let [first, went_on, transcript, ended] = [0, WENT_ON, TRANSCRIPT, ENDED].map(|part| earlier_record(key + part));
     // A replay that has a transcript runs no child, and must not need the launcher.
     let runs =
@@ -99,6 +107,7 @@ pub(super) fn announce(
         _ => Standing::Overtaken,
     };
     let first_start = first.map(|(time, ..)| time).or(is_unsure.then_some(now));
+    IS_UNDER_WAY.store(false, Relaxed);
     (first_start.map(|time| Guard::new(files, time, standing, is_done)), transcript)
 }
 

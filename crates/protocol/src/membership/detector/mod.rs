@@ -5,6 +5,7 @@
 //! links are dead, and the transport relays them. A wrong verdict costs time, never safety.
 
 pub(crate) mod accusers;
+mod black_holes;
 pub(crate) mod blackouts;
 pub(crate) mod sluggishness;
 
@@ -17,6 +18,7 @@ use crate::marks::mark;
 use crate::membership::node::Node;
 use crate::types::ids::*;
 use accusers::Accusers;
+use black_holes::BlackHoles;
 use blackouts::Blackouts;
 use sluggishness::Sluggishness;
 
@@ -103,6 +105,7 @@ pub(crate) struct Detector {
     dropped: BTreeMap<MachineId, (Millis, Millis)>,
     blackouts: Blackouts,
     accusers: Accusers,
+    black_holes: BlackHoles,
     /// Seats that were pinged because they gave no verdict, and since when they have not answered.
     mute_judges: BTreeMap<MachineId, Millis>,
     ticked_at: Millis,
@@ -124,6 +127,7 @@ impl Detector {
             dropped: BTreeMap::new(),
             blackouts: Blackouts::default(),
             accusers: Accusers::default(),
+            black_holes: BlackHoles::default(),
             mute_judges: BTreeMap::new(),
             ticked_at: now,
             sluggishness: Sluggishness::default(),
@@ -213,6 +217,9 @@ impl Detector {
         }
         if !node.pool.members.is_live(accused) || accused == node.me {
             return;
+        }
+        if self.cases.get(&accused).is_some_and(|case| case.probed_at.is_none()) {
+            [by, accused].into_iter().for_each(|machine| self.black_holes.suspect(node, machine, now));
         }
         let new = Case { probed_at: None, complained_at: now, has_refused: false, has_asked: false };
         let case = self.cases.entry(accused).or_insert(new);
@@ -325,6 +332,7 @@ impl Detector {
         }
         self.dropped.retain(|accused, (_, until)| members.is_live(*accused) && now < *until);
         self.accusers.expire(now);
+        self.black_holes.expire(now);
         self.blackouts.expire(members, now.saturating_sub(self.patience / 2));
         let probes = self.cases.values().filter_map(|case| case.probed_at).chain(self.dropped.values().map(|it| it.0));
         let due = probes.map(|at| at + self.patience / 2);
