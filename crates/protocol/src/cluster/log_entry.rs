@@ -259,6 +259,8 @@ pub enum LogEntry {
     Left(MachineId),
     Submit(Arc<JobSpec>),
     Job(JobId, JobLogEntry),
+    /// Drains them at one moment, so that none takes another's ranks.
+    DrainTogether(Vec<MachineId>),
     /// Whether the machine's disk is too full for the job of this submitter.
     DiskFullFor {
         machine: MachineId,

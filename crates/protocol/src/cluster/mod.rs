@@ -119,6 +119,9 @@ impl Pool {
             }
             LogEntry::Resign(machine) => self.members.resign(*machine),
             LogEntry::Drain(machine) => self.update(*machine, |member| member.draining = true),
+            LogEntry::DrainTogether(machines) => {
+                machines.iter().for_each(|machine| self.update(*machine, |member| member.draining = true))
+            }
             LogEntry::DiskFull(machine, full) => self.update(*machine, |member| member.disk_full = (*full).into()),
             &LogEntry::DiskFullFor { machine, submitter, is_full } => {
                 self.update(machine, |member| member.disk_full.set(submitter, is_full))
