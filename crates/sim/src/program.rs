@@ -26,6 +26,8 @@ pub struct Program {
     /// The first thing that this rank writes to this lane from this round on differs in each of its processes. It leaves no
     /// other trace in the rank, so only the check of those very bytes can find that out.
     pub unrepeatable: Option<(Rank, Lane, u32)>,
+    /// In how many ways that can come out.
+    pub race_outcomes: u64,
     /// Now and then a rank waits for a child that must ask the launcher.
     pub has_children: bool,
     /// It can tell on which source each wait has ended, as with a wildcard. Only then do its ranks need what real ones always

@@ -322,6 +322,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         file_runs: false,
         demand_rate: 0,
         unrepeatable: None,
+        race_outcomes: 1 << 40,
         has_children: false,
         sees_order: false,
         merges_sends: true,

@@ -260,6 +260,7 @@ impl Scenario {
             file_runs: false,
             demand_rate: 0,
             unrepeatable: None,
+            race_outcomes: 1 << 40,
             has_children: false,
             sees_order: false,
             merges_sends: true,

@@ -10,7 +10,7 @@ use holdfast_wire::encode;
 use mio::Interest;
 use mio::unix::SourceFd;
 use rustix::fs::{MemfdFlags, OFlags, memfd_create};
-use rustix::process::PidfdFlags;
+use rustix::process::{PidfdFlags, Signal};
 use rustix::time::{ClockId, clock_gettime};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -21,7 +21,7 @@ use std::time::Instant;
 use super::Job;
 use super::process::{Channel, Process, ProcessToken, State};
 use super::tapes::made;
-use crate::child::{Child, Dying, orphan_in};
+use crate::child::{Child, Dying, orphan_in, signal_group};
 use crate::idleness::{idle_time, user_time};
 use crate::log::Log;
 use crate::runnable::Runnable;
@@ -218,6 +218,13 @@ impl Job {
                 let crash = process.crash(libc::SIGTERM, progress, "its machine's shutdown".into());
                 self.reports.push_back(Report::Crashed(rank, crash));
             }
+            // The library says so when the rank departs from its journal, and [`Processes::kill`] does.
+            Ok(Exit { abort: Some(reason), .. })
+                if self.protected && reason.contains("not deterministic: on replay") =>
+            {
+                process.state = State::Crashed;
+                self.reports.push_back(Report::Crashed(rank, Crash::difference(reason)));
+            }
             Err(crash) => {
                 process.state = State::Crashed;
                 let is_from_outside = crash.is_from_outside || is_shutting_down;
@@ -281,6 +288,21 @@ impl Processes for Job {
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
         self.reports
             .retain(|report| !matches!(report, Report::Snapshotted(of, _) | Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) if *of == rank));
+    }
+
+    fn kill(&mut self, rank: Rank, difference: String) {
+        let Some(process) = self.processes.get_mut(&rank) else { return };
+        match &process.state {
+            State::Alive { child, .. } => {
+                process.abort = Some((1, difference));
+                signal_group(child, Signal::KILL);
+            }
+            State::Exited(_) => {
+                process.state = State::Crashed;
+                self.reports.push_back(Report::Crashed(rank, Crash::difference(difference)));
+            }
+            State::Spawning(_) | State::Crashed => {}
+        }
     }
 
     fn snapshot(&mut self, rank: Rank) {

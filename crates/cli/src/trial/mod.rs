@@ -224,9 +224,13 @@ impl Trial {
 
 impl Attempt {
     fn failure_under_faults(&self) -> Option<Verdict> {
-        self.failure().map(|why| match self.code {
-            Some(_) => Verdict::Unsafe(format!("under faults it {why}")),
-            None => Verdict::Unknown(format!("under faults it {why}\n  Try fewer ranks, or an idle computer.")),
+        // A later try of the replay may have matched by chance.
+        let difference = self.story.warnings.iter().find(|warning| warning.contains("is not deterministic"));
+        self.failure().or(difference.map(|warning| format!("does not always replay:\n  {warning}"))).map(|why| {
+            match self.code {
+                Some(_) => Verdict::Unsafe(format!("under faults it {why}")),
+                None => Verdict::Unknown(format!("under faults it {why}\n  Try fewer ranks, or an idle computer.")),
+            }
         })
     }
 

@@ -100,6 +100,8 @@ pub(crate) struct Streams {
     pub relied_on: Stamp,
     /// Why the job must stop.
     pub failure: Option<ReplayFailure>,
+    /// The ranks here whose replays have differed, and how.
+    pub differing: BTreeMap<Rank, String>,
     /// A rank has answered this launcher with [`StreamFrame::Trimmed`].
     pub is_behind: bool,
 }
@@ -159,7 +161,7 @@ impl Streams {
                 mark("a receiver resumes before its sender is restored");
                 let resumed =
                     out.resume(context, *stream, flow.next..flow.credit, flow.check.into_checksums(), flow.cached);
-                self.failure = self.failure.take().or(resumed.err());
+                resumed.unwrap_or_else(|failure| self.fail(stream.from, failure));
             }
             self.wrote(context, *stream);
         }
@@ -176,6 +178,7 @@ impl Streams {
     /// A rank's process here is gone. Local receivers keep what it wrote; if it may `replay` that, they check it.
     pub fn close_rank(&mut self, tapes: &mut dyn Tapes, rank: Rank, replay: bool) {
         self.started.remove(&rank);
+        self.differing.remove(&rank);
         self.stop_summing(rank);
         if replay {
             self.sum_logs(tapes, rank, u64::MAX);
@@ -316,7 +319,7 @@ impl Streams {
                     out.end.send_forward(context, stream, StreamFrame::Resumed);
                 }
                 let resumed = out.resume(context, stream, from..credit, checksums, cached);
-                self.failure = self.failure.take().or(resumed.err());
+                resumed.unwrap_or_else(|failure| self.fail(stream.from, failure));
                 self.written.push(stream);
             }
             StreamFrame::Trimmed => self.is_behind = true,
@@ -327,7 +330,7 @@ impl Streams {
                 let out = self.outbound(context, stream);
                 out.flow.iter_mut().for_each(|flow| flow.extend_credit(credit));
                 let pumped = out.pump(context, tapes, stream, stamp);
-                self.failure = self.failure.take().or(pumped.err());
+                pumped.unwrap_or_else(|failure| self.fail(stream.from, failure));
             }
             StreamFrame::Cover { generation, offset } => {
                 self.outbound(context, stream).cover = Some((generation, offset))
@@ -367,7 +370,7 @@ impl Streams {
             let checked =
                 if self.unchecked.contains(&stream) { Ok(false) } else { flow.check.advance(tapes, stream, end) };
             if let Err(difference) = checked {
-                self.failure.get_or_insert(difference);
+                self.fail(stream.from, difference);
             } else if matches!(checked, Ok(false)) {
                 self.unchecked.insert(stream);
             } else if end < flow.next {
@@ -387,7 +390,7 @@ impl Streams {
             }
         }
         // Nothing new leaves a rank, its exit least of all, before what it wrote earlier has been checked.
-        let differs = matches!(self.failure, Some(ReplayFailure::Differs(_)));
+        let differs = !self.differing.is_empty() || matches!(self.failure, Some(ReplayFailure::Differs(_)));
         let held = leaving
             .extract_if(.., |(stream, _)| differs || self.unchecked.range(sent_by(stream.from)).next().is_some());
         self.written.extend(held.map(|(stream, _)| stream));
@@ -404,7 +407,7 @@ impl Streams {
         let out = self.outbound.get_mut(&stream).expect("what waits is dropped with its rank");
         out.cleared = out.cleared.max(end);
         let pumped = out.pump(context, tapes, stream, stamp);
-        self.failure = self.failure.take().or(pumped.err());
+        pumped.unwrap_or_else(|failure| self.fail(stream.from, failure));
     }
 
     /// Lets `sequel` pass the gate if what came before it has, since it depends on nothing else. Otherwise a rank that
@@ -474,7 +477,7 @@ impl Streams {
     pub fn check_complete(&mut self, tapes: &mut dyn Tapes, rank: Rank) {
         if let Some(stream) = self.short_stream(tapes, rank) {
             let problem = format!("{} stopped short of the original", name_contents(stream));
-            self.failure.get_or_insert(not_deterministic(rank, &problem));
+            self.fail(rank, not_deterministic(rank, &problem));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::is_between_ranks;
+use super::{Streams, is_between_ranks};
 use crate::cluster::ReplayFailure;
 use crate::io::host::Tapes;
 use crate::types::checksum::{Checksum, SEGMENT};
@@ -83,6 +83,16 @@ impl ReplayCheck {
             *message = next;
         }
         None
+    }
+}
+
+impl Streams {
+    /// Notes what has gone wrong on a stream from `sender`. The first failure counts.
+    pub fn fail(&mut self, sender: Rank, failure: ReplayFailure) {
+        match failure {
+            ReplayFailure::Differs(how) if sender != Rank::LAUNCHER => _ = self.differing.entry(sender).or_insert(how),
+            failure => _ = self.failure.get_or_insert(failure),
+        }
     }
 }
 

@@ -176,6 +176,18 @@ pub struct Crash {
     pub description: String,
 }
 
+impl Crash {
+    /// Stands for the end of a process whose replay has differed in this way.
+    pub fn difference(description: String) -> Crash {
+        Crash { signal: 0, is_from_outside: false, progress: 0, description }
+    }
+
+    /// Whether it is such a one.
+    pub fn is_difference(&self) -> bool {
+        self.signal == 0
+    }
+}
+
 /// What one of a job's machines has been waiting for, for many seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Stall {

@@ -125,6 +125,8 @@ pub trait Processes {
     /// Ends the process, and drops any log of it that was never reported. Its other logs and its inboxes are closed next,
     /// and nothing more is reported of it.
     fn stop(&mut self, rank: Rank);
+    /// Ends a process whose replay has differed so, even if it has exited, and reports that once as a [`Crash::difference`].
+    fn kill(&mut self, rank: Rank, difference: String);
     /// Asks for [`Report::Snapshotted`], after which the rank stands still. This overwrites its last snapshot.
     fn snapshot(&mut self, rank: Rank);
     /// A hint that the rank will stand still for a while after its next snapshot, so it should choose the moment.

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod copies;
+pub(crate) mod failure;
 pub(crate) mod migration;
 pub(crate) mod restore;
 pub(crate) mod save;
@@ -12,10 +13,10 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::channel::Streams;
-use crate::cluster::{Crash, JobLogEntry, LauncherState, Origin, Protect, ReplayFailure};
+use crate::cluster::{JobLogEntry, Origin, Protect, ReplayFailure};
 use crate::determinants::gate::Gate;
 use crate::io::event::{Activity, Progress, RankEvent};
-use crate::io::frame::{Call, JobFrame, Reply, RoundReply};
+use crate::io::frame::{Call, Reply, RoundReply};
 use crate::io::host::JobHost;
 use crate::marks::mark;
 use crate::membership::context::Context;
@@ -30,9 +31,6 @@ use save::Packed;
 
 const SNAPSHOT_RETRY: Millis = 1_000;
 const REPLAY_RETRY: Millis = 200;
-/// How long a crash that ends the job is left to the launcher, and how often that is told.
-const FAILING_TIME: Millis = 15_000;
-const FAILING_RETRY: Millis = 100;
 
 /// The parts of a machine that its ranks share.
 pub(crate) struct ShardContext<'a> {
@@ -284,13 +282,6 @@ impl LocalRank {
         (self.life, self.snapshot_after) = (Life::Exited { aborted }, Some(0));
     }
 
-    /// The rank's outcomes must have been collected.
-    pub fn handle_crashed(&mut self, crash: Crash, around: &mut ShardContext) {
-        let depends = self.journal.outcomes_below();
-        let log_entry = JobLogEntry::Crashed { rank: self.rank, epoch: self.epoch, crash, depends };
-        self.life = Life::Crashed(log_entry, around.gate.barrier(), depends);
-    }
-
     /// As after a crash, the rank's streams stay open until the log entry fences it, since peers go on sending till then.
     pub fn handle_cannot_run(&mut self, context: &Context, reason: String, gate: &mut Gate) {
         let log_entry = JobLogEntry::Unfit { machine: context.me, rank: Some((self.rank, self.epoch)), reason };
@@ -403,31 +394,12 @@ impl LocalRank {
         }
     }
 
-    /// The log entry of the program's last crash would end the job at once, while what ranks have written is still on its way.
-    fn report_crash(&mut self, context: &mut Context, log_entry: JobLogEntry) {
-        let (rank, epoch, now) = (self.rank, self.epoch, context.now);
-        let ending = match &log_entry {
-            JobLogEntry::Crashed { crash, .. } if !crash.is_from_outside && !context.job.is_unverified() => {
-                context.job.ending_by(rank, crash)
-            }
-            _ => None,
-        };
-        let since = self.failing.map_or(now, |(since, _)| since);
-        match ending.filter(|_| context.job.launcher_state == LauncherState::Heard && now < since + FAILING_TIME) {
-            Some(_) if self.failing.is_some_and(|(_, told)| now < told + FAILING_RETRY) => {}
-            Some(ending) => {
-                self.failing = Some((since, now));
-                context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
-            }
-            None => context.propose(log_entry),
-        }
-    }
-
     pub fn advance(&mut self, context: &mut Context, around: &mut ShardContext) {
         let (rank, epoch) = (self.rank, self.epoch);
         around.streams.stop_summing(rank);
+        let fails_job = self.review_replay(context, around);
         match &self.life {
-            Life::Crashed(..) if !around.streams.sum_before_leaving(around.host, rank) => return,
+            Life::Crashed(..) if fails_job || !around.streams.sum_before_leaving(around.host, rank) => return,
             Life::Crashed(log_entry, barrier, depends) => {
                 // Nothing is called stable while a replay is unverified. Such a job syncs, so the log is on this disk.
                 let is_stable = context.job.is_unverified() || around.await_stable(context, *depends);
@@ -440,7 +412,7 @@ impl LocalRank {
             Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),
             // The library aborts a rank whose log does not fit what it does.
             Life::Exited { aborted: true } if context.job.is_unverified() && self.keeps_to_turn => {
-                around.streams.failure.get_or_insert(ReplayFailure::Differs(format!("rank {rank} aborted on replay")));
+                around.streams.fail(rank, ReplayFailure::Differs(format!("rank {rank} aborted on replay")));
             }
             _ => {}
         }
@@ -453,7 +425,7 @@ impl LocalRank {
             self.keeps_to_turn = false;
             around.host.end_replay(rank);
         }
-        if context.job.spec.protect != Protect::None {
+        if context.job.spec.protect != Protect::None && !around.streams.differing.contains_key(&rank) {
             self.advance_move(context, around);
             self.advance_save(context, around);
         }

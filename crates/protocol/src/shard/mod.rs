@@ -215,6 +215,7 @@ impl JobShard {
         self.stirred = true;
         self.keep.adopt_own_copies(context);
         self.streams.failure.take_if(|_| context.job.is_reviving());
+        self.streams.differing.retain(|_, _| !context.job.is_reviving());
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.roll_call.committed(context.now, self.meter.cost(|| 0));
@@ -381,8 +382,9 @@ impl JobShard {
             Report::Exited { rank, aborted } => {
                 self.with_local_rank(context, host, rank, |local_rank, _, _| local_rank.handle_exited(aborted))
             }
-            Report::Crashed(rank, crash) => self
-                .with_local_rank(context, host, rank, |local_rank, _, around| local_rank.handle_crashed(crash, around)),
+            Report::Crashed(rank, crash) => self.with_local_rank(context, host, rank, |local_rank, context, around| {
+                local_rank.handle_crashed(context, around, crash)
+            }),
             Report::CannotRun(rank, reason) => {
                 self.with_local_rank(context, host, rank, |local_rank, context, around| {
                     local_rank.handle_cannot_run(context, reason, around.gate);

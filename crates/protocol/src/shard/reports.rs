@@ -137,7 +137,7 @@ impl JobShard {
                 || gauges.log_bytes > schedule::log_limit(self.quota.capacity, log_floor, self.meter.sent_while_saving)
                 || self.quota.wants_generation()
                 || is_global && self.local_ranks.keys().any(|rank| host.awaits_checkpoint(*rank)),
-            unreplayed: self.streams.failure.is_some(),
+            unreplayed: self.streams.failure.is_some() || !self.streams.differing.is_empty(),
             computing: self.note_carried(context, host) || self.quota.is_computing,
             backlogged: self.quota.is_backlogged,
             urgency: self.gate.urgency(),

@@ -106,6 +106,7 @@ impl Process {
         let pause = toy.run(&mut Live {
             epoch,
             merges_sends: toy.program.merges_sends,
+            race_outcomes: toy.program.race_outcomes,
             sees_order,
             keeps_to_turn,
             memory,
@@ -128,6 +129,7 @@ enum Past {
 struct Live<'a> {
     epoch: Epoch,
     merges_sends: bool,
+    race_outcomes: u64,
     sees_order: bool,
     keeps_to_turn: bool,
     memory: &'a mut Memory,
@@ -186,7 +188,7 @@ impl Runtime for Live<'_> {
     }
 
     fn noise(&mut self) -> u64 {
-        self.entropy.u64(..1 << 40)
+        self.entropy.u64(..self.race_outcomes)
     }
 
     fn choose(&mut self, sources: &[(Stream, Offset)], block: bool) -> Option<u64> {

@@ -1,7 +1,7 @@
 //! One job's part of one machine's memory.
 
 use bytes::Bytes;
-use holdfast_protocol::cluster::{MachineSpec, Protect};
+use holdfast_protocol::cluster::{Crash, MachineSpec, Protect};
 use holdfast_protocol::io::host::{Gauges, LogLimits, Processes, Record, Report, Space, Start, Storage, Tapes};
 use holdfast_protocol::types::manifest::{Manifest, Parcel, Seed, Snapshot};
 use holdfast_protocol::{Epoch, MachineId, Offset, Rank, Stream};
@@ -33,6 +33,7 @@ impl Blob {
 /// What the world is to see to. A token tells a transfer from one that was called off before.
 pub(crate) enum Chore {
     Started { rank: Rank, epoch: Epoch, progress: u64 },
+    Differed { rank: Rank, epoch: Epoch },
     Published { parcel: Parcel, progress: u64 },
     Store { parcel: Parcel, from: MachineId, token: u64 },
     Remove(Parcel),
@@ -43,7 +44,7 @@ pub(crate) enum Chore {
 }
 
 pub(crate) struct Wing {
-    program: Program,
+    pub program: Program,
     protected: bool,
     log_budget: u64,
     log_disk: Option<u64>,
@@ -238,6 +239,13 @@ impl Processes for Wing {
             Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) | Report::CannotRun(of, _) => of == rank,
             Report::LogsGrew | Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
         });
+    }
+
+    fn kill(&mut self, rank: Rank, difference: String) {
+        if std::mem::replace(&mut self.process(rank).state, State::Killed) != State::Killed {
+            self.memory.reports.push(Report::Crashed(rank, Crash::difference(difference)));
+            self.chores.push(Chore::Differed { rank, epoch: self.processes[&rank].epoch });
+        }
     }
 
     fn snapshot(&mut self, rank: Rank) {

@@ -5,7 +5,7 @@ use holdfast_protocol::io::host::{Exit, Processes, Report};
 use holdfast_protocol::{Epoch, JobId, Lane, Millis, Rank, Stream, View};
 
 use super::{Local, SiteId, World};
-use crate::check::Sight;
+use crate::check::{NOT_DETERMINISTIC, Promise, Sight};
 use crate::host::process::State;
 use crate::host::{Chore, Wing};
 use crate::program::{Traffic, Yield};
@@ -55,6 +55,7 @@ impl World<'_> {
                         let delay = self.up_to(self.scenario.delays.transfer.min(150));
                         self.schedule_at(site, delay, Local::Step { job, rank, epoch, timer: true });
                     }
+                    Chore::Differed { rank, epoch } => self.see_retry(site, job, rank, epoch),
                     Chore::Published { parcel, progress } => self.see(Sight::Captured { job, parcel, progress }),
                     Chore::Dial { stream, to, invitation } => {
                         let delay = self.up_to(3 * self.scenario.delays.link);
@@ -66,6 +67,15 @@ impl World<'_> {
             if has_reports {
                 self.schedule_reports(site);
             }
+        }
+    }
+
+    /// Another try must not hide a mistake of the protocol's.
+    fn see_retry(&mut self, site: SiteId, job: JobId, rank: Rank, epoch: Epoch) {
+        self.see(Sight::Killed { job, rank, epoch });
+        self.mark(site, "a replay is tried again");
+        if self.wing(site, job).expect("it runs").program.unrepeatable.is_none() {
+            self.violate(Promise::Liveness, format!("rank {rank} of job {job} is {NOT_DETERMINISTIC} without a cause"));
         }
     }
 

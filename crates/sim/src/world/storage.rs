@@ -38,7 +38,7 @@ impl World<'_> {
                 let delay = self.up_to(self.scenario.delays.disk);
                 return self.schedule_at(site, delay, Local::Synced(job));
             }
-            Chore::Started { .. } | Chore::Published { .. } | Chore::Dial { .. } => {
+            Chore::Started { .. } | Chore::Differed { .. } | Chore::Published { .. } | Chore::Dial { .. } => {
                 unreachable!("these are not about storage")
             }
         };

@@ -1,0 +1,77 @@
+//! What a rank's machine does when the process crashes, or its replay differs.
+//!
+//! A race may come out as at first the next time, and each try is compared with all that others have seen. So a replay that differs
+//! counts as a crash of the program's own (`cluster/recovery/crashes.rs`), and only the last one fails the job.
+
+use super::{Life, LocalRank, ShardContext};
+use crate::cluster::{Crash, JobLogEntry, LauncherState, Origin, Protect, ReplayFailure};
+use crate::io::event::RankEvent;
+use crate::io::frame::JobFrame;
+use crate::membership::context::Context;
+use crate::types::ids::*;
+
+/// How long a crash that ends the job is left to the launcher, and how often that is told.
+const FAILING_TIME: Millis = 15_000;
+const FAILING_RETRY: Millis = 100;
+
+impl LocalRank {
+    /// The rank's outcomes must have been collected.
+    pub fn handle_crashed(&mut self, context: &mut Context, around: &mut ShardContext, crash: Crash) {
+        if crash.is_difference() {
+            around.streams.fail(self.rank, ReplayFailure::Differs(crash.description.clone()));
+        }
+        let retry = self.retry(context, around);
+        if let Some(Crash { description, .. }) = &retry {
+            let warning = format!("its replay is tried again, since {description}");
+            context.tell_launcher(self.rank, self.epoch, RankEvent::Warning(warning));
+        }
+        let (crash, depends) = (retry.unwrap_or(crash), self.journal.outcomes_below());
+        let log_entry = JobLogEntry::Crashed { rank: self.rank, epoch: self.epoch, crash, depends };
+        self.life = Life::Crashed(log_entry, around.gate.barrier(), depends);
+    }
+
+    /// The crash that its replay counts as, if that has differed and may be tried again.
+    fn retry(&self, context: &Context, around: &ShardContext) -> Option<Crash> {
+        let (job, reason) = (context.job, around.streams.differing.get(&self.rank)?);
+        // Each checkpoint gets its own tries.
+        let sent = self.base.sent.iter().map(|(_, range)| range.end);
+        let progress = sent.chain(self.base.received.iter().map(|(_, end)| *end)).sum();
+        let crash = Crash { progress, ..Crash::difference(reason.clone()) };
+        // A checkpoint from amid this replay might have the difference behind it.
+        let has_old_checkpoint = !self.has_snapshotted && context.post(self.rank).origin != Origin::Move;
+        let is_program_at_fault = job.spec.protect == Protect::Log && !job.is_unverified();
+        (has_old_checkpoint && is_program_at_fault && job.ending_by(self.rank, &crash).is_none()).then_some(crash)
+    }
+
+    /// Ends the process, or else the job, if the replay has differed. True if it is the job.
+    pub(super) fn review_replay(&mut self, context: &mut Context, around: &mut ShardContext) -> bool {
+        let Some(reason) = around.streams.differing.get(&self.rank).cloned() else { return false };
+        let is_final = self.retry(context, around).is_none();
+        if is_final {
+            context.job.report(&ReplayFailure::Differs(reason)).into_iter().for_each(|it| context.propose(it));
+        } else if !self.has_crashed() {
+            around.host.kill(self.rank, reason);
+        }
+        is_final
+    }
+
+    /// The log entry of the program's last crash would end the job at once, while what ranks have written is still on its way.
+    pub(super) fn report_crash(&mut self, context: &mut Context, log_entry: JobLogEntry) {
+        let (rank, epoch, now) = (self.rank, self.epoch, context.now);
+        let ending = match &log_entry {
+            JobLogEntry::Crashed { crash, .. } if !crash.is_from_outside && !context.job.is_unverified() => {
+                context.job.ending_by(rank, crash)
+            }
+            _ => None,
+        };
+        let since = self.failing.map_or(now, |(since, _)| since);
+        match ending.filter(|_| context.job.launcher_state == LauncherState::Heard && now < since + FAILING_TIME) {
+            Some(_) if self.failing.is_some_and(|(_, told)| now < told + FAILING_RETRY) => {}
+            Some(ending) => {
+                self.failing = Some((since, now));
+                context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
+            }
+            None => context.propose(log_entry),
+        }
+    }
+}
