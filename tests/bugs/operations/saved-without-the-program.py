@@ -8,11 +8,11 @@ import sys
 sys.dont_write_bytecode = True
 from rig import OFTEN, main, need, sh, within
 
-PROGRAM_BYTES = 300 << 20
+PROGRAM_BYTES = 250 << 20
 
 
 def scenario(pool):
-    for size in ("1G", "300M", "300M"):
+    for size in ("1G", "250M", "250M"):
         pool.tmpfs(pool.folder / pool.wire(), size)
     pool.found(3, slots=1)
     os.truncate(pool.build(), PROGRAM_BYTES)
