@@ -314,24 +314,31 @@ fn a_rank_is_lost_just_after_the_machine_that_it_moved_from_has_left() {
     assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
+const HOLDERS_BACK: &str = "a rank that was being restored gets its holders back";
+
+/// The scenario is given the time at which the other holder's disk is emptied. By the later one, a repair may have copied it.
+fn assert_gets_holders_back(scenario: impl Fn(u64, u64) -> Scenario + Sync) {
+    assert!(complete(|seed| scenario(seed, 11_000)).marks[HOLDERS_BACK] >= TIMINGS - 3);
+    assert_eq!(complete(|seed| scenario(seed, 10_500)).marks[HOLDERS_BACK], TIMINGS);
+}
+
 /// The holder loses power `delay` after the log entry that reinstates it.
 fn restart_the_reinstated_holder(delay: u64) {
-    const BACK: &str = "a rank that was being restored gets its holders back";
-    let reinstated = When::After { mark: BACK, count: 1, delay };
+    let reinstated = When::After { mark: HOLDERS_BACK, count: 1, delay };
     let concluded = When::After { mark: "decree PiggybacksCollected", count: 1, delay: 0 };
-    let scenario = |seed| {
+    let scenario = |seed, emptied_at| {
         // Below the minimum nothing is restored, so the holder that stands still misses only roll calls.
         let mut scenario = Scenario::plain(seed, 12, 12)
             .with(At(5_000 + 7 * seed), Restart(COPYSET[0], DiskFate::Same, 12_000))
             .with(concluded, Pause(COPYSET[1], 8_000))
-            .with(At(11_000), Restart(COPYSET[2], DiskFate::Empty, 3_000))
+            .with(At(emptied_at), Restart(COPYSET[2], DiskFate::Empty, 3_000))
             .with(reinstated, reboot(COPYSET[1]));
         scenario.delays.link = 30;
         let job = &mut scenario.jobs[0];
         (job.min_machines, job.program.clock_rate, job.program.print_rate) = (12, 100, 100);
         scenario
     };
-    assert_eq!(complete(scenario).marks.get(BACK), Some(&TIMINGS));
+    assert_gets_holders_back(scenario);
 }
 
 #[test]
@@ -346,22 +353,21 @@ fn the_only_holder_left_restarts_before_it_hears_that_it_is_reinstated() {
 
 /// As above, but what the holder has in memory never reaches its disk.
 fn restart_the_reinstated_holder_of(bad_disk: fn(Target, u64) -> Fault) {
-    const BACK: &str = "a rank that was being restored gets its holders back";
     // A holder with a full disk is not wanted, so it is named by its number.
     let holder = Any(9);
-    let scenario = |seed| {
+    let scenario = |seed, emptied_at| {
         let away = Burst(vec![Pause(COPYSET[1], 8_000), bad_disk(COPYSET[1], 16_000 + 20_000 * (seed % 2))]);
         let mut scenario = Scenario::plain(seed, 12, 12)
             .with(At(5_000 + 7 * seed), Restart(COPYSET[0], DiskFate::Same, 12_000))
             .with(When::After { mark: "decree PiggybacksCollected", count: 1, delay: 0 }, away)
-            .with(At(11_000), Restart(COPYSET[2], DiskFate::Empty, 3_000))
-            .with(When::After { mark: BACK, count: 1, delay: 0 }, reboot(holder));
+            .with(At(emptied_at), Restart(COPYSET[2], DiskFate::Empty, 3_000))
+            .with(When::After { mark: HOLDERS_BACK, count: 1, delay: 0 }, reboot(holder));
         (scenario.delays.link, scenario.calm_at) = (30, 30_000);
         let job = &mut scenario.jobs[0];
         (job.min_machines, job.program.clock_rate, job.program.print_rate) = (12, 100, 100);
         scenario
     };
-    assert_eq!(complete(scenario).marks.get(BACK), Some(&TIMINGS));
+    assert_gets_holders_back(scenario);
 }
 
 #[test]
