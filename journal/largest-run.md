@@ -1,5 +1,7 @@
 # 16,000 ranks on 1,000 machines
 
+This note is of commit 5ccab066, [whose changes are not in the tree](unlanded-after-36260a08.md).
+
 ## The rehearsal
 
 **The question.** Above 256 machines, this network delays a packet to a peer that has been silent for half a minute, sometimes by seconds. Do the launch, the failure detector and recovery

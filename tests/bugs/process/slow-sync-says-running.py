@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L24.
+# Bug L842. Expected to fail.
 """The end of a job with children waits for everybody's writes to the launcher's disk. `status` must say so, and not `running`."""
 import os
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L24.
+# Bug L842. Expected to fail.
 """A launcher that waits 8 s for a sync is not silent, so a standby must not take its job."""
 import subprocess
 

@@ -12,6 +12,7 @@ mod plan;
 mod process;
 mod quota;
 mod reconciler;
+mod room;
 mod tempo;
 mod wal;
 
@@ -186,7 +187,10 @@ impl Keeper<'_> {
 
     async fn run(&self, mut etcd: Etcd) -> Exit {
         let exit = async {
+            let mut covered = 0;
             loop {
+                // The file may not be there yet, or the disk be full already.
+                room::reserve(&self.settings.dir, &mut covered).ok();
                 match etcd.poll_exit() {
                     Some(exit) => return exit,
                     None => sleep(EXIT_POLL).await,
