@@ -14,7 +14,7 @@ glibc is that new and lacks the stub stops, and names the version.
 **Rejected, untried.** `/proc/self/task/*/syscall` needs no knowledge of code, but a thread can lie down between the look and the signal.
 The frame of the stub's caller has the number too, but its layout differs even between Debian's 2.41 and 2.43.
 
-**Test.** `tests/bugs/process/checkpoint-cuts-threads-sleep.py`, with Debian's 2.41 and 2.43. It is skipped without `NEW_GLIBC`.
+**Test.** `tests/bugs/process/checkpoint-cuts-threads-sleep.py`, with Debian's 2.41 and 2.43. CI runs it on 2.41.
 
 **Cost.** On such a glibc, a process searches libc's code as it starts. The fix still depends on the shape of code: a wait in a
 program's own stub is not resumed, and the first of the two shapes is the compiler's choice and is not checked at the start.

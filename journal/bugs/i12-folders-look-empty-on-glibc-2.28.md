@@ -10,6 +10,6 @@ inside libc, which asked the kernel about our stand-in descriptor.
 **Fix.** `listing.rs` finds the function as the one that `readdir` calls and that loads that call's number. If there is none,
 the rank stops and names it. Replacing `readdir` instead would need the layout of `DIR`, so that was not tried.
 
-**Test.** `tests/bugs/process/folders-look-empty-on-glibc-2.28.py`, with conda-forge's 2.28. It is skipped without `OLD_GLIBC`.
+**Test.** `tests/bugs/process/folders-look-empty-on-glibc-2.28.py`, with conda-forge's 2.28.
 
 **Cost.** It depends on the shape of code in two old versions. 2.29 was not run.

@@ -2,11 +2,16 @@
 
 NEW_GLIBC is the folder with `libc.so.6` and the loader, such as `usr/lib/x86_64-linux-gnu` of Debian 13's `libc6`.
 OLD_GLIBC is the root of a glibc 2.28, such as `x86_64-conda-linux-gnu/sysroot` of conda-forge's `sysroot_linux-64=2.28`,
-and OLD_LIBS is a folder with a `libgcc_s.so.1` that runs on it.
+and OLD_LIBS is a folder with a `libgcc_s.so.1` that runs on it. They default to what `make build/glibcs/ready` unpacks.
 """
 import os
 import sys
+from pathlib import Path
 
+FETCHED = {"NEW_GLIBC": "new/usr/lib/x86_64-linux-gnu", "OLD_GLIBC": "old/x86_64-conda-linux-gnu/sysroot", "OLD_LIBS": "old/lib"}
+for name, place in FETCHED.items():
+    if (fetched := Path("build/glibcs", place).resolve()).exists():
+        os.environ.setdefault(name, str(fetched))
 VERSION = tuple(map(int, os.confstr("CS_GNU_LIBC_VERSION").split()[1].split(".")[:2]))
 
 
