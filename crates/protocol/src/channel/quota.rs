@@ -182,7 +182,9 @@ impl Quota {
             situation.call
         };
         let all_wait = space.is_full && !space.is_computing && !call.computing && !situation.paused;
-        let (is_saving, now) = (self.tries < TRIES && call.order.is_some_and(|order| order.pack), context.now);
+        // Nothing is sealed before an unverified replay is over, which may itself need room in the logs.
+        let is_sealing = call.order.is_some_and(|order| order.pack) && !context.job.is_unverified();
+        let (is_saving, now) = (self.tries < TRIES && is_sealing, context.now);
         self.tries = if all_wait { self.tries } else { 0 };
         self.is_exhausted &= space.is_full;
         self.blocked_since = (all_wait && !is_saving).then(|| self.blocked_since.unwrap_or(now));
@@ -197,7 +199,7 @@ impl Quota {
         }
         let may_be_stuck = space.is_full && !space.is_backlogged && !call.backlogged && !situation.paused;
         self.full_since = may_be_stuck.then(|| self.full_since.unwrap_or(now));
-        let can_raise = !all_wait && !is_at_most && call.order.is_none_or(|order| !order.pack);
+        let can_raise = !all_wait && !is_at_most && !is_sealing;
         let patience = PROBABLE_DEADLOCK_AFTER << self.doublings.min(8);
         self.doublings += u32::from(self.full_since.take_if(|since| can_raise && now >= *since + patience).is_some());
     }

@@ -211,6 +211,8 @@ pub enum Stall {
     RollCall(Option<MachineId>),
     /// The job's description or staged files, without which a rank cannot start.
     Files,
+    /// The end of a restore or replay during which no rank advances, for no reason that any machine has reported.
+    Recovery,
 }
 
 /// How many of a job's ranks a machine can run, since its disk has room for copies of no more.

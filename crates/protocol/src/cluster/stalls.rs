@@ -16,7 +16,7 @@ impl Stall {
 impl Job {
     /// A job has one stall at a time, which only its reporter changes, unless it names no cause and another does.
     pub(crate) fn takes_stall(&self, by: MachineId, stall: Option<Stall>) -> bool {
-        let is_vague = |stall| matches!(stall, Stall::RollCall(_));
+        let is_vague = |stall| matches!(stall, Stall::RollCall(_) | Stall::Recovery);
         self.stall
             .is_none_or(|(reporter, old)| reporter == by || is_vague(old) && stall.is_some_and(|it| !is_vague(it)))
     }
@@ -44,6 +44,7 @@ impl Job {
                 format!("{by} waits for {} to confirm what the job has done; see that agent's log", members.name(of))
             }
             (by, Stall::RollCall(None)) => format!("{by} waits for a recovery or a write to end; see its agent's log"),
+            (_, Stall::Recovery) => "no rank computes or sends, and a restore or replay has yet to end".into(),
             (by, Stall::Files) => {
                 format!("{by} is still fetching the job's description and program; a machine that has them must be up")
             }

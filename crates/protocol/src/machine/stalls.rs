@@ -73,7 +73,7 @@ impl Waits {
         job: &Job,
         (me, members): (MachineId, &Members),
         elapsed: Millis,
-    ) -> [Option<(Millis, Stall)>; 7] {
+    ) -> [Option<(Millis, Stall)>; 8] {
         let (reads, stopped, restore) = (share.reads_archive(job), share.quota.stopped, share.failing_restore());
         let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder, &job.spec));
         let files = share.quota.awaits_files;
@@ -90,6 +90,7 @@ impl Waits {
             Some((prolong(&mut self.reader, share.awaits_reader, elapsed), Stall::Reader))
                 .filter(|_| share.awaits_reader),
             call.and(Some((unanswered, Stall::RollCall(awaited)))),
+            share.is_recovery_stalled().then_some((Millis::MAX, Stall::Recovery)),
         ]
     }
 }

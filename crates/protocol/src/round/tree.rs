@@ -113,6 +113,11 @@ impl RollCall {
         self.tree_root.as_ref()?.due
     }
 
+    /// Whether this is the tree root, and its calls have long found no rank advancing amid a recovery.
+    pub fn is_recovery_stalled(&self) -> bool {
+        self.tree_root.as_ref().is_some_and(|tree_root| tree_root.standstill.is_recovery_stalled())
+    }
+
     pub fn tree_version(&mut self, context: &Context) {
         let roster = &context.job.roster;
         let position = roster.iter().position(|machine| *machine == context.me);

@@ -79,6 +79,10 @@ impl JobShard {
         (self.roll_call.call.number, self.roll_call.awaited())
     }
 
+    pub fn is_recovery_stalled(&self) -> bool {
+        self.roll_call.is_recovery_stalled()
+    }
+
     /// A rank that has not been restored at the first try.
     pub fn failing_restore(&self) -> Option<Rank> {
         self.restores.iter().find(|(_, restore)| restore.has_failed()).map(|(rank, _)| *rank)

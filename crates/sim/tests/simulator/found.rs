@@ -104,3 +104,13 @@ fn the_answer_to_a_late_query_about_an_own_copy_does_not_pass_for_a_seal() {
     holds(2, |at| Scenario::random([1_306_141_184, 1_306_207_786][at as usize]));
     holds(1, |_| Scenario::stores(1_302_036_598));
 }
+
+/// T5.
+#[test]
+fn full_logs_get_more_room_while_an_unverified_replay_holds_a_generation_up() {
+    holds(2, |at| {
+        let mut scenario = Scenario::random([1_303_024_627, 1_303_029_532][at as usize]);
+        scenario.jobs.iter_mut().for_each(|job| job.program.sees_order = true);
+        scenario
+    });
+}

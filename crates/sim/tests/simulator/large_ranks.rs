@@ -1,6 +1,6 @@
 //! Checkpoints that take long against the time between losses.
 
-use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When::At, run};
+use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When, When::At, run};
 
 const GB: u64 = 1_000_000_000;
 
@@ -39,4 +39,21 @@ fn large_ranks_are_committed_in_a_calm_pool() {
 #[should_panic = "no generation was committed"]
 fn large_ranks_are_committed_between_losses() {
     commits(10 * GB, 12);
+}
+
+#[test]
+fn a_job_that_waits_long_for_a_restore_says_so() {
+    let rates = Rates {
+        image_bytes: 40 << 30,
+        bytes_a_logged_byte: 1,
+        link_bytes_a_second: 1 << 30,
+        disk_bytes_a_second: 1 << 40,
+    };
+    let mut scenario = Scenario { rates: Some(rates), calm_at: 300_000, deadline: 900_000, ..Scenario::plain(3, 5, 1) };
+    // It stands still while it is first saved, so that its replay is short.
+    scenario.faults.push((At(3_500), Suspend(81_000)));
+    let scenario = scenario.with(When::After { mark: "decree Commit", count: 1, delay: 0 }, Destroy(HostOf(0)));
+    let outcome = run(&scenario, true);
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.trace.iter().any(|line| line.contains("TELLS Paused(\"no rank computes or sends")));
 }
