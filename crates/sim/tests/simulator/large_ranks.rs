@@ -51,7 +51,8 @@ fn a_job_that_waits_long_for_a_restore_says_so() {
     };
     let mut scenario = Scenario { rates: Some(rates), calm_at: 300_000, deadline: 900_000, ..Scenario::plain(3, 5, 1) };
     // It stands still while it is first saved, so that its replay is short.
-    scenario.faults.push((At(3_500), Suspend(81_000)));
+    scenario.faults.push((At(3_500), Suspend(78_000)));
+    scenario.jobs[0].program.rounds = 100;
     let scenario = scenario.with(When::After { mark: "decree Commit", count: 1, delay: 0 }, Destroy(HostOf(0)));
     let outcome = run(&scenario, true);
     assert_eq!(outcome.violation, None);
