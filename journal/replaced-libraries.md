@@ -32,6 +32,7 @@ The program's own bindings would be the thinnest way, but both MPIs' need UCX, a
 **MPICH's** stay Debian's of 4.0.2, behind a `libmpifort.so.12` with what has been added or renamed since. That they differ only by additions was
 another wrong guess. In 4.0.2, `use mpi_f08` counts the indices of `MPI_Waitany` and its three kin from 0, so a program from a newer MPICH silently took the
 wrong request. Ours replace those four, also for our `mpifort`. A program from Debian's MPICH gets what it gets there.
+The calls with a buffer are [ours too](bugs/b1-f08-sections.md), for every program.
 
 **How it was checked.** `tests/bugs/mpi/bindings.F90` passes with `use mpi` and `use mpi_f08`, built by conda-forge's MPICH 4.3.2 and 5.0.1 and Open MPI 5.0.11,
 both on those and here.

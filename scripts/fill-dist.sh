@@ -19,6 +19,13 @@ put() {
 
 portable() { put "$1" "$2" scripts/lower-glibc.py; }
 
+# renamed FROM SONAME
+renamed() { soname=$2 put "$1" "lib/$2" set_soname; }
+set_soname() { scripts/lower-glibc.py "$1" && patchelf --set-soname "$soname" "$1"; }
+
+# linker_script NAME LIBRARIES
+linker_script() { echo "INPUT($2)" >"dist/lib/$1.$$" && mv -f "dist/lib/$1.$$" "dist/lib/$1"; }
+
 link() { [[ -L dist/$2 ]] || ln -s "$1" "dist/$2"; }
 
 portable "$built/holdfast" bin/holdfast
@@ -32,21 +39,19 @@ for file in deploy/systemd/holdfast-*; do put "$file" "share/${file##*/}"; done
 
 # Debian names MPICH's libraries libmpich*, and everyone else libmpi*.
 portable "$built/libmpi.so" lib/libmpich.so.12
-for library in libmpichfort.so.12 libmpichcxx.so.12; do
-  portable "$(gcc -print-file-name=$library)" "lib/$library"
-done
+portable "$(gcc -print-file-name=libmpichcxx.so.12)" lib/libmpichcxx.so.12
+renamed "$(gcc -print-file-name=libmpichfort.so.12)" libmpichfort_stock.so.12
 for library in libgfortran.so.5 libquadmath.so.0 libstdc++.so.6 libgcc_s.so.1; do
   put "$(gcc -print-file-name=$library)" "$runtime/$library"
 done
 # The linker wants the names without a number, and mpi4py would take another MPI's libmpi.so if we had none.
-for name in "" fort cxx; do link "libmpich$name.so.12" "lib/libmpich$name.so"; done
+for name in "" cxx; do link "libmpich$name.so.12" "lib/libmpich$name.so"; done
 for name in "" cxx; do link "libmpich$name.so.12" "lib/libmpi$name.so"; done
-[[ ! -L dist/lib/libmpifort.so ]] || rm dist/lib/libmpifort.so
-[[ -e dist/lib/libmpifort.so ]] || echo 'INPUT(libmpifort.so.12 libmpichfort.so.12)' >dist/lib/libmpifort.so
+linker_script libmpichfort.so 'libmpichfort.so.12 libmpichfort_stock.so.12'
+linker_script libmpifort.so 'libmpifort.so.12 libmpichfort.so.12 libmpichfort_stock.so.12'
 
 # One layer gives both other interfaces, and takes its own from its name.
-name_layer() { scripts/lower-glibc.py "$1" && patchelf --set-soname "$layer" "$1"; }
-for layer in libmpi_abi.so.1 libmpi.so.40; do put "$built/libmpi_abi.so" "lib/$layer" name_layer; done
+for layer in libmpi_abi.so.1 libmpi.so.40; do renamed "$built/libmpi_abi.so" $layer; done
 link libmpi_abi.so.1 lib/libmpi_abi.so
 
 # The usual MPI commands, and MPICH's headers and Fortran modules for the compilers among them.

@@ -14,6 +14,9 @@ from pathlib import Path
 CRATES = Path(__file__).resolve().parent.parent / "crates"
 UNSUPPORTED, CONSTANTS = CRATES / "mpi/src/calls/unsupported.rs", CRATES / "abi/constants.txt"
 NEWER_CALLS = CRATES / "abi/mpich-fortran.c"
+BUFFER_CALLS = Path(__file__).resolve().with_name("f08-buffer-calls.py")
+# MPICH's own bindings, under another name, so that ours come before them.
+STOCK = "libmpichfort_stock.so.12"
 LIB = Path(sys.argv[1]).resolve()
 # These have a second name for a `TYPE(C_PTR)`.
 WINDOWS_WITH_POINTERS = ["mpi_win_allocate", "mpi_win_allocate_shared", "mpi_win_shared_query"]
@@ -82,10 +85,10 @@ def own_calls() -> Iterator[str]:
 
 def newer_mpich() -> Iterator[str]:
     yield from own_calls()
-    older = defined("libmpichfort.so.12")
+    older = defined(STOCK)
     for name in older:
-        if large := re.fullmatch(r"(\w+)_(f08|f08ts)_large_", name):
-            yield jump([f"{large[1]}_c_{large[2]}_"], name)
+        if large := re.fullmatch(r"(\w+)_f08_large_", name):
+            yield jump([f"{large[1]}_c_f08_"], name)
     for call in WINDOWS_WITH_POINTERS:
         yield jump(spellings(f"{call}_cptr"), f"p{call}_")
     for call in unsupported():
@@ -139,7 +142,8 @@ def link(soname: str, needed: list[str], assembly: Iterable[str] = (), fortran: 
 
 def main() -> None:
     last = LIB / "libmpi_usempif08.so.40"
-    sources = [Path(__file__), UNSUPPORTED, CONSTANTS, NEWER_CALLS, LIB / "libmpi.so.40", LIB / "libmpichfort.so.12"]
+    sources = [Path(__file__), UNSUPPORTED, CONSTANTS, NEWER_CALLS, NEWER_CALLS.with_suffix(".h"), BUFFER_CALLS]
+    sources += [LIB / "libmpi.so.40", LIB / STOCK]
     if last.exists() and all(source.stat().st_ctime < last.stat().st_mtime for source in sources):
         return
     # It must not need the library, or every process would seem to be linked against MPI.
@@ -151,7 +155,10 @@ def main() -> None:
     private = constant(["MPIR_fortran_false", "MPIR_fortran_true"], "0")
     link("libmpi.so.12", ["libmpich.so.12"], [private, *(it for it in own_calls() if "_cptr" in it)], more=newer)
     link("libmpicxx.so.12", ["libmpichcxx.so.12", "libmpich.so.12"])
-    link("libmpifort.so.12", ["libmpichfort.so.12", "libmpich.so.12"], newer_mpich(), module("mpi_constants", ["session"]), newer)
+    with tempfile.NamedTemporaryFile(suffix=".c") as calls:
+        subprocess.run([BUFFER_CALLS, LIB.parent / "include"], stdout=calls, check=True)
+        link("libmpichfort.so.12", [STOCK, "libmpich.so.12"], more=[calls.name, f"-I{NEWER_CALLS.parent}", f"-I{LIB.parent}/include"])
+    link("libmpifort.so.12", ["libmpichfort.so.12", STOCK, "libmpich.so.12"], newer_mpich(), module("mpi_constants", ["session"]), newer)
     link("libmpi_cxx.so.40", ["libmpi.so.40"])
     status = "type mpi_status; integer(8) words(3); end type"
     types = module("mpi_f08_types", HANDLES, status) + module("mpi_types", HANDLES, status)

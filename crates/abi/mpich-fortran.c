@@ -1,18 +1,8 @@
-/* The Fortran calls that MPICH has gained since 4.0, or that 4.0.2 gets wrong. Its bindings serve all others.
- * scripts/link-bindings.py gives each NAME_f the names that compilers use. `use mpi_f08` may leave ierror out. */
-#include "build/newer.h"
+/* The Fortran calls that MPICH has gained since 4.0, or that 4.0.2 gets wrong. Those with buffers are generated.
+ * scripts/link-bindings.py gives each NAME_f the names that compilers use. */
+#include "mpich-fortran.h"
 
 #pragma GCC visibility push(hidden)
-
-static void report(int *ierror, int code) {
-    if (ierror) *ierror = code;
-}
-
-static MPI_Status *wanted(void *status) {
-    int is_ignored = status == MPI_F_STATUS_IGNORE || status == MPI_F_STATUSES_IGNORE || status == MPI_F08_STATUS_IGNORE ||
-                     status == MPI_F08_STATUSES_IGNORE;
-    return is_ignored ? MPI_STATUS_IGNORE : status;
-}
 
 static void count_from_one(int *indices, int count) {
     for (int at = 0; at < count; at++) indices[at] += indices[at] >= 0;

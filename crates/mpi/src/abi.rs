@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 pub const COMM_NULL: i32 = 0x0400_0000;
 pub const COMM_WORLD: i32 = 0x4400_0000;
 pub const COMM_SELF: i32 = 0x4400_0001;
+pub const BYTE: i32 = 0x4c00_010d;
 pub const GROUP_EMPTY: i32 = 0x4800_0000;
 pub const INFO_ENV: i32 = 0x5c00_0001;
 pub const REQUEST_NULL: i32 = 0x2c00_0000;

@@ -1,11 +1,12 @@
 //! Typed memory: the program's buffers and our own temporary ones, read and written as packed bytes.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::ptr;
 use std::rc::Rc;
 
-use crate::datatype::{Column, Element, Layout, external};
+use crate::datatype::{Column, Element, Layout, Section, external};
 use crate::handles::Global;
 
 /// Scattered data pass to and from the runtime in pieces of this size, which stay in cache.
@@ -19,6 +20,8 @@ pub struct Buffer {
     base: *mut u8,
     count: usize,
     layout: Rc<Layout>,
+    /// If there is one, `base` is an offset among its bytes.
+    section: Option<Rc<Section>>,
 }
 
 impl Buffer {
@@ -27,10 +30,24 @@ impl Buffer {
     /// it is used, and be writable if it is written. While one buffer writes them, no other may read or write them.
     /// MPI asks just this of a program.
     pub unsafe fn new(base: *mut u8, count: usize, layout: Rc<Layout>) -> Buffer {
-        Buffer { base, count, layout }
+        Buffer { base, count, layout, section: None }
     }
 
+    /// As [`Buffer::new`], for items that start at this offset among the bytes of a section.
+    ///
+    /// # Safety
+    /// As for [`Buffer::new`].
+    pub unsafe fn in_section(section: Section, offset: isize, count: usize, layout: Rc<Layout>) -> Buffer {
+        Buffer { base: offset as *mut u8, count, layout, section: Some(section.into()) }
+    }
+
+    pub fn is_in_section(&self) -> bool {
+        self.section.is_some()
+    }
+
+    /// The address that the layout counts from, which items in a section do not have.
     pub fn base(&self) -> *mut u8 {
+        assert!(!self.is_in_section());
         self.base
     }
 
@@ -48,13 +65,13 @@ impl Buffer {
 
     /// Whether both start at one place with one layout.
     pub fn is_same_as(&self, other: &Buffer) -> bool {
-        self.base == other.base && Rc::ptr_eq(&self.layout, &other.layout)
+        self.base == other.base && Rc::ptr_eq(&self.layout, &other.layout) && self.section == other.section
     }
 
     /// Some of the items of the array that starts here.
     pub fn part(&self, items: Range<usize>) -> Buffer {
         let base = self.base.wrapping_offset(items.start as isize * self.layout.extent());
-        Buffer { base, count: items.len(), layout: self.layout.clone() }
+        Buffer { base, count: items.len(), ..self.clone() }
     }
 
     /// Where some bytes lie. Those that the layout names are valid, since `new`'s caller vouched for them.
@@ -66,10 +83,24 @@ impl Buffer {
         ptr::slice_from_raw_parts_mut(start, length)
     }
 
+    #[inline]
+    fn is_one_run(&self) -> bool {
+        self.layout.is_one_run(self.count, self.layout.extent()) && !self.is_in_section()
+    }
+
+    /// Visits the memory of a column of the layout.
+    #[inline(always)]
+    fn locate(&self, column: Column, visit: &mut impl FnMut(Column)) {
+        match &self.section {
+            Some(section) => section.locate(column, visit),
+            None => visit(column),
+        }
+    }
+
     /// The data as they lie in memory, if that is also their packed form.
     #[inline]
     pub fn contiguous(&self) -> Option<&[u8]> {
-        let plain = self.layout.is_one_run(self.count, self.layout.extent()) && !self.layout.padded;
+        let plain = self.is_one_run() && !self.layout.padded;
         // SAFETY: the layout is this one run.
         plain.then(|| unsafe { &*self.memory(self.layout.true_bounds.start, self.bytes()) })
     }
@@ -101,19 +132,37 @@ impl Buffer {
     /// Visits each element, to read it. A buffer that is only sent may lie in memory that cannot be written.
     fn each_element(&self, mut visit: impl FnMut(Element, &[u8])) {
         // SAFETY: the layout names these bytes.
-        self.each_place(|element, bytes| visit(element, unsafe { &*bytes }));
+        self.each_place(false, |element, bytes| visit(element, unsafe { &*bytes }));
     }
 
     /// Visits each element, to write it.
     fn each_element_mut(&self, mut visit: impl FnMut(Element, &mut [u8])) {
         // SAFETY: the layout names these bytes, and each slice ends before the next is made.
-        self.each_place(|element, bytes| visit(element, unsafe { &mut *bytes }));
+        self.each_place(true, |element, bytes| visit(element, unsafe { &mut *bytes }));
     }
 
-    fn each_place(&self, mut visit: impl FnMut(Element, *mut [u8])) {
+    fn each_place(&self, writes: bool, mut visit: impl FnMut(Element, *mut [u8])) {
         for index in 0..self.count as isize {
-            let mut visit = |offset, element: Element| visit(element, self.memory(offset, element.size()));
+            let mut visit = |offset, element: Element| match self.section {
+                Some(_) => self.through_copy(offset, element.size(), writes, &mut |bytes| visit(element, bytes)),
+                None => visit(element, self.memory(offset, element.size())),
+            };
             self.layout.each_element(index * self.layout.extent(), &mut visit);
+        }
+    }
+
+    /// An element may lie in several runs of a section.
+    #[cold]
+    fn through_copy(&self, offset: isize, size: usize, writes: bool, visit: &mut dyn FnMut(&mut [u8])) {
+        let (place, mut copy) = (Column::run((self.base as isize).wrapping_add(offset), size), [0; 16]);
+        let mut rest = &mut copy[..size];
+        // SAFETY: the layout names these bytes.
+        self.locate(place, &mut |it| unsafe { it.pack(rest.split_off_mut(..it.bytes()).expect("it is a part")) });
+        visit(&mut copy[..size]);
+        if writes {
+            let mut rest = &copy[..size];
+            // SAFETY: likewise.
+            self.locate(place, &mut |it| unsafe { it.unpack(rest.split_off(..it.bytes()).expect("it is a part")) });
         }
     }
 
@@ -124,7 +173,7 @@ impl Buffer {
             return self.each_padded(&mut visit);
         }
         self.layout.columns(self.base as isize, self.count, self.layout.extent(), &mut |column| {
-            visit(column);
+            self.locate(column, &mut visit);
             true
         });
     }
@@ -146,11 +195,11 @@ impl Buffer {
         self.layout.columns(self.base as isize, self.count, self.layout.extent(), &mut |mut column| {
             let whole = column.take(bytes);
             bytes -= whole.bytes();
-            fill(whole);
+            self.locate(whole, &mut fill);
             cut_run = (column.count > 0).then(|| column.start_of(0));
             bytes > 0 && cut_run.is_none()
         });
-        cut_run.into_iter().for_each(|start| fill(Column::run(start, bytes)));
+        cut_run.into_iter().for_each(|start| self.locate(Column::run(start, bytes), &mut fill));
     }
 
     /// `packed` must be exactly as long as the data.
@@ -174,6 +223,22 @@ impl Buffer {
         packed
     }
 
+    /// As [`Buffer::pack`], without a copy if none is needed.
+    pub fn packed(&self) -> Cow<'_, [u8]> {
+        self.contiguous().map_or_else(|| self.pack().into(), Cow::from)
+    }
+
+    /// Has `write` fill all of the packed form.
+    pub fn write_with(&self, write: impl FnOnce(&mut [u8])) {
+        if self.is_one_run() {
+            // SAFETY: the layout is this one run.
+            return write(unsafe { &mut *self.memory(self.layout.true_bounds.start, self.bytes()) });
+        }
+        let mut packed = vec![0; self.bytes()];
+        write(&mut packed);
+        self.unpack(&packed);
+    }
+
     /// Fills as much of the buffer as `packed` covers, and ignores what does not fit.
     pub fn unpack(&self, mut packed: &[u8]) {
         self.each_gap(packed.len(), |gap| {
@@ -184,12 +249,8 @@ impl Buffer {
 
     /// Copies as much as fits from another buffer, which is this very one or does not overlap it.
     pub fn copy_from(&self, source: &Buffer) {
-        if self.is_same_as(source) {
-            return;
-        }
-        match source.contiguous() {
-            Some(bytes) => self.unpack(bytes),
-            None => self.unpack(&source.pack()),
+        if !self.is_same_as(source) {
+            self.unpack(&source.packed());
         }
     }
 
@@ -222,7 +283,7 @@ impl Buffer {
 
     /// Fills the first `bytes` of the buffer from `read`, which is asked for exactly that many in all.
     pub fn stream_in(&self, bytes: usize, staging: &mut Vec<u8>, mut read: impl FnMut(&mut [u8])) {
-        if self.layout.is_one_run(self.count, self.layout.extent()) {
+        if self.is_one_run() {
             assert!(bytes <= self.bytes(), "more bytes than the buffer holds");
             // SAFETY: they are the start of the layout's one run.
             return read(unsafe { &mut *self.memory(self.layout.true_bounds.start, bytes) });
@@ -276,7 +337,7 @@ const MOST_SPARE_BYTES: usize = 129 << 10;
 
 impl Scratch {
     pub fn new(count: usize, layout: Rc<Layout>) -> Scratch {
-        Scratch::like(&Buffer { base: ptr::null_mut(), count, layout })
+        Scratch::like(&Buffer { base: ptr::null_mut(), count, layout, section: None })
     }
 
     /// Stands for memory that is already there.
@@ -300,7 +361,7 @@ impl Scratch {
         }
         let mut storage = spare.unwrap_or_else(|| vec![0; words]);
         let base = storage.as_mut_ptr().cast::<u8>().wrapping_offset(-start);
-        Scratch { storage, buffer: Buffer { base, ..model.clone() } }
+        Scratch { storage, buffer: Buffer { base, count: model.count, layout: layout.clone(), section: None } }
     }
 
     pub fn copy_of(source: &Buffer) -> Scratch {

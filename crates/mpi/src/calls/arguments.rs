@@ -10,7 +10,7 @@ use std::slice;
 
 use crate::abi::{self, Status};
 use crate::buffer::Buffer;
-use crate::datatype::{Datatype, Layout, Type};
+use crate::datatype::{Block, Datatype, Layout, Section, Type};
 use crate::error::{Result, ensure, error};
 use crate::file::{self, File};
 use crate::handles::{self, Object};
@@ -279,7 +279,7 @@ impl Statuses {
     }
 }
 
-/// A message buffer, `MPI_BOTTOM` or `MPI_IN_PLACE`.
+/// A message buffer, an array section, `MPI_BOTTOM` or `MPI_IN_PLACE`.
 #[derive(Clone, Copy, PartialEq)]
 pub struct Address(*mut u8);
 
@@ -302,6 +302,20 @@ impl Address {
         self.0 as usize == abi::IN_PLACE
     }
 
+    pub fn is_null(self) -> bool {
+        self.0.is_null()
+    }
+
+    pub fn is_section(self) -> bool {
+        Section::passed_as(self.0 as usize).is_some()
+    }
+
+    /// For memory that the standard wants contiguous.
+    pub fn contiguous(self) -> Result<usize> {
+        ensure!(!self.is_section(), Buffer, "the array section is not contiguous, which this call needs");
+        Ok(self.0 as usize)
+    }
+
     /// `count` items of the datatype with this handle. As in MPICH, no items need no type.
     #[inline]
     pub fn items(self, count: impl Count, datatype: i32) -> Result<Buffer> {
@@ -317,10 +331,13 @@ impl Address {
             Err(_) if count == 0 && datatype == Datatype::NULL => Layout::of([]),
             Err(error) => return Err(error),
         };
-        let base = self.0.wrapping_offset(offset(layout.extent()));
-        let bytes = count.saturating_mul(layout.size);
+        let offset = offset(layout.extent());
+        let (base, bytes) = (self.0.wrapping_offset(offset), count.saturating_mul(layout.size));
         ensure!(bytes <= isize::MAX as usize, Count, "{count} items of this type are more than memory can hold");
         if bytes > 0 {
+            if let Some(section) = Section::passed_as(self.0 as usize) {
+                return Self::items_in(section, offset, count, layout);
+            }
             ensure!(!self.is_in_place(), Buffer, "MPI_IN_PLACE is not allowed for this buffer");
             // With `MPI_BOTTOM` the type holds addresses, and none lies in the first page.
             let first = (base as isize).wrapping_add(layout.true_bounds.start);
@@ -328,5 +345,16 @@ impl Address {
         }
         // SAFETY: promised in `decode`.
         Ok(unsafe { Buffer::new(base, count, layout) })
+    }
+
+    #[cold]
+    fn items_in(section: *const Section, offset: isize, count: usize, layout: Rc<Layout>) -> Result<Buffer> {
+        // SAFETY: the bindings keep it until the call returns.
+        let section = unsafe { *section };
+        let (reach, bytes) = (Block::array(offset, count, &layout).spread(&layout.true_bounds), section.bytes());
+        let fits = reach.start >= 0 && reach.end as usize <= bytes;
+        ensure!(fits, Count, "the items take bytes {} to {} of an array section of {bytes}", reach.start, reach.end);
+        // SAFETY: promised in `decode`.
+        Ok(unsafe { Buffer::in_section(section, offset, count, layout) })
     }
 }

@@ -72,8 +72,9 @@ impl<C: Count> Spec<C> {
 
     fn blocks(self, ranks: usize) -> Result<Blocks> {
         let block = |rank: usize| match self {
-            Spec::Shared(address, count, datatype) | Spec::Equal(address, count, datatype) => {
-                address.items(count, datatype)
+            Spec::Shared(address, count, datatype) => address.items(count, datatype),
+            Spec::Equal(address, count, datatype) => {
+                address.items_at(|extent| rank as isize * count.into() as isize * extent, count, datatype)
             }
             Spec::Varying(address, counts, places, datatype) => {
                 let place = places.read(ranks)?[rank].into() as isize;
@@ -89,7 +90,8 @@ impl<C: Count> Spec<C> {
             }
         };
         match self {
-            Spec::Equal(..) if ranks > 0 => block(0).map(Blocks::Equal),
+            // Each block in a section is checked against its end.
+            Spec::Equal(address, ..) if ranks > 0 && !address.is_section() => block(0).map(Blocks::Equal),
             _ => (0..ranks).map(block).collect::<Result<_>>().map(Blocks::Listed),
         }
     }

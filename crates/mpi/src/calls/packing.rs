@@ -2,16 +2,19 @@
 
 use holdfast_mpi_bindings::local;
 
-use super::arguments::{Address, Array, Count, Out, Text, committed};
+use super::arguments::{Address, Count, Out, Text, committed};
+use crate::abi;
+use crate::buffer::Buffer;
 use crate::communicator::Comm;
 use crate::datatype::external;
 use crate::error::{Result, ensure};
 
 /// The next `bytes` of a packed buffer, after which the position is moved.
-fn advance<C: Count>(packed: &mut Array<u8>, size: C, position: Out<C>, bytes: usize) -> Result<&mut [u8]> {
+fn advance<C: Count>(packed: Address, size: C, position: Out<C>, bytes: usize) -> Result<Buffer> {
     let (start, size) = (position.get().length()?, size.count()?);
     ensure!(start + bytes <= size, Arg, "{bytes} bytes at position {start} are beyond a packed buffer of {size}");
-    let window = &mut packed.edit(start + bytes)?[start..];
+    ensure!(start + bytes == 0 || !packed.is_null(), Arg, "`packed` is a null pointer");
+    let window = packed.items_at(|_| start as isize, bytes as i64, abi::BYTE)?;
     position.put(C::or_undefined(Some(start + bytes)));
     Ok(window)
 }
@@ -21,19 +24,19 @@ fn pack<C: Count>(
     data: Address,
     count: C,
     datatype: i32,
-    mut packed: Array<u8>,
+    packed: Address,
     size: C,
     position: Out<C>,
     _comm: Comm,
 ) -> Result {
     let data = data.items(count, datatype)?;
-    advance(&mut packed, size, position, data.bytes()).map(|window| data.pack_into(window))
+    advance(packed, size, position, data.bytes()).map(|window| window.write_with(|bytes| data.pack_into(bytes)))
 }
 
 /// As in MPICH, a packed buffer that ends early fills what it can.
 #[local(Unpack)]
 fn unpack<C: Count>(
-    mut packed: Array<u8>,
+    packed: Address,
     size: C,
     position: Out<C>,
     data: Address,
@@ -43,7 +46,7 @@ fn unpack<C: Count>(
 ) -> Result {
     let data = data.items(count, datatype)?;
     let bytes = data.bytes().min(size.count()?.saturating_sub(position.get().length()?));
-    advance(&mut packed, size, position, bytes).map(|window| data.unpack(window))
+    advance(packed, size, position, bytes).map(|window| data.unpack(&window.packed()))
 }
 
 #[local(Pack_size)]
@@ -62,19 +65,19 @@ fn pack_external<C: Count>(
     data: Address,
     count: C,
     datatype: i32,
-    mut packed: Array<u8>,
+    packed: Address,
     size: i64,
     position: Out<i64>,
 ) -> Result {
     let data = data.items(count, datatype)?;
-    advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)
-        .map(|window| data.pack_external(window))
+    advance(packed, size, position, external_bytes(&representation, count, datatype)?)
+        .map(|window| window.write_with(|bytes| data.pack_external(bytes)))
 }
 
 #[local(Unpack_external)]
 fn unpack_external<C: Count>(
     representation: Text,
-    mut packed: Array<u8>,
+    packed: Address,
     size: i64,
     position: Out<i64>,
     data: Address,
@@ -82,8 +85,8 @@ fn unpack_external<C: Count>(
     datatype: i32,
 ) -> Result {
     let data = data.items(count, datatype)?;
-    advance(&mut packed, size, position, external_bytes(&representation, count, datatype)?)
-        .map(|window| _ = data.unpack_external(window))
+    advance(packed, size, position, external_bytes(&representation, count, datatype)?)
+        .map(|window| _ = data.unpack_external(&window.packed()))
 }
 
 #[local(Pack_external_size)]

@@ -101,9 +101,9 @@ send_mode!(buffered: Bsend; Ibsend; Bsend_init);
 send_mode!(synchronous: Ssend; Issend; Ssend_init);
 
 #[call(Buffer_attach)]
-fn buffer_attach<C: Count>(buffer: usize, size: C) -> Result {
+fn buffer_attach<C: Count>(buffer: Address, size: C) -> Result {
     ensure!(ATTACHED.get().is_none(), Buffer, "a buffer is attached already");
-    ATTACHED.set(Some((buffer, size.length()?)));
+    ATTACHED.set(Some((buffer.contiguous()?, size.length()?)));
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use holdfast_mpi_bindings::{call, local};
 
-use super::arguments::{Array, Count, Nullable, Out, Text};
+use super::arguments::{Address, Array, Count, Nullable, Out, Text};
 use super::environment::{alloc_mem, free_mem};
 use crate::abi;
 use crate::communicator::Comm;
@@ -54,7 +54,8 @@ fn publish(
 }
 
 #[call(Win_create)]
-fn create<C: Count>(base: usize, size: isize, unit: C, info: Nullable<Info>, comm: Comm, new: Out<i32>) -> Result {
+fn create<C: Count>(base: Address, size: isize, unit: C, info: Nullable<Info>, comm: Comm, new: Out<i32>) -> Result {
+    let base = base.contiguous()?;
     ensure!(base != 0 || size <= 0, Arg, "the base is a null pointer");
     publish(base, size, unit.into(), flavor::CREATE, info, &comm, new)
 }
@@ -118,14 +119,14 @@ fn shared_query<C: Count>(window: Win, rank: i32, size: Out<usize>, unit: Out<C>
 }
 
 #[call(Win_attach)]
-fn attach(window: Win, base: usize, size: isize) -> Result {
+fn attach(window: Win, base: Address, size: isize) -> Result {
     // SAFETY: the standard asks this of the program.
-    unsafe { window.memory.attach(base, checked_size(size)?) }
+    unsafe { window.memory.attach(base.contiguous()?, checked_size(size)?) }
 }
 
 #[call(Win_detach)]
-fn detach(window: Win, base: usize) -> Result {
-    window.memory.detach(base)
+fn detach(window: Win, base: Address) -> Result {
+    window.memory.detach(base.contiguous()?)
 }
 
 #[call(Win_free)]

@@ -7,6 +7,7 @@ pub mod external;
 mod layout;
 mod operand;
 pub mod predefined;
+mod section;
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::Rc;
@@ -14,6 +15,7 @@ use std::rc::Rc;
 pub use column::Column;
 pub use layout::{Block, Element, Layout};
 pub use operand::{Family, Operand, Scalar};
+pub use section::Section;
 
 use crate::attributes::Attributes;
 use crate::handles::{Handle, object};

@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::buffer::Buffer;
+use crate::buffer::{Buffer, Scratch};
 use crate::datatype::{Operand, Type};
 use crate::error::{Result, error};
 use crate::handles::{self, Handle, Object, object};
@@ -86,6 +86,11 @@ impl Reduction {
     /// Sets `right` to `left` combined with `right`. Both are of this reduction's datatype and of equal length.
     pub fn combine(&self, left: &Buffer, right: &Buffer) {
         assert_eq!(left.count(), right.count());
+        if left.is_in_section() || right.is_in_section() {
+            let total = Scratch::copy_of(right);
+            self.combine(&Scratch::copy_of(left), &total);
+            return right.copy_from(&total);
+        }
         match self {
             // SAFETY: an item of the datatype is that many of the kernel's operands, side by side.
             Reduction::Kernel { kernel, operands_per_item } => unsafe {
