@@ -108,6 +108,10 @@ pub(crate) fn has_seen_other_channel() -> bool {
     DEMANDS.load(Relaxed) != holdfast_rank::checkpoint_demands()
 }
 
+pub(crate) fn is_amid_children() -> bool {
+    IS_AMID_CHILDREN.load(Relaxed)
+}
+
 pub(crate) fn before_child(is_only_one: bool) {
     if is_only_one {
         DEMANDS.store(holdfast_rank::checkpoint_demands(), Relaxed);

@@ -10,13 +10,14 @@ use bytes::Bytes;
 use holdfast_archive::Archive;
 use holdfast_files::{FileService, UndoLog};
 use holdfast_protocol::cluster::JobSpec;
+use holdfast_protocol::io::frame::ChildRequest;
 use holdfast_protocol::launcher::archive::{Cut, Uploads};
 use holdfast_protocol::types::checksum::Checksums;
 use holdfast_protocol::{Generation, Lane, Launcher, Millis, Rank, Stream};
 use holdfast_wire::{ArchiveTerms, Program, decode};
 use serde::{Deserialize, Serialize};
 
-use crate::child_starts::{ChildStarts, hear_children};
+use crate::child_starts::ChildStarts;
 use crate::echoes::Echoes;
 use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
@@ -184,15 +185,16 @@ impl ArchivePublisher {
         waits
     }
 
-    /// Logs what ranks' children change, and begins a set when it is time. All of the service's replies must be in `tapes`.
+    /// Begins a set when it is time, and holds children's `starts` for it. All of the service's replies must be in `tapes`.
     pub fn follow(
         &mut self,
         launcher: &mut Launcher,
         files: &mut FileService,
         tapes: &MemoryTapes,
+        starts: Vec<ChildRequest>,
         now: Millis,
     ) -> io::Result<()> {
-        hear_children(launcher, files, now).into_iter().for_each(|start| self.starts.hold(start));
+        starts.into_iter().for_each(|start| self.starts.hold(start));
         // An earlier launcher may have let one start.
         self.starts.follows_next |= self.seen.is_none() && files.has_had_children();
         let begun = self.begin_set(launcher, files, tapes);

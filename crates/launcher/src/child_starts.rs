@@ -5,27 +5,13 @@
 
 use std::time::{Duration, Instant};
 
-use holdfast_files::FileService;
+use holdfast_protocol::Generation;
 use holdfast_protocol::io::frame::{ChildRequest, Unsaved};
-use holdfast_protocol::{Generation, Launcher, Millis};
 
 /// A rank that is held back may be one that another's child waits for, so the wait is limited. Each that is in vain doubles the
 /// limit, since a large generation takes long.
 const FIRST_PATIENCE: Duration = Duration::from_secs(2);
 const DOUBLINGS_MAX: u32 = 8;
-
-/// Judges, logs and answers what ranks' children ask, except for their starts, which it gives.
-pub(crate) fn hear_children(launcher: &mut Launcher, files: &mut FileService, now: Millis) -> Vec<ChildRequest> {
-    let mut starts = Vec::new();
-    while let Some(request) = launcher.next_child_request() {
-        if files.follow_children(request.rank.0, &request.bytes) {
-            starts.push(request);
-        } else if !files.is_stopped() {
-            launcher.answer_child(&request, now);
-        }
-    }
-    starts
-}
 
 #[derive(Default)]
 pub(crate) struct ChildStarts {

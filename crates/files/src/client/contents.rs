@@ -86,7 +86,7 @@ impl<L: Link> Client<L> {
         self.handles.entry(handle).and_modify(|opened| opened.is_inherited = true);
     }
 
-    /// Says whether children write the file too. Each change then waits, since the rank may tell them of it.
+    /// Says whether children write the file too.
     pub fn set_beside_children(&mut self, handle: Handle, is_so: bool) {
         self.handles.entry(handle).and_modify(|opened| (opened.is_beside_children, opened.position) = (is_so, None));
     }
@@ -241,7 +241,7 @@ impl<L: Link> Client<L> {
         if at.is_some()
             && !bytes.is_empty()
             && !self.handles[&handle].is_inherited
-            && !self.handles[&handle].is_beside_children
+            && !self.has_children
             && self.write_directly(handle, offset, bytes)
         {
             let (cached, end) = (self.cached(handle), offset + bytes.len() as u64);
@@ -253,9 +253,8 @@ impl<L: Link> Client<L> {
         }
         let mut position = self.handles[&handle].position;
         for bytes in bytes.chunks(WRITE_MAX) {
-            let waits = self.handles[&handle].is_beside_children;
             let request = match at {
-                None if waits => Request::SharedAppend { handle, position, bytes },
+                None if self.handles[&handle].is_beside_children => Request::SharedAppend { handle, position, bytes },
                 _ => Request::Write { handle, offset: at.and(Some(offset)), bytes },
             };
             position = position.map(|at| at + bytes.len() as u64);
@@ -266,7 +265,7 @@ impl<L: Link> Client<L> {
             cached.status.size = cached.status.size.max(offset);
             self.limit_caches();
             self.unanswered += bytes.len();
-            if waits || self.unanswered >= UNANSWERED_MAX {
+            if self.has_children || self.unanswered >= UNANSWERED_MAX {
                 self.refresh(handle)?;
             }
         }
@@ -287,7 +286,7 @@ impl<L: Link> Client<L> {
         let cached = self.change(handle, &Request::Resize { handle, size, grow_only });
         cached.status.size = if grow_only { cached.status.size.max(size) } else { size };
         cached.pages.truncate(cached.status.size);
-        if self.handles[&handle].is_beside_children {
+        if self.has_children {
             self.refresh(handle)?;
         }
         Ok(())
@@ -311,7 +310,9 @@ impl<L: Link> Client<L> {
     }
 
     fn is_fresh(&mut self, handle: Handle) -> bool {
-        Some(self.link.heard()) == self.cached(handle).viewed_at && self.cached(handle).repeats <= REPEATS_MAX
+        !self.has_children
+            && Some(self.link.heard()) == self.cached(handle).viewed_at
+            && self.cached(handle).repeats <= REPEATS_MAX
     }
 
     fn change(&mut self, handle: Handle, request: &Request) -> &mut Cached {
@@ -350,8 +351,11 @@ impl<L: Link> Client<L> {
 
     fn accept(&mut self, handle: Handle, offset: u64, view: View) {
         let heard = self.link.heard();
-        if view.changed || view.status.size != self.cached(handle).status.size {
+        let is_changed = view.changed || view.status.size != self.cached(handle).status.size;
+        if is_changed || view.is_doubtful && self.cached(handle).repeats > REPEATS_MAX {
             self.doubt_caches();
+        }
+        if is_changed || view.is_doubtful {
             self.cached(handle).pages.clear();
             self.cached(handle).changes += 1;
         }

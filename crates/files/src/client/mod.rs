@@ -2,7 +2,8 @@
 //!
 //! What a rank has learned stays true until it can tell that another rank has done something since: by a message, by the
 //! answer to a request on a name, or by finding a file changed. A rank that asks the same again and again is polling, and
-//! gets a new answer now and then. That is the whole rule for its caches, which hold only open files.
+//! gets a new answer now and then. Its children may tell it anything at any time, so while it has any, every call asks.
+//! That is the whole rule for its caches, which hold only open files.
 
 mod contents;
 mod direct;
@@ -49,6 +50,7 @@ pub struct Client<L> {
     /// The count of messages heard at the last [`Request::Settle`].
     settled_at: u64,
     replies: u64,
+    has_children: bool,
     bursts: Bursts,
 }
 
@@ -63,6 +65,7 @@ impl<L: Link> Client<L> {
             unanswered: 0,
             settled_at: 0,
             replies: 0,
+            has_children: false,
             bursts: Bursts::new(),
         }
     }
@@ -81,6 +84,17 @@ impl<L: Link> Client<L> {
         if std::mem::replace(&mut self.settled_at, heard) != heard || self.unanswered > 0 {
             self.request(&Request::Settle).ok();
         }
+    }
+
+    /// Says whether a process that the rank has started may live. Each read and each change then waits for the launcher.
+    pub fn set_has_children(&mut self, is_so: bool) {
+        self.has_children = is_so;
+        self.doubt_caches();
+    }
+
+    /// As last set.
+    pub fn has_children(&self) -> bool {
+        self.has_children
     }
 
     /// How many replies it has had.

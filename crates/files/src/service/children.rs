@@ -26,6 +26,8 @@ pub(super) enum ChildNews {
     Temporary(Vec<ChildEffect>),
     /// Likewise.
     Differs(crate::wire::supervisor::Difference),
+    /// Likewise. See [`crate::wire::supervisor::SETTLE`].
+    Settle,
 }
 
 /// Those of the file and of its folder.
@@ -52,6 +54,11 @@ impl FileService {
             }
             Ok(ChildNews::Differs(it)) => {
                 self.judge_second_run((rank, it.handle), it.id, it.is_last_act, it.problem);
+                return false;
+            }
+            Ok(ChildNews::Settle) => {
+                self.now += 1;
+                self.stream(rank).children_asked_at = Some(self.now);
                 return false;
             }
             Ok(ChildNews::Ended) => Event::Ended,

@@ -26,6 +26,10 @@ fn tell(rank: &impl SupervisedRank, news: &ChildNews) -> Result<(), Errno> {
     is_heard.then_some(()).ok_or(Errno::STALE)
 }
 
+pub(super) fn await_ranks_writes(rank: &impl SupervisedRank) {
+    rank.tell_launcher(postcard::to_allocvec(&ChildNews::Settle).expect("plain data"));
+}
+
 impl Episode {
     pub fn before_start(&mut self, rank: &impl SupervisedRank) -> Result<(), Errno> {
         self.starter = self.living_starter().or(rank.process().map(|it| it.0));

@@ -32,6 +32,7 @@ mod mounts;
 mod nameless;
 mod offers;
 mod open_files;
+mod ordering;
 mod paths;
 mod rank_filter;
 mod rank_folders;
@@ -59,7 +60,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{self, Answer, FileId, Reply, Request};
+use crate::wire::{self, Answer, Reply, Request};
 use errands::Errands;
 pub use handover::{Commit, Doubt};
 use input::Input;
@@ -146,6 +147,8 @@ struct Stream {
     /// All that the rank wrote before this moment has been fed.
     flushed_at: u64,
     flush_asked_at: Option<u64>,
+    /// When its supervisor asked for all ranks' writes, until it has them.
+    children_asked_at: Option<u64>,
     /// Ranks held until this one is flushed.
     waiters: BTreeSet<u32>,
     /// A file that it was refused for reading and writing, and the notice of that. Fortran opens every input so, and then
@@ -331,7 +334,7 @@ impl FileService {
             while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
             let (_, arrived_at) = arrivals[0];
             let concerned = self.files.concerned(rank, &request);
-            if self.hold_for_owners(rank, &concerned, arrived_at) {
+            if self.hold_for_owners(rank, &request, &concerned, arrived_at) {
                 self.stream(rank).held = true;
                 break;
             }
@@ -363,24 +366,6 @@ impl FileService {
         if !inbox.is_empty() {
             stream.inbox = inbox;
         }
-    }
-
-    /// Whether a request about these files must wait for writes that other ranks made before it and that may not be here yet.
-    fn hold_for_owners(&mut self, rank: u32, concerned: &[FileId], arrived_at: u64) -> bool {
-        let mut awaited = None;
-        for owner in self.files.other_owners(rank, concerned) {
-            let stream = self.streams.entry(owner).or_default();
-            if stream.held || stream.flushed_at >= arrived_at {
-                continue;
-            }
-            if stream.flush_asked_at.is_none() {
-                stream.flush_asked_at = Some(self.now);
-                self.actions.push_back(Action::Flush { rank: owner });
-            }
-            awaited = Some(owner);
-        }
-        // Waiting on one list at a time means that a rank is never woken while it waits for something else.
-        awaited.map(|owner| self.stream(owner).waiters.insert(rank)).is_some()
     }
 
     /// False if the disk has no room, and the request has had no effect that repeating it would not have.

@@ -1,4 +1,6 @@
-//! The files that ranks have open: who uses each, who owns it, and whose cache is out of date.
+//! The files that ranks have open: who uses each, and who owns it.
+
+mod views;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::fs::File;
@@ -24,7 +26,7 @@ use super::reopening::Unrecorded;
 use super::undo::UndoLog;
 use super::unsynced::Unsynced;
 use crate::wire::script::Cue;
-use crate::wire::{Answer, FileId, Handle, Inode, MAPPED, OPEN_FILES, Request, Status, Target, Timestamp, View};
+use crate::wire::{Answer, FileId, Handle, Inode, MAPPED, OPEN_FILES, Request, Status, Target, Timestamp};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
 
@@ -101,6 +103,9 @@ struct User {
     has_mapped: bool,
     /// The value of `changes` that its cache reflects.
     changes_seen: u64,
+    /// The file's time of last change at its last view, if any later change must give another.
+    #[serde(skip)]
+    time_seen: Option<Timestamp>,
     /// Where the last append through each of its handles ended.
     appended_to: BTreeMap<Handle, u64>,
 }
@@ -193,8 +198,8 @@ impl OpenFiles {
     }
 
     /// The other ranks that may have unsettled writes to these files.
-    pub fn other_owners(&self, rank: u32, files: &[FileId]) -> BTreeSet<u32> {
-        files.iter().filter_map(|id| self.files[id].owner).filter(|&owner| owner != rank).collect()
+    pub fn other_owners<'a>(&self, rank: u32, files: impl IntoIterator<Item = &'a FileId>) -> BTreeSet<u32> {
+        files.into_iter().filter_map(|id| self.files[id].owner).filter(|&owner| owner != rank).collect()
     }
 
     /// The open files whose contents `request` could see or overwrite.
@@ -419,34 +424,6 @@ impl OpenFiles {
             }
         }
         Ok(())
-    }
-
-    fn view(&mut self, rank: u32, handle: Handle, offset: u64, length: u32, if_changed: bool) -> Result<Answer> {
-        let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
-        let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&opened.file)?), Some(opened)) };
-        let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
-        // If no rank has changed it, something outside the job has.
-        usage.changes +=
-            u64::from(usage.last_seen.is_some_and(|seen| seen.0 == usage.changes && seen.1 != status.modified));
-        usage.last_seen = Some((usage.changes, status.modified));
-        let has_other_writer = usage.users.iter().any(|(other, user)| *other != rank && user.writable_handles > 0);
-        let alone = usage.users.len() == 1 && !self.unfollowed.files.contains_key(&opened.id);
-        let user = usage.users.get_mut(&rank).expect("a handle has a user");
-        let changed = user.changes_seen != usage.changes;
-        let wanted = !status.is_folder() && (changed || !if_changed);
-        let length = if wanted { status.size.saturating_sub(offset).min(length.into()) } else { 0 };
-        let bytes = disk::read(&opened.file, offset, length)?.into();
-
-        // The rank learns its standing only from a view, so nothing may change here unless one is sent.
-        user.changes_seen = usage.changes;
-        if alone && user.writable_handles > 0 {
-            usage.owner = Some(rank);
-        } else if usage.owner == Some(rank) {
-            usage.owner = None;
-        }
-        let appended_to = user.appended_to.get(&handle).copied().unwrap_or(0);
-        let shared = usage.owner != Some(rank);
-        Ok(Answer::View(View { status, changed, shared, has_other_writer, appended_to, bytes }))
     }
 
     fn close(&mut self, rank: u32, handle: Handle) {

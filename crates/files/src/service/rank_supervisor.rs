@@ -281,6 +281,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
                 let path = PathBuf::from(OsString::from_vec(self.agents_name(path.as_os_str().as_bytes())));
                 self.add_input(path);
             }
+            SETTLE => super::episode::await_ranks_writes(&self.rank),
             VERIFY => self.verify_inputs(),
             START => self.episode.before_start(&self.rank)?,
             END => {

@@ -1,10 +1,18 @@
-//! Which requests leave a trace outside the launcher.
+//! Which requests are answered, and which leave a trace outside the launcher.
 
 use rustix::fs::OFlags;
 
-use super::Request;
+use super::script::Cue;
+use super::{LockMode, Request};
 
 impl Request<'_> {
+    /// Whether the launcher sends no [`super::Reply`] to this.
+    pub fn is_one_way(&self) -> bool {
+        use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
+        matches!(self, Write { .. } | SharedAppend { .. } | Resize { .. })
+            || matches!(self, Close { .. } | Release { .. } | Report { .. } | Writer(_))
+    }
+
     /// The plain write that has the same effect, if this is a [`Self::SharedAppend`].
     pub(crate) fn as_write(&self) -> Option<Request<'_>> {
         let Request::SharedAppend { handle, position, bytes } = *self else { return None };
@@ -20,6 +28,14 @@ impl Request<'_> {
             Request::Remove { .. } | Request::Rename { .. } => true,
             _ => false,
         }
+    }
+
+    /// Whether the rank waits for it, and another process may take it for a sign that earlier writes are there.
+    pub(crate) fn may_announce(&self) -> bool {
+        use Request::{Lock, Script, Unlock};
+        self.changes_file() && !self.is_one_way()
+            || matches!(self, Script(Cue::Write { .. }) | Unlock { .. })
+            || matches!(self, Lock { lock, .. } if lock.mode == LockMode::Unlocked)
     }
 
     /// Whether it may do so, now or later, or tell a command anything.

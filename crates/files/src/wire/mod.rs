@@ -229,8 +229,7 @@ pub enum Request<'a> {
     Settle,
     /// Likewise, for a child, which may change any file that is mapped.
     BeforeChild,
-    /// Claims a scratch file's name, or a process's in `/proc`. Fails with `EEXIST` if it is another's own, and with `EBUSY`
-    /// if it is shared.
+    /// Claims a name. Fails with `EEXIST` if it is another's own, and with `EBUSY` if it is shared.
     Claim {
         name: &'a [u8],
         creation: Creation,
@@ -372,21 +371,6 @@ impl Request<'_> {
             _ => None,
         }
     }
-
-    /// Whether the launcher sends no [`Reply`] to this.
-    pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
-        matches!(
-            self,
-            Write { .. }
-                | SharedAppend { .. }
-                | Resize { .. }
-                | Close { .. }
-                | Release { .. }
-                | Report { .. }
-                | Writer(_)
-        )
-    }
 }
 
 /// An answer or an `errno`. In its frame a `bool` follows: whether a file that is [`MAPPED`] may have changed.
@@ -416,6 +400,8 @@ pub struct View {
     pub status: Status,
     /// Another rank has changed it since this rank's last view.
     pub changed: bool,
+    /// Its times do not show that no other process has.
+    pub is_doubtful: bool,
     /// This rank is not its owner, and must settle its writes before it sends a message.
     pub shared: bool,
     /// Another rank has it open for writing.

@@ -48,6 +48,8 @@ pub const DIFFERS: u32 = BEGIN + 4;
 pub const WITHHOLD: u32 = BEGIN + 5;
 /// From a rank that has got bytes by such a pipe. The result is 1 if any child of this episode has looked at the file.
 pub const WAS_SOUGHT: u32 = BEGIN + 6;
+/// From a rank that may be about to pass on a message to its children. It returns once the files have all that ranks have written.
+pub const SETTLE: u32 = BEGIN + 10;
 
 /// The launcher's file that a rank is about to lend.
 #[derive(Serialize, Deserialize)]

@@ -299,7 +299,7 @@ impl Files {
     }
 
     pub(super) fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
-        if self.lent.is_empty() && description.loan.is_none() {
+        if !self.client.has_children() && description.loan.is_none() {
             return self.operate_alone(description, operation);
         }
         self.operate_beside_children(description, operation)

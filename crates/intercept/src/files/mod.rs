@@ -420,6 +420,7 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
     if let Some(mut files) = enter() {
         files.report(notice());
         files.before_process();
+        files.client.set_has_children(true);
         files.client.settle_all();
         holdfast_rank::demand_checkpoint();
     }

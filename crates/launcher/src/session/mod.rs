@@ -442,14 +442,15 @@ impl Session {
 
     fn follow_archive(&mut self) {
         let now = self.millis();
+        let is_over = self.archive_publisher.is_some() && self.launcher.ending().is_some();
+        let starts = if is_over { Vec::new() } else { self.hear_children() };
         let Some(archive_publisher) = &mut self.archive_publisher else {
-            let starts = crate::child_starts::hear_children(&mut self.launcher, &mut self.files, now);
             return starts.iter().for_each(|start| self.launcher.answer_child(start, now));
         };
         let warnings = archive_publisher.echoes.warnings.drain(..).chain(archive_publisher.warnings.drain(..));
         warnings.for_each(|text| self.chronicle.warn(text));
         if self.launcher.ending().is_none()
-            && let Err(error) = archive_publisher.follow(&mut self.launcher, &mut self.files, &self.tapes, now)
+            && let Err(error) = archive_publisher.follow(&mut self.launcher, &mut self.files, &self.tapes, starts, now)
         {
             self.chronicle.warn(format!("a generation was not archived: {error}"));
         }

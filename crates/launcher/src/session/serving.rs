@@ -2,6 +2,7 @@
 
 use holdfast_files::Action;
 use holdfast_protocol::cluster::Ending;
+use holdfast_protocol::io::frame::ChildRequest;
 use holdfast_protocol::{Lane, Rank, Stream};
 
 use super::Session;
@@ -26,6 +27,10 @@ impl Session {
         {
             self.files.flushed(rank.0);
         }
+        // All that an ended rank wrote is here, and its machine may never answer.
+        if !self.exits.done.is_empty() {
+            (&self.files.unflushed() & &self.exits.done).into_iter().for_each(|rank| self.files.flushed(rank));
+        }
         while self.is_on_record()
             && self.writing.is_some()
             && let Some(action) = self.files.poll()
@@ -42,6 +47,22 @@ impl Session {
         }
         self.commit();
         scripts
+    }
+
+    /// Judges, logs and answers what ranks' children ask, except for their starts, which it gives.
+    pub(super) fn hear_children(&mut self) -> Vec<ChildRequest> {
+        let (now, mut starts, waiting) = (self.millis(), Vec::new(), &mut self.replies.to_children);
+        let before = waiting.len();
+        while let Some(request) = self.launcher.next_child_request() {
+            let is_start = self.files.follow_children(request.rank.0, &request.bytes);
+            if is_start { starts.push(request) } else { waiting.push(request) }
+        }
+        for request in waiting.extract_if(.., |it| !self.files.is_stopped() && !self.files.holds_children(it.rank.0)) {
+            self.launcher.answer_child(&request, now);
+        }
+        // The service then has flushes to ask for.
+        (waiting.len() > before).then(|| self.remote.wake());
+        starts
     }
 
     fn reply(&mut self, rank: Rank, bytes: Vec<u8>) {

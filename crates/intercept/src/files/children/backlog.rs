@@ -48,9 +48,6 @@ impl Child {
 /// Writes what children have gathered for the file that this call is about.
 #[inline]
 pub(in crate::files) fn catch_up(mut files: Entered, call: &Call) -> Entered {
-    if !files.lent.is_empty() && files.is_in_order && matches!(call, Call::OnName(..)) {
-        files.client.doubt_caches();
-    }
     let file = (IS_ON.load(Relaxed) && files.is_in_order).then(|| files.file_of(call)).flatten();
     let Some((path, id)) = file.filter(|_| !matches!(call, Call::OnDescriptor(_, Operation::Close))) else {
         return files;

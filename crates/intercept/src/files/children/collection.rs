@@ -46,6 +46,7 @@ pub(super) fn collect(pid: pid_t) {
     close_ended();
     decoy::check();
     end_transcript_if_last();
+    super::telling::after_hearing();
 }
 
 impl Child {

@@ -291,24 +291,22 @@ impl Files {
         Some((description.loan?, loan))
     }
 
-    /// As [`Self::operate_on`], while children may write some file.
+    /// As [`Self::operate_on`], while children may use the files.
     pub(in crate::files) fn operate_beside_children(
         &mut self,
         description: &mut Description,
         operation: Operation,
     ) -> Result<usize> {
-        let is_lent = |handle: &_| description.loan.is_some() || self.lent.contains(&self.client.id_of(*handle));
-        let Some(handle) = description.handle().filter(is_lent) else {
-            return self.operate_alone(description, operation);
-        };
-        self.client.doubt_caches();
+        let Some(handle) = description.handle() else { return self.operate_alone(description, operation) };
         if description.loan.is_none()
             && keyed_outcome(self.next_key(), || Some(frame(&is_alone()))).is_some_and(|it| decode(&it))
         {
             self.lent.clear();
+            self.client.set_has_children(false);
             return self.operate_alone(description, operation);
         }
-        self.client.set_beside_children(handle, true);
+        let is_lent = description.loan.is_some() || self.lent.contains(&self.client.id_of(handle));
+        self.client.set_beside_children(handle, is_lent);
         let result = match description.loan {
             Some(key) => self.operate_on_loan((key, handle), description, operation),
             None => self.operate_alone(description, operation),

@@ -20,6 +20,7 @@ mod others_writes;
 mod refusals;
 mod second_run;
 mod starts;
+mod telling;
 mod transcript;
 mod unwatched;
 mod updates;
@@ -361,6 +362,7 @@ pub(super) fn is_transcribed(descriptor: c_int) -> bool {
 /// The arguments must be valid for the call.
 #[inline]
 pub(super) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Option<Result<usize>> {
+    telling::before_call(number, arguments[0] as c_int);
     if !IS_AWAITING.load(Relaxed) || is_entered() {
         return None;
     }
@@ -372,7 +374,9 @@ pub(super) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Option<Re
         let live =
             || kernel::call(number, arguments).map(|result| crate::pipes::finish_write(number, arguments, result));
         Some(match number {
-            libc::SYS_read if is_transcribed(first) => observe_call((number, first), |count| vec![(b, count)], live),
+            libc::SYS_read if is_transcribed(first) => {
+                observe_call((number, first), |count| vec![(b, count)], live).inspect(|_| telling::after_hearing())
+            }
             libc::SYS_write | libc::SYS_writev if is_transcribed(first) => {
                 observe(number, first, || (live(), Vec::new())).0
             }

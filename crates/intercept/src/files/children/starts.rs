@@ -84,6 +84,8 @@ pub(super) fn announce(
     };
     files.lend_outputs(is_input, runs, || first.is_some().then(first_run));
     files.before_process();
+    files.client.set_has_children(true);
+    super::telling::note_start(first.is_some() || is_unsure);
     // A record is stable before the next request leaves.
     files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
     if runs {

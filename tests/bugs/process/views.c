@@ -1,0 +1,141 @@
+/* Two ranks and their children use files in the way that argv[1] names. It prints how many looks were stale. */
+#define _GNU_SOURCE
+#include <fcntl.h>
+#include <mpi.h>
+#include <pthread.h>
+#include <semaphore.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#define MUST(condition) ((condition) ? (void)0 : (perror(#condition), _exit(3)))
+#define STEPS 8
+
+static int rank, stale, asks[2], answers[2];
+static const char *way;
+static char record[1000000], byte;
+static sem_t *semaphore;
+static pid_t child;
+
+static int by(const char *name) { return !strcmp(way, name); }
+static void barrier(void) { MPI_Barrier(MPI_COMM_WORLD); }
+static int create(const char *name) { return open(name, O_RDWR | O_CREAT, 0644); }
+static long size_of(const char *name) { struct stat status; return stat(name, &status) ? -1 : status.st_size; }
+
+static int put(int step) {
+    int file = create("state");
+    MUST(pwrite(file, &step, sizeof step, 0) == sizeof step);
+    return close(file);
+}
+
+static int is_short(int step) { return size_of("history") != step * (long)sizeof record; }
+
+/* Starts a child that answers with `serve` each time that it is asked. */
+static void start(int first, int last, int (*serve)(int)) {
+    sigset_t signals;
+    sigemptyset(&signals), sigaddset(&signals, SIGUSR2);
+    if (by("signal")) sigprocmask(SIG_BLOCK, &signals, NULL);
+    if (by("semaphore")) sem_init(semaphore = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0), 1, 0);
+    MUST(!(by("socket") ? socketpair(AF_UNIX, SOCK_STREAM, 0, asks) : pipe(asks)) && !pipe(answers) && (child = fork()) >= 0);
+    for (int step = first; !child && step <= last; step++) {
+        MUST(by("signal") ? sigwaitinfo(&signals, NULL) > 0 : semaphore ? !sem_wait(semaphore) : read(asks[0], &byte, 1) == 1);
+        byte = serve(step);
+        MUST(write(answers[1], &byte, 1) == 1);
+    }
+    if (!child) _exit(0);
+}
+
+static void *tell(void *unused) {
+    if (by("signal")) kill(child, SIGUSR2);
+    else if (semaphore) sem_post(semaphore);
+    else MUST((by("socket") ? send(asks[1], "?", 1, 0) : write(asks[1], "?", 1)) == 1);
+    return unused;
+}
+
+static int ask(void) {
+    pthread_t thread;
+    if (by("thread")) pthread_create(&thread, NULL, tell, NULL), pthread_join(thread, NULL);
+    else tell(NULL);
+    MUST(read(answers[0], &byte, 1) == 1);
+    return byte;
+}
+
+static void collect(void) { MUST(waitpid(child, NULL, 0) == child); }
+
+static void rank_reads_child(void) {
+    if (rank) return;
+    put(0);
+    int file = open("state", O_RDONLY), found;
+    volatile int *mapped = by("mapping") ? mmap(0, sizeof found, PROT_READ, MAP_SHARED, file, 0) : NULL;
+    for (int step = 1; step <= STEPS; step++) {
+        start(step, step, put);
+        MUST(pread(file, &found, sizeof found, 0) > 0);
+        if (by("wait")) tell(NULL), collect();
+        else ask();
+        MUST(mapped || pread(file, &found, sizeof found, 0) > 0);
+        stale += (mapped ? *mapped : found) != step;
+        if (!by("wait")) collect();
+    }
+}
+
+/* The clock's reading delays the write. */
+static void append(int file) { MPI_Wtime(), MUST(write(file, record, sizeof record) == sizeof record); }
+
+static void child_reads(int writer) {
+    if (rank == 0) start(1, STEPS, is_short);
+    int file = rank == writer ? create("history") : -1;
+    for (int step = 1; step <= STEPS; step++) {
+        if (rank == writer) append(file);
+        if (writer) barrier();
+        if (rank == 0) stale += ask();
+        if (writer) barrier();
+    }
+    if (rank == 0) collect();
+}
+
+static void rank_reads_others_child(void) {
+    int file = rank ? create("state") : -1, found = 0;
+    for (int step = 1; step <= STEPS; step++) {
+        MUST(!rank || pwrite(file, &found, sizeof found, 0) > 0);
+        barrier();
+        if (rank == 0) start(step, step, put), ask(), collect();
+        barrier();
+        stale += rank && (pread(file, &found, sizeof found, 0) <= 0 || found != step);
+    }
+}
+
+/* Rank 0 announces rank 1's writes to a reader outside the job, which answers with a file. */
+static void outsider_reads(void) {
+    int file = create(rank ? "history" : "progress");
+    char name[32];
+    for (int step = 1; step <= STEPS; step++) {
+        if (rank == 0) close(create("draft"));
+        barrier();
+        if (rank) append(file);
+        barrier();
+        sprintf(name, "ready.%d", step);
+        if (rank) continue;
+        MUST(by("rename") ? !rename("draft", name) : by("folder") ? !mkdir(name, 0755) : by("line") ? dprintf(file, "%s\n", name) > 0 : !close(create(name)));
+        for (sprintf(name, "taken.%d", step); size_of(name) < 0;) usleep(2000);
+    }
+}
+
+int main(int argc, char **argv) {
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    way = argv[2];
+    if (!strcmp(argv[1], "rank-reads-child")) rank_reads_child();
+    else if (!strcmp(argv[1], "child-reads-rank")) child_reads(0);
+    else if (!strcmp(argv[1], "child-reads-other")) child_reads(1);
+    else if (!strcmp(argv[1], "rank-reads-others-child")) rank_reads_others_child();
+    else MUST(!strcmp(argv[1], "outsider-reads")), outsider_reads();
+    MPI_Allreduce(MPI_IN_PLACE, &stale, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+    if (rank == 0) printf("%d stale\n", stale);
+    return MPI_Finalize();
+}
