@@ -20,7 +20,7 @@ Four ranks on one computer, as 1, 2 or 4 nodes (`MPIR_CVAR_NUM_CLIQUES`) with a 
 | All make it exclusively (`elected`) | 1, 2, 4 | 4, code 1 | 4 |
 | `mkdir` by the rank on the node (`folder`) | 10, 10, 10 | 10 | 10 |
 
-So where the old guesses give each rank a file, the result is MPICH's with a node for each. M47's wrong answer is a limit, and only its needless code 1 is a bug.
+So where the old guesses give each rank a file, the result is MPICH's with a node for each. That was first called a limit. The guesses have [since been deleted](bugs/m47-shared-name-with-a-zero.md#the-guess-is-deleted).
 With four nodes and one folder, MPICH gave the first program 4: there too a rank finds what another node's has written. And when a shell appended to the file of a job under MPICH, that printed 2 for 1.
 
 ## Without an option

@@ -28,3 +28,12 @@ With `local` at 0 they differ in no call and no argument. One file for all makes
 Another value of `local` [promises shared memory](m5-wrong-files.md).
 
 **Now** [`--tmp`](../declared.md) gives either meaning (`tmp-name-declared.py`). Without it the results above are a limit, since MPICH gives them on a node for each rank. The needless code 1 stays open, and names the option.
+
+## The guess is deleted
+
+- **Found by** independent testing of the job's files, which showed that the limit above was a wrong answer.
+- **How it showed.** After `MPI_Comm_split_type`, four ranks truncated one temporary file and then wrote their parts of it. The sum was 1 for 10, with code 0.
+- **Fix.** No rank gets a `NAME.rank-N` any more. Parts of one file are shared, and any other second writer stops the job, which names `--tmp`. A rank that makes a file in `/dev/shm` and maps it counts as its writer.
+- **Test.** The case `emptied` of `tmp-name-with-a-zero-is-split.py`. That script, `tmp-name-made-in-any-way.py` and `tmp-name-private-or-shared.py` demanded the guess. They now demand the same results under `--tmp rank`, and a stop without it.
+- **Cost.** Scratch files that are named by the rank on the node need `--tmp rank`. So do such folders, whose second `mkdir` fails with `EEXIST`.
+- **Left.** That stop is needless where MPICH runs the program (`tmp-name-appended-fails.py`).

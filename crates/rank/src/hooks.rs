@@ -46,7 +46,7 @@ static ARMED: AtomicBool = AtomicBool::new(false);
 static WATCHES_SENDS: AtomicU8 = AtomicU8::new(0);
 static HAS_LOADED: AtomicBool = AtomicBool::new(false);
 static ARMED_FOR_RECEIVE: AtomicBool = AtomicBool::new(false);
-static TOLD_ALONE: AtomicU8 = AtomicU8::new(0);
+static IS_TOLD_ALONE: AtomicBool = AtomicBool::new(false);
 static HEARD: AtomicU64 = AtomicU64::new(0);
 
 /// Sets the hooks, once and before attaching.
@@ -94,23 +94,14 @@ pub fn heard() -> u64 {
 /// Among the flags of an `open`: it is part of `MPI_File_open`, so the ranks mean one file. Linux has no flag there.
 pub const OPENED_TOGETHER: i32 = 1 << 29;
 
-/// How the program has been told that no other rank shares its machine.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum ToldAlone {
-    /// It has asked for the machine's name, which most programs only print.
-    ByName = 1,
-    /// It has asked for the machine's ranks.
-    ByCommunicator,
+/// The program has been told that no other rank shares its machine.
+pub fn note_told_alone() {
+    IS_TOLD_ALONE.store(true, Relaxed);
 }
 
-/// Notes that for [`told_alone`].
-pub fn note_told_alone(how: ToldAlone) {
-    TOLD_ALONE.fetch_max(how as u8, Relaxed);
-}
-
-/// The plainest way in which it has been told, if any.
-pub fn told_alone() -> Option<ToldAlone> {
-    [ToldAlone::ByName, ToldAlone::ByCommunicator].into_iter().find(|how| *how as u8 == TOLD_ALONE.load(Relaxed))
+/// Whether it has been.
+pub fn is_told_alone() -> bool {
+    IS_TOLD_ALONE.load(Relaxed)
 }
 
 pub(crate) fn run(hook: impl FnOnce(&Hooks)) {

@@ -54,8 +54,8 @@ pub use holdfast_protocol::types::envelope::Envelope;
 pub use holdfast_shm::descriptors::{EXEC_STATE, STAGED_PATH, TICKET};
 pub use holdfast_shm::{Port, tree};
 pub use hooks::{
-    Hooks, OPENED_TOGETHER, ToldAlone, arm_after_receive, arm_before_send, before_output, heard, note_loading,
-    note_told_alone, set_hooks, told_alone, watch_replayed_sends, watch_sends,
+    Hooks, OPENED_TOGETHER, arm_after_receive, arm_before_send, before_output, heard, is_told_alone, note_loading,
+    note_told_alone, set_hooks, watch_replayed_sends, watch_sends,
 };
 pub use installed::{Attributes, Look, Use, as_first_seen, has_other_attributes, note_installed};
 pub use keyed::{earlier_record, keyed_outcome, leave_record};

@@ -48,7 +48,7 @@ static void make(const char *how) {
     else if (!strcmp(how, "probed")) close(open(name, O_RDWR)), put(O_RDWR | O_TRUNC, 0);
     else if (!strcmp(how, "processor")) put(O_WRONLY | O_TRUNC, 0);
     else if (!strcmp(how, "folder")) CHECK(mkdir(folder, 0700) == 0), put(O_RDWR, 0);
-    else if (!strcmp(how, "parts")) put(O_RDWR, rank * sizeof rank);
+    else if (!strcmp(how, "parts") || !strcmp(how, "emptied")) put(O_RDWR, rank * sizeof rank);
     else if (!strcmp(how, "turns")) put(O_WRONLY | (rank ? O_APPEND : O_TRUNC), 0);
     else if (!strcmp(how, "input") && rank == 0) put(O_RDWR, 0);
 }
@@ -66,6 +66,7 @@ int main(int argc, char **argv) {
     if (!strcmp(how, "turns") || !strcmp(how, "input")) strcpy(name, "step.000");
     if (argc > 3) strcpy(name, argv[3]);
     CHECK(chdir(argv[2]) == 0);
+    if (!strcmp(how, "emptied")) close(creat(strcpy(name, "all"), 0644)), MPI_Barrier(MPI_COMM_WORLD);
     for (int turn = 0; turn < size; turn++) {
         if (rank == turn) make(how);
         MPI_Barrier(MPI_COMM_WORLD);

@@ -1,26 +1,21 @@
-#!/usr/bin/env python3
+#!/usr/bin/env -S python3 -B
 # Bug M5.
-"""What is named by the rank on the node must be the rank's own however it is made, and a shared file must stay shared. No fault is injected."""
-import sys
-sys.dont_write_bytecode = True
-from harness import *
+"""What is named by the rank on the node is the rank's own with `--tmp rank`, however it is made. Without that the job stops."""
+from harness import Job, build, fresh, main
+from temporary_files import compare, outcome
 
-OWN = dict.fromkeys(["appended", "unknown", "exclusive", "probed", "folder", "processor", "variable"], 6)
-SHARED = {"log": 18, "parts": 18, "turns": 18, "input": 3}
+OWN = ["appended", "unknown", "exclusive", "probed", "folder", "processor", "variable"]
+# Without an option, the second `mkdir` of a folder fails.
+RIGHT = ({(way, "rank"): "6" for way in OWN} | {(way, ""): "stopped" for way in OWN if way != "folder"} | {("variable", ""): "6"}
+         | {("log", "shared"): "18", ("turns", "shared"): "18", ("parts", ""): "18", ("input", ""): "3"})
 
 
 def test(folder):
-    program, wrong = build(folder, "node_scratch.c"), []
-    for case, right in {**OWN, **SHARED}.items():
-        control = stock(fresh(folder, f"{case}-stock"), "-n", 3, program, case, fresh(folder, f"{case}-stock-tmp"))
-        if control and control.stdout != f"{right}\n":
-            raise CannotRun(f"{case}: stock MPICH printed {control.stdout!r}")
-        # A common log makes the same calls as a file of each node's.
-        job = Job(fresh(folder, case), *["--tmp", "shared"] * (case in ("log", "turns")), "-n", 3, program, case, scratch := fresh(folder, f"{case}-tmp"))
-        # These are also the calls of ranks that share a log, so the job must say that it cannot tell.
-        if (job.wait(), job.stdout) != (int(case == "appended"), f"{right}\n") or case == "folder" and os.listdir(scratch):
-            wrong.append(f"{case}: exit code {job.wait(0)} and {job.stdout.strip()} for {right}")
-    return not wrong, "; ".join(wrong) or "each rank read what it should"
+    program, found = build(folder, "node_scratch.c"), {}
+    for way, meaning in RIGHT:
+        words = *["--tmp", meaning] * bool(meaning), "-n", 3, program, way, fresh(folder, f"{way}-{meaning}-tmp")
+        found[way, meaning] = outcome(Job(fresh(folder, f"{way}-{meaning}"), *words))
+    return compare(found, RIGHT)
 
 
 main(test)

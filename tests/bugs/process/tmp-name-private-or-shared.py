@@ -1,24 +1,19 @@
-#!/usr/bin/env python3
+#!/usr/bin/env -S python3 -B
 # Bug M5.
-"""A scratch file stays its rank's when it is renamed or removed first, a shared one stays shared, and a write that nobody can see fails the job."""
-import sys
-sys.dont_write_bytecode = True
-from harness import *
+"""With `--tmp`, a scratch file stays its rank's when it is renamed or removed first, and a shared one stays shared. Without it the job stops."""
+from harness import Job, build, fresh, main
+from temporary_files import compare, outcome
 
-CASES = {"renamed": (0, "3", ["final"]), "removed": (0, "3", ["draft"]), "shared": (0, "6", ["draft"]),
-         "unread": (1, "0", ["draft", "draft.rank-1"])}
+RIGHT = ({("renamed", "rank"): "3", ("removed", "rank"): "3", ("shared", "shared"): "6"}
+         | {(case, ""): "stopped" for case in ("renamed", "removed", "shared", "unread")})
 
 
 def test(folder):
-    program = build(folder, "one_temporary_name.c")
-    for case, right in CASES.items():
-        scratch = fresh(folder, f"{case}-tmp")
-        # Each node's first rank may read a file of its own before it writes it, too.
-        job = Job(fresh(folder, case), *["--tmp", "shared"] * (case == "shared"), "-n", 2, program, case, scratch)
-        found = job.wait(), "".join(job.stdout.split()[-1:]), sorted(os.listdir(scratch))
-        if found != right:
-            return False, f"{case}: the exit code, total and files were {found}, and not {right}: {job.last_words()}"
-    return True, "each rank read what it should"
+    program, found = build(folder, "one_temporary_name.c"), {}
+    for case, meaning in RIGHT:
+        words = *["--tmp", meaning] * bool(meaning), "-n", 2, program, case, fresh(folder, f"{case}-{meaning}-tmp")
+        found[case, meaning] = outcome(Job(fresh(folder, f"{case}-{meaning}"), *words))
+    return compare(found, RIGHT)
 
 
 main(test)

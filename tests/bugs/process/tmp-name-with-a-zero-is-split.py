@@ -1,24 +1,20 @@
-#!/usr/bin/env python3
+#!/usr/bin/env -S python3 -B
 # Bug M47.
-"""Ranks that share a temporary file with a 0 in its path must get the right answer, or an exit code that is not 0. No fault is injected."""
-import sys
-sys.dont_write_bytecode = True
-from harness import *
+"""Ranks that share a temporary file get the right answer or a stop, though its path has a 0 in it or all have emptied it."""
+from harness import Job, build, fresh, main
+from temporary_files import compare, outcome
 
-# The case, the file's name, its folder, and whether the job may fail.
-CASES = [("parts", "out_000", "a", False), ("log", "all", "tmp.aXz0", False), ("log", "out_000", "b", True),
-         ("elected", "lock.0", "c", True)]
+# By the case, the file's name and its folder.
+RIGHT = {("parts", "out_000", "a"): "18", ("emptied", "all", "b"): "18", ("log", "out_000", "c"): "stopped",
+         ("log", "all", "tmp.aXz0"): "stopped", ("elected", "lock.0", "d"): "stopped", ("probed", "all", "e"): "stopped"}
 
 
 def test(folder):
-    program, wrong = build(folder, "node_scratch.c"), []
-    for case, name, scratch, may_fail in CASES:
-        # That log makes the same calls as a file of each node's.
-        job = Job(fresh(folder, f"run-{scratch}"), *["--tmp", "shared"] * (name == "all"), "-n", 3, program, case, fresh(folder, scratch), name)
-        is_refused = may_fail and job.wait() == 1 and "the results are wrong" in job.stderr
-        if not is_refused and (job.wait(), job.stdout) != (0, "1\n" if case == "elected" else "18\n"):
-            wrong.append(f"{case} in {scratch}/{name}: exit code {job.wait(0)} and {job.stdout.strip()}")
-    return not wrong, "; ".join(wrong) or "each job was right, or failed and said why"
+    program, found = build(folder, "node_scratch.c"), {}
+    for case, name, scratch in RIGHT:
+        job = Job(fresh(folder, f"run-{scratch}"), "-n", 3, program, case, fresh(folder, scratch), name)
+        found[case, name, scratch] = outcome(job)
+    return compare(found, RIGHT)
 
 
 main(test)

@@ -26,7 +26,7 @@ pub(super) struct Claim {
     writers: BTreeMap<u32, Start>,
     /// Under [`node_key`]: what that rank has been told of its node.
     node: Option<Vec<u8>>,
-    /// How ranks have made it, and which. Only a folder has several.
+    /// The rank that has claimed it, in the form that is stored.
     makers: Option<(Creation, BTreeSet<u32>)>,
     /// The job holds the name against other jobs.
     is_held: bool,
@@ -121,29 +121,13 @@ impl Claims {
     }
 
     /// Carries out [`crate::wire::Request::Claim`].
-    pub fn claim(&mut self, rank: u32, name: &[u8], creation: Creation) -> Result<()> {
-        match self.by_name.get_mut(name).and_then(|claim| claim.makers.as_mut()) {
-            _ if self.is_declared && !is_process(name) => Err(Errno::BUSY),
-            Some((_, ranks)) if ranks.contains(&rank) => Ok(()),
-            Some((Creation::Folder, ranks)) if creation == Creation::Folder => {
-                ranks.insert(rank);
-                Ok(())
-            }
-            // Ranks that each mean a file of their own run the same code.
-            Some((first, _)) if *first == creation || *first == Creation::Removal => Err(Errno::EXIST),
-            Some(_) if matches!(creation, Creation::Replace | Creation::Removal) => Err(Errno::EXIST),
-            Some(_) => Err(Errno::BUSY),
-            None => {
-                if matches!(creation, Creation::New | Creation::Folder) && exists(name) {
-                    return Err(Errno::BUSY);
-                }
-                if is_process(name) && !self.hold(name) {
-                    return Err(Errno::EXIST);
-                }
-                self.by_name.entry(name.into()).or_default().makers = Some((creation, [rank].into()));
-                Ok(())
-            }
+    pub fn claim(&mut self, rank: u32, name: &[u8]) -> Result<()> {
+        if !self.hold(name) && !self.by_name.contains_key(name) {
+            return Err(Errno::EXIST);
         }
+        let makers = &mut self.by_name.entry(name.into()).or_default().makers;
+        let (_, ranks) = makers.get_or_insert_with(|| (Creation::Replace, [rank].into()));
+        ranks.contains(&rank).then_some(()).ok_or(Errno::EXIST)
     }
 
     /// The name is gone.
@@ -160,12 +144,6 @@ impl Claims {
         if rest != Claim::default() {
             self.by_name.insert(name.into(), rest);
         }
-    }
-
-    /// Whether a folder that `rank` removes must stay, for other ranks that have made it too.
-    pub fn leave_folder(&mut self, rank: u32, name: &[u8]) -> bool {
-        let makers = self.by_name.get_mut(name).and_then(|claim| claim.makers.as_mut());
-        makers.is_some_and(|(_, ranks)| ranks.len() > 1 && ranks.remove(&rank))
     }
 
     /// Carries out [`crate::wire::Request::Locate`].

@@ -264,7 +264,7 @@ impl OpenFiles {
             Request::Open { handle, .. } | Request::Close { handle } | Request::Path { handle } => {
                 self.unrecorded.handles.insert((rank, handle));
             }
-            Request::Claim { name, .. } | Request::Unclaim { name } | Request::Locate { name, creation: Some(_) } => {
+            Request::Claim { name } | Request::Unclaim { name } | Request::Locate { name, creation: Some(_) } => {
                 self.unrecorded.claims.insert(name.into());
             }
             Request::Remove { path, .. } => {
@@ -312,7 +312,7 @@ impl OpenFiles {
                 Ok(Answer::Done)
             }
             Request::Settle | Request::BeforeChild => Ok(Answer::Done),
-            Request::Claim { name, creation } => self.claims.claim(rank, name, creation).map(|()| Answer::Done),
+            Request::Claim { name } => self.claims.claim(rank, name).map(|()| Answer::Done),
             Request::Writer(ref fact) => Ok(self.note_writer_fact(rank, fact)),
             Request::Unfollowed { handle, copied } => self.add_unfollowed((rank, handle), copied),
             Request::Unmapped { id } => Ok(self.remove_unfollowed(rank, id)),
@@ -325,12 +325,10 @@ impl OpenFiles {
             },
             Request::Locate { name, creation } => Ok(Answer::Bytes(self.claims.locate(name, creation).into())),
             Request::Unclaim { name: path } | Request::Remove { path, folder: true } => {
-                if !self.claims.leave_folder(rank, path) {
-                    if let Request::Remove { .. } = request {
-                        disk::carry_out(&mut self.paths, request)?;
-                    }
-                    self.claims.release(path);
+                if let Request::Remove { .. } = request {
+                    disk::carry_out(&mut self.paths, request)?;
                 }
+                self.claims.release(path);
                 Ok(Answer::Done)
             }
             Request::Link { from, to, .. } if from.starts_with(OPEN_FILES.as_bytes()) => self.link_open(rank, from, to),

@@ -229,10 +229,9 @@ pub enum Request<'a> {
     Settle,
     /// Likewise, for a child, which may change any file that is mapped.
     BeforeChild,
-    /// Claims a name. Fails with `EEXIST` if it is another's own, and with `EBUSY` if it is shared.
+    /// Claims a process's name in `/proc`. Fails with `EEXIST` if another rank or job has it.
     Claim {
         name: &'a [u8],
-        creation: Creation,
     },
     /// Gives up all claims to a name that is gone.
     Unclaim {
@@ -281,13 +280,13 @@ pub enum Request<'a> {
 pub enum WriterFact<'a> {
     /// The program has been told this host name; or, if it is empty, that no other rank shares its machine.
     Node(&'a [u8]),
-    /// It has learnt this file's size, and goes on there.
+    /// It has learnt this file's size, and goes on there; or it has made the file, and maps it for writing.
     Appends(Handle),
     /// It has opened this file by `MPI_File_open`, and so shares it.
     Shares(Handle),
 }
 
-/// How a rank makes a name its own.
+/// How a rank makes a name. Only stored records of format 3 have `WriteAt`, `Append` and `Folder`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Creation {
     /// Whatever file is there is lost.

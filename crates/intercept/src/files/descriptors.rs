@@ -269,7 +269,7 @@ impl Files {
         {
             self.follow_renaming(descriptor);
         }
-        if !self.scratch.is_empty() {
+        if self.facts.may_write {
             self.note_operation(descriptor, &operation, &shared);
         }
         match operation {
@@ -343,7 +343,7 @@ impl Files {
                     if entries.is_none() || description.position == Some(0) {
                         let answer = self.client.request(&Request::List { handle: *handle })?;
                         let Answer::Entries(listed) = answer else { unreachable!("a listing gives entries") };
-                        *entries = Some(second_run::hide(path, self.as_rank_sees(path, listed)));
+                        *entries = Some(second_run::hide(path, listed));
                     }
                     let position = description.position.get_or_insert(0);
                     structures::put_entries(entries.as_deref().unwrap_or_default(), position, into)
@@ -373,7 +373,6 @@ impl Files {
                 return Err(self.refuse_mapping(path));
             }
             Operation::Map { address, length, access, flags, offset } => {
-                self.note_read(path);
                 let (start, copy) =
                     map_copy(address, length, access, flags, |into| self.client.read(handle, offset, into))?;
                 if flags & libc::MAP_SHARED != 0 {
@@ -429,10 +428,7 @@ impl Files {
 
     fn read(&mut self, backing: &mut Backing, offset: u64, into: &mut [u8]) -> Result<usize> {
         match backing {
-            Backing::Job { handle, path, .. } => {
-                self.note_read(path);
-                self.client.read(*handle, offset, into)
-            }
+            Backing::Job { handle, .. } => self.client.read(*handle, offset, into),
             Backing::Changing { path, contents } => {
                 if offset == 0 {
                     let path = <std::ffi::OsStr as std::os::unix::ffi::OsStrExt>::from_bytes(path);

@@ -59,7 +59,6 @@ pub(crate) fn substitute_sought(name: &[u8], folders: Vec<Vec<u8>>) -> Option<CS
 
 impl Files {
     fn read_whole(&mut self, path: &[u8]) -> Result<Vec<u8>> {
-        self.note_read(path);
         let path = self.launchers_name(path);
         let handle = self.client.open(&path, libc::O_RDONLY as u32, 0)?;
         let bytes = self.client.status(handle).and_then(|status| {

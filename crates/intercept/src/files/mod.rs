@@ -32,7 +32,7 @@ mod walks;
 
 use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::script::Setting;
-use holdfast_files::wire::{Answer, Creation, Grant, Handle, Request};
+use holdfast_files::wire::{Answer, Grant, Handle, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
@@ -128,10 +128,7 @@ pub(crate) struct Files {
     environment: Environment,
     filters: filters::Filters,
     libraries: libraries::Copies,
-    scratch: scratch::Scratch,
     facts: scratch::Facts,
-    /// The scratch files that are the rank's own, though they were made as a common log or a lock is.
-    doubts: BTreeMap<Vec<u8>, Creation>,
     /// The names in `/dev/shm` for which the job has others, as far as this rank has used them.
     taken: BTreeSet<Vec<u8>>,
     /// The program's `umask` and the launcher's, once the program has set one.
@@ -253,9 +250,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, caller_state: exec::Cal
         environment: environment.map_or_else(|| Environment::at_start(setting.is_some()), Environment),
         filters: Default::default(),
         libraries: Default::default(),
-        scratch: Default::default(),
         facts: Default::default(),
-        doubts: BTreeMap::new(),
         taken: BTreeSet::new(),
         masks,
         mappings: Vec::new(),
@@ -377,7 +372,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     let code = if !children::finish(ends_well) && code == 0 { 1 } else { code };
     let code = if !filters::close_all() && code == 0 { 1 } else { code };
     let code = enter().map_or(code, |mut files| {
-        let code = if code == 0 && !(files.finish_scratch() && files.finish_strays()) { 1 } else { code };
+        let code = if code == 0 && !files.finish_strays() { 1 } else { code };
         files.client.unlock_all();
         files.end_unfollowed(|_| true);
         let code = if !files.finish_for_wrapper() && code == 0 { 1 } else { code };
@@ -390,7 +385,7 @@ pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
 /// Claims a name at the launcher. If another rank has it, the error is this rank's number.
 pub(crate) fn claim(name: &[u8]) -> std::result::Result<(), u32> {
     let Some(mut files) = enter() else { return Ok(()) };
-    files.client.request(&Request::Claim { name, creation: Creation::Replace }).map(drop).or(Err(files.rank))
+    files.client.request(&Request::Claim { name }).map(drop).or(Err(files.rank))
 }
 
 /// The whole path of `text` in the open `folder`, if that is one of the job's.

@@ -306,7 +306,7 @@ impl Files {
                     self.check_not_rewound(path);
                 }
                 let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
-                self.note_opened(given, handle, flags, mode);
+                self.note_opened(given, handle, flags);
                 let backing = Backing::Job { handle, path: given.to_vec(), entries: None };
                 return self.install(backing, flags).inspect_err(|_| self.client.close(handle));
             }

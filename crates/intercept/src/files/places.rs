@@ -68,19 +68,6 @@ impl Places {
         TEMPORARY.iter().any(|root| is_in(root.as_bytes()) && !ours(root.as_bytes()))
     }
 
-    /// Whether a tidy path may hold the rank on the node, which is 0: if a number in it is that, ends a word, and is no part
-    /// of the way to the job's directory. A folder's name may be random, so there it must be a word of its own, unless
-    /// the rank has made the folder.
-    pub fn has_local_rank(&self, path: &[u8], is_made: impl Fn(&[u8]) -> bool) -> bool {
-        let common = parts(path).zip(parts(&self.launched_in)).take_while(|(own, jobs)| own == jobs).count();
-        let ends = (0..=path.len()).filter(|&end| path.get(end).is_none_or(|byte| *byte == b'/'));
-        parts(path).zip(ends).skip(common).any(|(part, end)| {
-            let may_follow = |byte: &u8| byte.is_ascii_alphabetic() && (end == path.len() || is_made(&path[..end]));
-            let mut words = part.split(|byte| !byte.is_ascii_alphanumeric());
-            words.any(|word| word.ends_with(b"0") && word.iter().rfind(|byte| **byte != b'0').is_none_or(may_follow))
-        })
-    }
-
     /// Whether the path is the job's directory itself.
     pub fn is_directory(&self, path: &[u8]) -> bool {
         tidy(path) == self.launched_in
@@ -206,15 +193,6 @@ mod tests {
         ] {
             assert_eq!(places.of(path.as_bytes()), place, "{path}");
         }
-    }
-
-    #[test]
-    fn only_a_zero_of_its_own_can_be_the_rank_on_the_node() {
-        let has =
-            |path: &str| Places::new(b"/tmp/case.0/run", b"").has_local_rank(path.as_bytes(), |it| it == b"/tmp/own0");
-        assert!(has("/tmp/own0/data") && !has("/tmp/tmp.aXz0/data"));
-        assert!(["/tmp/scratch.0", "/tmp/r000.dat", "/tmp/0/fort.10", "/tmp/case.0/r0"].into_iter().all(has));
-        assert!(!["/tmp/log", "/tmp/fort.10", "/tmp/a0b", "/tmp/step01", "/tmp/case.0/log"].into_iter().any(has));
     }
 
     #[test]

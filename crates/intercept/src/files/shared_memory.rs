@@ -4,7 +4,7 @@
 //! is mapped shared and writable moves to the machine, where `shm_open` and children make theirs. A name that the launcher
 //! lacks is sought there.
 
-use holdfast_files::wire::{Handle, Request};
+use holdfast_files::wire::{Handle, Request, WriterFact};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::ffi::{CString, OsStr};
@@ -27,7 +27,10 @@ impl Files {
     /// The machine's file that takes the place of `handle`. With `is_new`, the program made or emptied that as it opened it.
     pub(super) fn move_to_machine(&mut self, handle: Handle, given: &[u8], is_new: bool) -> Result<File> {
         self.report(SHARED_MEMORY_NOTICE.into());
-        self.note_read(given);
+        if is_new {
+            // The launcher will see none of its stores.
+            self.client.request(&Request::Writer(WriterFact::Appends(handle))).ok();
+        }
         let path = self.launchers_name(given);
         let (named, status) = (self.client.status_at(&path, true), self.client.status(handle)?);
         let pieces = self.read_pieces(handle, status.size)?;
@@ -81,7 +84,6 @@ impl Files {
     /// The machine's file for one that a provisional process has opened. Stores to it must not be lost in silence: so that is
     /// the launcher's own file, or has no name, or lies in a temporary folder.
     pub(super) fn give_back(&mut self, handle: Handle, given: &[u8], is_new: bool) -> Result<File> {
-        self.note_read(given);
         let path = self.launchers_name(given);
         // The answer follows all that the rank has written.
         self.client.request(&Request::Settle)?;

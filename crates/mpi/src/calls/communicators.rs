@@ -130,7 +130,7 @@ fn split_type(comm: Comm, kind: i32, _key: i32, info: Nullable<Info>, new: Out<i
     let shared =
         kind == TYPE_SHARED || (kind == TYPE_HARDWARE_GUIDED && resource.as_deref() == Some(b"mpi_shared_memory"));
     if shared {
-        holdfast_rank::note_told_alone(holdfast_rank::ToldAlone::ByCommunicator);
+        holdfast_rank::note_told_alone();
     }
     let alone = || comm.derive(Identity::mint(), Members::range(comm.me(), 1).into());
     publish(

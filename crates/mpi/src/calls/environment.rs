@@ -165,7 +165,7 @@ fn get_library_version(text: Array<u8>, length: Out<i32>) -> Result {
 /// Ranks move, so each has a name of its own: no two ever claim to share a machine.
 #[local(Get_processor_name)]
 fn get_processor_name(name: Array<u8>, length: Out<i32>) -> Result {
-    holdfast_rank::note_told_alone(holdfast_rank::ToldAlone::ByName);
+    holdfast_rank::note_told_alone();
     length
         .set(name.write_text(abi::MAX_PROCESSOR_NAME, format!("holdfast-rank-{}", runtime::attach().rank).as_bytes())?)
 }

@@ -8,7 +8,7 @@ fn claims_outlast_their_launcher() {
     let (mut first, mut second) = (service(), service());
     let records = tempfile::tempdir().unwrap();
     first.set_witness(records.path().into(), false, |_| Ok(()));
-    let claim = |name: &'static [u8]| Request::Claim { name, creation: wire::Creation::Replace };
+    let claim = |name: &'static [u8]| Request::Claim { name };
     let requests = [claim(b"kept"), claim(b"gone"), Request::Unclaim { name: b"gone" }];
     let commits = requests.map(|request| {
         first.feed(0, &wire::frame(&request));

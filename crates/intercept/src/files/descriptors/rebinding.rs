@@ -1,6 +1,5 @@
 //! Descriptors whose path, or whose file, changes while they are open.
 
-use holdfast_files::wire::Creation;
 use libc::c_int;
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result};
@@ -9,7 +8,6 @@ use std::rc::Rc;
 
 use super::{Backing, Description, Operation};
 use crate::files::Files;
-use crate::files::names::shown;
 use crate::files::places::tidy;
 
 impl Files {
@@ -33,19 +31,15 @@ impl Files {
         else {
             return;
         };
-        let creation = match *operation {
-            Operation::Write { .. } if flags & libc::O_APPEND != 0 => Creation::Append,
-            Operation::Write { at, .. } => at.map(|at| at as u64).or(position).map_or(Creation::Add, Creation::WriteAt),
-            Operation::Resize { .. } => Creation::Add,
+        let offset = match *operation {
+            Operation::Write { at, .. } if flags & libc::O_APPEND == 0 => at.map(|at| at as u64).or(position),
+            Operation::Write { .. } | Operation::Resize { .. } => None,
             Operation::Status(_) | Operation::Read { .. } | Operation::Seek { from: libc::SEEK_END, .. } => {
                 return self.note_size(&path, |files| files.client.status(handle).map(|it| it.size));
             }
             _ => return,
         };
-        let name = tidy(&path);
-        self.before_change(&name, creation);
-        // It may have another file by now.
-        self.handle_of(descriptor).inspect(|handle| self.note_write(&name, *handle, creation));
+        self.before_change(&tidy(&path), handle, offset);
     }
 
     /// Makes each descriptor of a file in `/dev/shm`, or of an early one, the kernel's.
@@ -77,27 +71,5 @@ impl Files {
             self.forget(number as u32..=number as u32);
         }
         Ok(())
-    }
-
-    /// Has the descriptors of `name` lead to the file that is this rank's by that name now, which is made if need be.
-    pub(in crate::files) fn reopen(&mut self, name: &[u8], mode: u32) {
-        for description in Vec::from_iter(self.descriptors.values().cloned()) {
-            let Description { backing: Backing::Job { handle, path, .. }, flags, .. } = &mut *description.borrow_mut()
-            else {
-                continue;
-            };
-            if tidy(path) != name {
-                continue;
-            }
-            let path = self.locate(name, Some(Creation::Add));
-            let Ok(mut other) = self.client.open(&path, (*flags | libc::O_CREAT) as u32, mode) else {
-                holdfast_rank::abort(1, &format!("rank {} cannot make its scratch file {}", self.rank, shown(&path)))
-            };
-            // Otherwise the old one stays, with its locks.
-            if self.client.status(other).map(|it| it.id) != self.client.status(*handle).map(|it| it.id) {
-                std::mem::swap(handle, &mut other);
-            }
-            self.client.close_own(other);
-        }
     }
 }
