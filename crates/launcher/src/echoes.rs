@@ -121,6 +121,11 @@ impl Echoes {
         (lines as u64, [&awaited.bytes[..awaited.matched], &bytes[same..]].concat())
     }
 
+    /// How many of the rank's bytes have come again, but not the end of their line.
+    pub fn held(&self, rank: u32) -> usize {
+        self.awaited.get(&rank).map_or(0, |awaited| awaited.matched)
+    }
+
     /// A rank's stdout ends at `end`. Returns what is left to print, once all has come.
     pub fn finish(&mut self, rank: u32, end: Offset) -> Option<Bytes> {
         self.awaited.get(&rank).filter(|awaited| awaited.offset + awaited.matched as u64 >= end)?;

@@ -20,6 +20,7 @@ pub(crate) struct Exits {
     /// The lowest rank with a code other than 0.
     failed: Option<(Rank, i32)>,
     aborted: Option<(Ending, Instant)>,
+    crashed: Option<(Ending, Instant)>,
 }
 
 impl Exits {
@@ -52,14 +53,19 @@ impl Exits {
         self.aborted.get_or_insert((ending, now + LAST_WORDS));
     }
 
-    pub fn is_aborted(&self) -> bool {
-        self.aborted.is_some()
+    /// Likewise, for as long as a rank has crashed for the last time.
+    pub fn follow_crash(&mut self, ending: Option<&Ending>, now: Instant) {
+        self.crashed = ending.map(|ending| self.crashed.take().unwrap_or_else(|| (ending.clone(), now + LAST_WORDS)));
     }
 
-    /// How the job ends, if it is time. `served` says that no file request and no stderr is outstanding.
+    pub fn is_aborted(&self) -> bool {
+        self.aborted.is_some() || self.crashed.is_some()
+    }
+
+    /// How the job ends, if it is time. `served` says that no file request is outstanding.
     pub fn ending(&self, size: u32, served: bool, now: Instant) -> Option<Ending> {
         let all = self.done.len() == size as usize && served;
-        match &self.aborted {
+        match self.aborted.as_ref().or(self.crashed.as_ref()) {
             Some((ending, due)) => (all || now >= *due).then(|| ending.clone()),
             None => all.then(|| match self.failed {
                 Some((rank, code)) => Ending { code, reason: Some(format!("rank {rank} exited with code {code}")) },

@@ -104,11 +104,6 @@ impl Lines {
         }
     }
 
-    /// Whether all whole lines are printed.
-    pub fn is_idle(&self) -> bool {
-        self.unprinted.is_empty() && self.withheld.is_empty()
-    }
-
     pub fn deadline(&self) -> Option<Instant> {
         self.prompt_due.into_iter().chain(self.withheld_due).min()
     }

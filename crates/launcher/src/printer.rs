@@ -12,11 +12,6 @@ use rustix::io::Errno;
 use crate::lines::{Chunk, Lines};
 use crate::mailbox::{Mail, Remote};
 
-/// Less than this cannot have filled a stream's window.
-const FLOOD: usize = 1 << 20;
-/// Ample time for a sender to use a window that has opened.
-const LULL: Duration = Duration::from_secs(1);
-
 const BLOCKED_AFTER: Duration = Duration::from_secs(1);
 
 /// How often a full disk is tried.
@@ -65,8 +60,6 @@ pub(crate) struct Printer {
     pub has_ended: bool,
     /// How many chunks the thread has yet to print, and since when it has printed none.
     handed_over: (usize, Instant),
-    arrived: usize,
-    stirred: Instant,
 }
 
 impl Printer {
@@ -104,26 +97,13 @@ impl Printer {
             no_room: None,
             has_ended: false,
             handed_over: (0, Instant::now()),
-            arrived: 0,
-            stirred: Instant::now(),
         }
-    }
-
-    pub fn push(&mut self, rank: u32, bytes: &[u8], now: Instant) {
-        self.lines.push(rank, bytes);
-        (self.arrived, self.stirred) = (self.arrived + bytes.len(), now);
     }
 
     pub fn printed(&mut self, rank: u32, length: usize, now: Instant) {
         self.lines.printed(rank, length);
         self.handed_over = (self.handed_over.0.saturating_sub(1), now);
-        (self.stirred, self.no_room) = (now, None);
-    }
-
-    /// Whether ranks that have exited have no more to send, for a lane whose end they do not tell. Their last bytes
-    /// travel ahead of their exits, unless the window held those back.
-    pub fn has_run_dry(&self, now: Instant) -> bool {
-        self.arrived < FLOOD || self.lines.is_idle() && now >= self.stirred + LULL
+        self.no_room = None;
     }
 
     /// Whether a write has lasted so long that nobody seems to be reading.

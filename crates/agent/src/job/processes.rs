@@ -30,6 +30,8 @@ use crate::spawner::{Replay, Spawn};
 
 /// The lanes that the agent writes for a rank.
 const AGENTS_LANES: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Exit];
+/// A program may enlarge a pipe to 1 MiB.
+const READS_OF_LARGEST_PIPE: usize = 16;
 const OTHER_VERSION: &str = "the job is from another version of Holdfast";
 const SEALABLE: MemfdFlags = MemfdFlags::CLOEXEC.union(MemfdFlags::ALLOW_SEALING);
 
@@ -255,6 +257,11 @@ impl Job {
 impl Processes for Job {
     fn start(&mut self, start: Start<'_>) -> Result<(), String> {
         self.try_start(&start).map_err(|error| format!("it cannot start a rank: {error}"))
+    }
+
+    fn collect_output(&mut self, rank: Rank) {
+        // A rank that never stops must not keep the loop here.
+        _ = self.processes.contains_key(&rank) && (0..READS_OF_LARGEST_PIPE).all(|_| self.read_output(rank));
     }
 
     fn answer_child(&mut self, rank: Rank) {

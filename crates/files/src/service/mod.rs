@@ -209,18 +209,10 @@ impl FileService {
         }
     }
 
-    /// Asks for all that ranks have written so far to files that they still have open, for a job that is about to be cut short.
-    pub fn flush_writers(&mut self) {
-        let writers = self.files.handles.iter().filter(|(_, opened)| opened.writable).map(|((rank, _), _)| *rank);
-        for rank in BTreeSet::from_iter(writers) {
-            self.stream(rank).flush_asked_at = Some(self.now);
-            self.actions.push_back(Action::Flush { rank });
-        }
-    }
-
-    /// The ranks whose [`Action::Flush`] has not been answered.
-    pub fn unflushed(&self) -> BTreeSet<u32> {
-        self.streams.iter().filter(|(_, stream)| stream.flush_asked_at.is_some()).map(|(rank, _)| *rank).collect()
+    /// Each rank whose requests wait for an [`Action::Flush`], with the rank that is flushed and the size of those requests.
+    pub fn awaiting_flush(&self) -> Vec<(u32, u32, u64)> {
+        let pairs = self.streams.iter().flat_map(|(owner, stream)| stream.waiters.iter().map(|rank| (*rank, *owner)));
+        pairs.map(|(rank, owner)| (rank, owner, self.streams[&rank].inbox.len() as u64)).collect()
     }
 
     /// Answers [`Action::StartScript`].

@@ -26,7 +26,7 @@ impl Session {
         }
     }
 
-    fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>, now: Instant) {
+    fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>) {
         let sifted = match &mut self.archive_publisher {
             Some(archive_publisher) => archive_publisher.sift(stream, bytes),
             None => Ok((0, bytes)),
@@ -38,11 +38,10 @@ impl Session {
         if repeated > 0 {
             self.publish(stream, repeated);
         }
-        self.stdout.push(stream.from.0, &new, now);
+        self.stdout.lines.push(stream.from.0, &new);
     }
 
     pub(super) fn take_arrivals(&mut self) {
-        let now = Instant::now();
         let arrivals = std::mem::take(&mut self.tapes.arrivals);
         for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
             match stream.lane {
@@ -50,8 +49,8 @@ impl Session {
                 Lane::Files if self.files.no_room().is_some() || self.writing.is_none() => {
                     self.shortage.requests.push((stream, bytes))
                 }
-                Lane::Stdout => self.take_stdout(stream, bytes, now),
-                Lane::Stderr => self.stderr.push(stream.from.0, &bytes, now),
+                Lane::Stdout => self.take_stdout(stream, bytes),
+                Lane::Stderr => self.stderr.lines.push(stream.from.0, &bytes),
                 Lane::Files => {
                     self.files.feed(stream.from.0, &bytes);
                     self.tapes.publish(stream, bytes.len() as u64);

@@ -1,16 +1,17 @@
 //! Ends a job once all that its ranks have written is published and durable.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::cluster::Ending;
-use holdfast_protocol::{Lane, Stream};
+use holdfast_protocol::{Lane, Rank, Stream};
 
 use super::Session;
 use crate::diary::Diary;
 use crate::fence::Guard;
 
-/// How long an abort waits for the writes of a rank that does not answer, because it is lost or replays.
-const LAST_WRITES: Duration = Duration::from_secs(10);
+/// After this long, the user is told that the job's end waits for a rank that is lost or replays.
+const NOTICE_AFTER: Duration = Duration::from_secs(10);
 
 impl Session {
     pub(super) fn look_for_the_end(&mut self) {
@@ -23,30 +24,25 @@ impl Session {
                 .as_mut()
                 .and_then(|archive_publisher| archive_publisher.echoes.finish(rank.0, printed));
             rest.into_iter().for_each(|rest| self.stdout.lines.push(rank.0, &rest));
-            for &(lane, end) in &exit.ends {
-                let lines = match lane {
-                    Lane::Stdout => &mut self.stdout.lines,
-                    Lane::Stderr => &mut self.stderr.lines,
-                    _ => continue,
-                };
-                // The rank's last line has no end.
-                if published(rank, lane) + lines.held(rank.0) as u64 >= end {
-                    lines.finish(rank.0);
-                }
+            // The rank's last line has no end.
+            if published(rank, Lane::Stdout) + self.stdout.lines.held(rank.0) as u64 >= printed {
+                self.stdout.lines.finish(rank.0);
             }
         }
         let now = Instant::now();
         self.exits.settle(published, now);
-        self.launcher.take_failing().into_iter().for_each(|ending| self.exits.fail(ending, now));
-        let served = self.files.is_idle() && self.shortage.requests.is_empty() && self.stderr.has_run_dry(now);
+        self.exits.follow_crash(self.launcher.failing(), now);
+        let served = self.files.is_idle() && self.shortage.requests.is_empty();
         if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.launcher.ending().is_none())
-            && if self.exits.is_aborted() { self.has_last_writes(now) } else { !self.files.awaits_background() }
+            && self.has_last_output(now)
+            && (self.exits.is_aborted() || !self.files.awaits_background())
         {
             let ending = self.files.broken_lock().filter(|_| ending.code == 0).map_or(ending, |name| {
                 Ending::failure(format!(
                     "another process has had a rank's lock on {name}, so updates of it may be lost"
                 ))
             });
+            self.tell_of_lost_output();
             let flaw = self.files.flaw().filter(|_| ending.code == 0);
             self.files.suspect_children();
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
@@ -60,21 +56,51 @@ impl Session {
         }
     }
 
-    /// Whether all has been written that ranks wrote before an abort or a crash. Files that they had closed are whole in any case.
-    fn has_last_writes(&mut self, now: Instant) -> bool {
-        if self.flushing_since.is_none() {
-            self.flushing_since = Some(now);
-            self.files.flush_writers();
-            self.remote.wake();
+    /// Whether all is published that the ranks had written when the job's end became known. Only the user cuts this wait short.
+    fn has_last_output(&mut self, now: Instant) -> bool {
+        let Some(last) = self.launcher.last_output() else { return false };
+        // Such a rank would never answer a flush barrier.
+        while let Some((_, owner, _)) =
+            self.files.awaiting_flush().into_iter().find(|(_, owner, _)| last.behind.contains(&Rank(*owner)))
+        {
+            self.files.flushed(owner);
         }
-        // One that has ended amid its replay would never answer.
-        let ranks = &self.files.unflushed() - &self.exits.done;
-        let is_late = self.flushing_since.is_some_and(|since| now >= since + LAST_WRITES);
-        if let Some(rank) = ranks.first().filter(|_| is_late) {
-            let count = ranks.len();
-            self.chronicle.warn(format!("the open files of {count} ranks, such as {rank}, may lack their last writes"));
+        let held = BTreeMap::from_iter(self.files.awaiting_flush().into_iter().map(|(rank, _, bytes)| (rank, bytes)));
+        last.ends.retain(|stream, end| {
+            let (rank, published) = (stream.from.0, self.tapes.published(*stream));
+            let (lines, echoes) = match stream.lane {
+                Lane::Stdout => (&mut self.stdout.lines, self.archive_publisher.as_ref().map(|it| &it.echoes)),
+                Lane::Stderr => (&mut self.stderr.lines, None),
+                _ => return published < *end + held.get(&rank).unwrap_or(&0),
+            };
+            // The start of a line that a restarted job has printed before.
+            let repeated = echoes.map_or(0, |echoes| echoes.held(rank)) as u64;
+            if published + repeated + lines.held(rank) as u64 >= *end {
+                lines.finish(rank);
+            }
+            published + repeated < *end
+        });
+        let Some(rank) = last.awaited.first() else {
+            self.awaits_rank = None;
+            return last.ends.is_empty() && self.shortage.is_over(&self.files);
+        };
+        let (since, has_told) = self.awaits_rank.get_or_insert((now, false));
+        if self.exits.is_aborted() && now >= *since + NOTICE_AFTER && !std::mem::replace(has_told, true) {
+            self.chronicle.warn(format!(
+                "the job has failed, and ends once rank {rank} has delivered its last output; cancel it to end it without that"
+            ));
         }
-        is_late || ranks.is_empty() && self.shortage.is_over(&self.files)
+        false
+    }
+
+    /// A rank that has ended amid its replay may keep others from catching up.
+    fn tell_of_lost_output(&mut self) {
+        let behind = self.launcher.last_output().map(|last| &last.behind).filter(|behind| behind.len() > 1);
+        if let Some((count, rank)) = behind.and_then(|behind| Some((behind.len(), *behind.first()?))) {
+            self.chronicle.warn(format!(
+                "{count} ranks, such as {rank}, could not finish their replay, so their output may lack their last writes"
+            ));
+        }
     }
 
     pub(super) fn tell_of_halt(&mut self) {

@@ -159,8 +159,8 @@ pub struct Session {
     owns_pool: bool,
     how_to_go_back: Option<String>,
     has_told_of_halt: bool,
-    /// Since when it has waited for the last writes of a job that is aborted.
-    flushing_since: Option<Instant>,
+    /// Since when the job's end has waited for a rank, and whether the user has been told.
+    awaits_rank: Option<(Instant, bool)>,
     leaving: bool,
     polled_at: Millis,
     /// What it has failed to write. It leaves without another word to the pool.
@@ -237,7 +237,7 @@ impl Session {
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             has_told_of_halt: false,
-            flushing_since: None,
+            awaits_rank: None,
             leaving: false,
             polled_at: 0,
             trouble: None,

@@ -1,5 +1,7 @@
 //! Serves the ranks' file requests, and lets no rank hear of one before the diary has it.
 
+use std::time::Instant;
+
 use holdfast_files::Action;
 use holdfast_protocol::cluster::Ending;
 use holdfast_protocol::{Lane, Rank, Stream};
@@ -36,7 +38,7 @@ impl Session {
                 Action::StartScript { rank } => scripts.push(rank),
                 Action::Commit => self.commit(),
                 Action::Notice(text) => self.chronicle.warn(text),
-                Action::Stop(reason) => self.end(Ending::failure(reason)),
+                Action::Stop(reason) => self.exits.fail(Ending::failure(reason), Instant::now()),
                 Action::Failed(reason) => self.give_up(reason),
             }
         }

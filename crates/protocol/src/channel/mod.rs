@@ -441,7 +441,7 @@ impl Streams {
         sent.any(|(stream, out)| out.flow.as_ref().is_some_and(|flow| self.written(tapes, *stream) < flow.reach()))
     }
 
-    fn short_stream(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
+    pub fn short_stream(&self, tapes: &mut dyn Tapes, rank: Rank) -> Option<Stream> {
         let mut checked = self.outbound.range(sent_by(rank)).filter(|(stream, _)| stream.lane != Lane::Stderr);
         let mut end = |stream: Stream, out: &Outbound| if out.open { tapes.log_end(stream) } else { 0 };
         let found =

@@ -139,6 +139,22 @@ pub enum JobFrame {
     Event(Event),
     /// To the launcher, again and again: this process has crashed for the last time, so fetch what ranks have written, and end the job.
     Failing { rank: Rank, epoch: Epoch, ending: Ending },
+    /// From the launcher, until it is answered: how much output has the rank written? `at_once` waits for no replay.
+    QueryOutput { rank: Rank, epoch: Epoch, layout: View, at_once: bool },
+    /// The answer.
+    OutputEnds(OutputEnds),
+}
+
+/// How much a rank has written for the launcher to publish.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutputEnds {
+    pub rank: Rank,
+    /// That of the question.
+    pub layout: View,
+    /// For each of [`Lane::OUTPUT`].
+    pub ends: [Offset; 3],
+    /// An earlier process of the rank had got further.
+    pub is_behind: bool,
 }
 
 /// What a rank's children are about to do.

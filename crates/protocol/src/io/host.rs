@@ -145,6 +145,8 @@ pub trait Processes {
     fn awaits_checkpoint(&self, rank: Rank) -> bool;
     /// Lets it go on without.
     fn end_wait_for_checkpoint(&mut self, rank: Rank);
+    /// Adds to its logs what it has printed so far.
+    fn collect_output(&mut self, _rank: Rank) {}
     /// Answers [`Report::ChildAsks`].
     fn answer_child(&mut self, _rank: Rank) {}
     /// Stops or lets run all processes, present and future.

@@ -30,6 +30,12 @@ impl Launcher {
         self.last_replays.ending.get_or_insert(ending);
     }
 
+    /// Asks the pool to end the job. The first call decides how.
+    pub fn end(&mut self, ending: Ending) {
+        self.ending.get_or_insert(ending);
+        self.next_tick = 0;
+    }
+
     /// How this launcher asks the pool to end the job.
     pub fn ending(&self) -> Option<&Ending> {
         self.ending.as_ref()

@@ -4,6 +4,7 @@ pub mod archive;
 mod errand;
 pub(crate) mod event_order;
 pub(crate) mod flush_barriers;
+mod last_output;
 mod last_replays;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use crate::types::checksum::Checksums;
 use crate::types::ids::*;
 
 pub use errand::Errand;
+pub use last_output::LastOutput;
 
 const TICK: Millis = 100;
 /// Agents cannot dial a launcher, so it keeps a link open to each of the job's machines.
@@ -49,10 +51,11 @@ pub struct Launcher {
     streams: Streams,
     flush_barriers: FlushBarriers,
     last_replays: last_replays::LastReplays,
+    last_output: Option<LastOutput>,
     children: Answering,
     news: News,
     ending: Option<Ending>,
-    failing: Option<Ending>,
+    failing: Option<(Rank, Epoch, Ending)>,
     /// The job has gone back beyond what its output relied on.
     disowned: bool,
     /// The history in which its output last came to rely on more.
@@ -98,6 +101,7 @@ impl Launcher {
             streams,
             flush_barriers: FlushBarriers::default(),
             last_replays: Default::default(),
+            last_output: None,
             children: Answering::default(),
             news: News::default(),
             ending: None,
@@ -179,17 +183,6 @@ impl Launcher {
     /// The next thing to tell the user.
     pub fn next_event(&mut self) -> Option<Event> {
         self.news.ready.pop_front()
-    }
-
-    /// Asks the pool to end the job. The first call decides how.
-    pub fn end(&mut self, ending: Ending) {
-        self.ending.get_or_insert(ending);
-        self.next_tick = 0;
-    }
-
-    /// How a crash is about to end the job. The driver has some seconds to publish what ranks have written, and [`Self::end`] it.
-    pub fn take_failing(&mut self) -> Option<Ending> {
-        self.failing.take()
     }
 
     /// Pauses the job for this reason while the driver has no room for its output.
@@ -334,8 +327,9 @@ impl Launcher {
                 (JobFrame::Event(Event::DiskFull(_)), _) => _ = self.full_seats.insert(from, now),
                 (JobFrame::Event(event @ Event::Progress(_)), Some(_)) => self.news.ready.push_back(event),
                 (JobFrame::Failing { rank, epoch, ending }, Some(context)) if context.is_current(rank, epoch, from) => {
-                    self.failing = Some(ending);
+                    self.failing = Some((rank, epoch, ending));
                 }
+                (JobFrame::OutputEnds(ends), _) => self.last_output.iter_mut().for_each(|it| it.handle_ends(ends)),
                 (JobFrame::ChildRequest(request), Some(mut context)) => {
                     self.children.handle_request(&mut context, *request)
                 }
@@ -350,6 +344,8 @@ impl Launcher {
         }
         if let Some(mut context) = self.job.and_then(|id| Context::new(&mut self.node, id, now)) {
             self.flush_barriers.ask(&mut context);
+            self.last_output.take_if(|it| it.layout != context.job.layout);
+            self.last_output.iter_mut().for_each(|it| it.ask(&mut context));
             for (stream, end) in self.streams.take_written(&mut context, tapes) {
                 self.streams.clear(&mut context, tapes, stream, end);
             }

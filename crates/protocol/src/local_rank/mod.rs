@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::channel::Streams;
-use crate::cluster::{Crash, JobLogEntry, LauncherState, Origin, Protect, ReplayFailure};
+use crate::cluster::{Crash, JobLogEntry, Origin, Protect, ReplayFailure};
 use crate::determinants::gate::Gate;
 use crate::io::event::{Activity, Progress, RankEvent};
 use crate::io::frame::{Call, JobFrame, Reply, RoundReply};
@@ -30,8 +30,7 @@ use save::Packed;
 
 const SNAPSHOT_RETRY: Millis = 1_000;
 const REPLAY_RETRY: Millis = 200;
-/// How long a crash that ends the job is left to the launcher, and how often that is told.
-const FAILING_TIME: Millis = 15_000;
+/// How often the launcher is told of a crash that ends the job.
 const FAILING_RETRY: Millis = 100;
 
 /// The parts of a machine that its ranks share.
@@ -100,8 +99,8 @@ pub(crate) struct LocalRank {
     rank: Rank,
     pub epoch: Epoch,
     life: Life,
-    /// When the launcher was first and last told that the job ends by this process's crash.
-    failing: Option<(Millis, Millis)>,
+    /// When the launcher was last told that the job ends by this process's crash.
+    failing: Option<Millis>,
     pub caught_up: bool,
     /// Its process serves no message out of turn, since some rank of the job may still be replaying.
     keeps_to_turn: bool,
@@ -214,7 +213,17 @@ impl LocalRank {
 
     /// Whether this process has done all that any survivor has seen the rank do.
     pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
-        self.epoch == Epoch(0) || self.failing.is_some() || self.caught_up && streams.is_abreast(host, self.rank)
+        self.epoch == Epoch(0) || self.caught_up && streams.is_abreast(host, self.rank)
+    }
+
+    /// Whether it has crashed for the last time, and waits for the launcher to end the job.
+    pub fn is_failing(&self) -> bool {
+        self.failing.is_some()
+    }
+
+    /// Whether it has ended in a way that ends the job.
+    pub fn has_failed(&self) -> bool {
+        self.is_failing() || matches!(self.life, Life::Exited { aborted: true })
     }
 
     pub fn is_saving(&self) -> bool {
@@ -404,19 +413,17 @@ impl LocalRank {
     }
 
     /// The log entry of the program's last crash would end the job at once, while what ranks have written is still on its way.
+    /// So it is the launcher that ends it, however long that is away.
     fn report_crash(&mut self, context: &mut Context, log_entry: JobLogEntry) {
         let (rank, epoch, now) = (self.rank, self.epoch, context.now);
         let ending = match &log_entry {
-            JobLogEntry::Crashed { crash, .. } if !crash.is_from_outside && !context.job.is_unverified() => {
-                context.job.ending_by(rank, crash)
-            }
+            JobLogEntry::Crashed { crash, .. } if !context.job.is_unverified() => context.job.ending_by(rank, crash),
             _ => None,
         };
-        let since = self.failing.map_or(now, |(since, _)| since);
-        match ending.filter(|_| context.job.launcher_state == LauncherState::Heard && now < since + FAILING_TIME) {
-            Some(_) if self.failing.is_some_and(|(_, told)| now < told + FAILING_RETRY) => {}
+        match ending {
+            Some(_) if self.failing.is_some_and(|told| now < told + FAILING_RETRY) => {}
             Some(ending) => {
-                self.failing = Some((since, now));
+                self.failing = Some(now);
                 context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
             }
             None => context.propose(log_entry),
@@ -435,6 +442,7 @@ impl LocalRank {
                 if is_stable && (context.job.spec.protect == Protect::None || around.gate.has_passed(*barrier)) {
                     self.report_crash(context, log_entry.clone());
                 }
+                self.caught_up |= self.is_failing() && around.call.all_caught_up;
                 return;
             }
             Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),

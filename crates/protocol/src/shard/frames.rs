@@ -2,7 +2,7 @@
 
 use super::JobShard;
 use crate::cluster::ReplicaReport;
-use crate::io::frame::{HostFrame, JobFrame, Reply, StreamFrame};
+use crate::io::frame::{HostFrame, JobFrame, OutputEnds, Reply, StreamFrame};
 use crate::io::host::JobHost;
 use crate::local_rank::admission;
 use crate::membership::context::Context;
@@ -66,17 +66,40 @@ impl JobShard {
             JobFrame::Hurry(urgency) => self.roll_call.hurry(context, urgency),
             JobFrame::Sound { rank, epoch, serial } => {
                 let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch);
-                if local_rank.is_some_and(|local_rank| local_rank.is_abreast(&self.streams, host)) {
-                    let end = self.urge_files(host, rank);
+                if local_rank.is_some_and(|it| it.is_failing() || it.is_abreast(&self.streams, host)) {
+                    let end = self.urge(host, Stream::file_requests(rank));
                     context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
                 }
+            }
+            JobFrame::QueryOutput { rank, epoch, layout, at_once } => {
+                let ends = self.urge_output(host, (rank, epoch), layout, at_once);
+                ends.into_iter().for_each(|ends| context.send(from, JobFrame::OutputEnds(ends)));
             }
             JobFrame::ChildAnswer { rank, epoch, serial } => {
                 _ = self.children.handle_answer(rank, epoch, serial).then(|| host.answer_child(rank))
             }
             JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::ChildRequest(_) => {}
-            JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } => {}
+            JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } | JobFrame::OutputEnds(_) => {}
         }
+    }
+
+    /// Hurries out all that a rank has written for the launcher, and says how much that is. None while it catches up.
+    fn urge_output(
+        &mut self,
+        host: &mut dyn JobHost,
+        (rank, epoch): (Rank, Epoch),
+        layout: View,
+        at_once: bool,
+    ) -> Option<OutputEnds> {
+        let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch)?;
+        host.collect_output(rank);
+        let is_behind = !local_rank.is_abreast(&self.streams, host);
+        let is_stuck = local_rank.has_failed() && self.streams.short_stream(host, rank).is_some();
+        if is_behind && !is_stuck && !at_once {
+            return None;
+        }
+        let ends = Lane::OUTPUT.map(|lane| self.urge(host, Stream::to_launcher(rank, lane)));
+        Some(OutputEnds { rank, layout, ends, is_behind })
     }
 
     /// Before bytes are delivered: tells the ranks if anything has changed that goes ahead of their own bytes, or in the

@@ -321,10 +321,10 @@ impl JobShard {
         *self = JobShard { keep, write_numbers, causal_log, frozen: self.frozen, ..JobShard::default() };
     }
 
-    /// Hurries out all that `rank` has written to the file service, and says how much that is.
-    fn urge_files(&mut self, host: &mut dyn JobHost, rank: Rank) -> Offset {
-        let end = self.streams.written(host, Stream::file_requests(rank));
-        self.gate.urge(Stream::file_requests(rank), end);
+    /// Hurries out all that has been written to `stream`, and says how much that is.
+    fn urge(&mut self, host: &mut dyn JobHost, stream: Stream) -> Offset {
+        let end = self.streams.written(host, stream);
+        self.gate.urge(stream, end);
         end
     }
 
@@ -358,7 +358,7 @@ impl JobShard {
             Report::AwaitsReply(rank, sequel) => {
                 self.awaited_replies.insert(rank, self.replies_delivered(rank));
                 if !self.streams.clear_sequel(context, host, Stream::file_requests(rank), sequel) {
-                    self.urge_files(host, rank);
+                    self.urge(host, Stream::file_requests(rank));
                 }
             }
             Report::ChildAsks(rank, bytes) => {

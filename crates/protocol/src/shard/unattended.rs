@@ -37,8 +37,8 @@ impl JobShard {
 
     fn is_over_budget(&self, context: &Context, host: &mut dyn JobHost) -> bool {
         let budget = context.job.spec.output_budget.unwrap_or(OUTPUT_BUDGET.min(host.gauges().log_budget / 4));
-        let lanes = [Lane::Stdout, Lane::Stderr, Lane::Files];
-        let streams = self.local_ranks.keys().flat_map(|rank| lanes.map(|lane| Stream::to_launcher(*rank, lane)));
+        let streams =
+            self.local_ranks.keys().flat_map(|rank| Lane::OUTPUT.map(|lane| Stream::to_launcher(*rank, lane)));
         streams.map(|stream| self.streams.unacknowledged(host, stream)).sum::<u64>() > budget
     }
 
@@ -52,6 +52,7 @@ impl JobShard {
         self.local_ranks.keys().copied().find(|&rank| {
             self.awaited_replies.get(&rank) == Some(&self.replies_delivered(rank))
                 || self.children.is_waiting(rank)
+                || self.local_ranks[&rank].is_failing()
                 || self.streams.written(host, Stream::to_launcher(rank, Lane::Exit)) > 0
         })
     }

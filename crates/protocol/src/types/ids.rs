@@ -63,6 +63,11 @@ pub enum Lane {
     Exit,
 }
 
+impl Lane {
+    /// Those that the launcher publishes.
+    pub const OUTPUT: [Lane; 3] = [Lane::Stdout, Lane::Stderr, Lane::Files];
+}
+
 /// A one-way sequence of bytes. Given the sender's recorded outcomes, every replay writes the same ones, so an offset
 /// serves as the sequence number and any copy of a byte is as good as another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

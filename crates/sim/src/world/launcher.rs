@@ -74,6 +74,19 @@ impl Legacy {
 }
 
 impl Console {
+    /// Ends the job once every rank has exited, and its machine has no more output.
+    fn finish_if_published(&mut self) {
+        let published = |stream| self.published.get(stream).map_or(0, Vec::len) as Offset;
+        if self.launcher.job().is_some_and(|(_, job)| self.complete == job.spec.size)
+            && self.launcher.ending().is_none()
+            && let Some(last) = self.launcher.last_output()
+            && last.awaited.is_empty()
+            && last.ends.iter().all(|(stream, end)| published(stream) >= *end)
+        {
+            self.launcher.finish(Ending { code: 0, reason: None });
+        }
+    }
+
     fn bequeath(&mut self, job: JobId, has_stopped: bool) -> Legacy {
         let logs = self.memory.logs.iter().map(|(stream, log)| (*stream, log.tape.clone())).collect();
         let mut published = self.published.clone();
@@ -290,6 +303,7 @@ impl World<'_> {
         };
         let ending = console.launcher.pool().jobs.get(&job).and_then(|job| job.ending.clone());
         console.unpublished.extend(delivered.iter().map(|(stream, _)| *stream));
+        console.finish_if_published();
         let known = console.flushed.len();
         console.flushed.extend(std::iter::from_fn(|| console.launcher.next_flushed()));
         // A launcher that has just attached may have requests left from the last.
@@ -371,9 +385,7 @@ impl World<'_> {
         while console.complete < size && console.is_complete(Rank(console.complete)) {
             console.complete += 1;
         }
-        if console.complete == size && console.launcher.ending().is_none() {
-            console.launcher.finish(Ending { code: 0, reason: None });
-        }
+        console.finish_if_published();
         if let Some(job) = console.job {
             news.iter().for_each(|(stream, bytes)| self.see(Sight::Published { job, stream: *stream, bytes }));
             if self.scenario.jobs[site].program.file_rate > 0 {

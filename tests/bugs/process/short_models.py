@@ -1,0 +1,38 @@
+"""Programs and job scripts of a few lines, which a test gives as text."""
+import resource
+
+from harness import build
+
+FRAME = r"""#include <fcntl.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/wait.h>
+#include <unistd.h>
+void put(const char *path, const char *text) { FILE *file = fopen(path, "w"); fputs(text, file); fclose(file); }
+void await(const char *path) { while (access(path, F_OK)) usleep(20000); }
+void barrier(void) { MPI_Barrier(MPI_COMM_WORLD); }
+long sum(FILE *input) { long value, all = 0; while (fscanf(input, "%ld", &value) == 1) all += value; return all; }
+BEFORE
+int main(int argc, char **argv) {
+    int rank;
+    MPI_Init(&argc, &argv);
+    MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+    BODY
+    return MPI_Finalize();
+}
+"""
+
+
+def model(folder, body, before="", name="model"):
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    (source := folder / f"{name}.c").write_text(FRAME.replace("BEFORE", before).replace("BODY", body))
+    return build(folder, source)
+
+
+def script(cwd, text):
+    (path := cwd / "job.sh").write_text(f"#!/bin/bash\n{text}\n")
+    path.chmod(0o755)
+    return path
