@@ -1,9 +1,8 @@
-# A16: attach overwrites replaced output
+# A16: `attach` wrote into a file that had taken an open output's name
 
-**Who found it.** Independent testing of the operator's tools, at 36260a08.
-
-**How it showed.** If another file has taken the name of an open output, `attach` writes into that file. It repeated, and did not show without its trigger.
-
-**Cause,** not confirmed by a change. `reopening.rs` skips the check of identity if `is_empty` is set, which seems to be stale.
-
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+- **Found by** independent testing of the operator's tools.
+- **How it showed.** Another run's result was overwritten, with code 0.
+- **Cause.** A file that was empty when its handle was recorded, as any new output is, was exempt from the check of identity. That was meant for a scratch file which the successor makes again.
+- **Fix.** Only a file that the successor has just made is exempt.
+- **Test.** `tests/bugs/operations/attach-overwrites-replaced-output.py`.
+- **Cost.** `attach` names the file and refuses, as for any other that was replaced.

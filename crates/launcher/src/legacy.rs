@@ -107,7 +107,7 @@ impl Legacy {
         Diary::open(place, (self.sound_length, &self.files), &self.checksums, files, &mut self.tapes)
     }
 
-    /// Takes back the appends that will be repeated, and opens the job's files again.
+    /// Opens the job's files again, and finds out what became of the requests in doubt.
     pub(crate) fn restore_files(&self, files: &mut FileService) -> Result<(), TakeoverError> {
         files.set_forced(self.is_forced);
         files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)

@@ -135,6 +135,14 @@ fn space(file: OwnedFd) -> Result<Answer> {
     }))
 }
 
+/// Opens `file` anew, with an access that its mode denies its owner. The mode is as it was afterwards.
+pub(super) fn open_as_owner(file: &File, flags: OFlags) -> Result<File> {
+    let (name, mode) = (format!("/proc/self/fd/{}", file.as_raw_fd()), Mode::from_raw_mode(fs::fstat(file)?.st_mode));
+    fs::chmod(&name, mode | Mode::RUSR | Mode::WUSR).or(Err(Errno::ACCESS))?;
+    let opened = fs::open(&name, flags | OFlags::CLOEXEC, Mode::empty());
+    fs::chmod(&name, mode).and(opened).map(File::from)
+}
+
 pub(super) fn list(folder: &File) -> Result<Answer> {
     let mut entries = Vec::new();
     for entry in fs::Dir::read_from(folder)? {

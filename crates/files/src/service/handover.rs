@@ -4,6 +4,10 @@
 //! again. Most of those can simply be repeated. The rest are announced as a [`Doubt`] before they are carried out. One
 //! that changes a name or runs a command is carried out alone, between two commits, so the disk shows how far it got.
 
+mod announcing;
+mod names;
+mod unbegun;
+
 use std::ffi::OsString;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -14,6 +18,9 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use self::names::{Kind, NameChange};
+use self::unbegun::Unbegun;
+use super::appends::Run;
 use super::background::Background;
 use super::input::Position;
 use super::mappings::Mapped;
@@ -25,7 +32,7 @@ use super::undo::doubled_appends;
 use super::waiter::{Fate, Record, end_recorded_commands};
 use super::{Action, DryRun, FileService, UndoLog};
 use crate::wire::script::Cue;
-use crate::wire::{self, Answer, Handle, Reply, Request};
+use crate::wire::{self, Answer, Reply, Request};
 
 /// How long the launcher's end waits for that of its commands. One that has left its process group is not killed.
 const END_TIME: Duration = Duration::from_secs(2);
@@ -34,33 +41,36 @@ const END_TIME: Duration = Duration::from_secs(2);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names say it all")]
 pub enum Doubt {
-    /// Can be repeated once the file is cut back to `size`.
-    Append { rank: u32, handle: Handle, size: u64 },
-    /// Has been carried out if `path` has come or gone since.
-    Name { rank: u32, path: OsString, existed: bool, renamed_to: Option<OsString> },
+    /// Each has been carried out if its bytes are in the file.
+    Appends(Run),
+    /// Has been carried out if the name has come, or has lost its file.
+    Name(NameChange),
     /// This rank's next request has been found to be carried out already.
     Done(u32),
     /// Only the user can tell. The text reads "rank 0 was running make".
     Unrepeatable(String),
     /// Likewise, unless the record with this `id` tells, and the `mounts` that it may write to have lasted.
     Command { rank: u32, id: u64, text: String, mounts: Mounts },
-    /// Has been carried out if the file has these bytes at `size`.
-    SharedAppend { rank: u32, handle: Handle, size: u64, length: u64, checksum: u64 },
 }
 
 impl Doubt {
     /// Takes out of `doubts` those that need no more thought, by the job's `records`. If only the user can tell of one, that
     /// is the error; or with `force` its request is repeated.
     pub fn resolve(doubts: &mut Vec<Doubt>, records: &Path, force: bool) -> Result<(), String> {
-        // Taking back a rank's appends could take a command's with them.
-        let cuts_back = doubts.iter().any(|doubt| matches!(doubt, Doubt::Append { .. }));
+        // A change of a name is announced anew if another program comes first.
+        let last = doubts.pop();
+        doubts.retain(|doubt| !matches!((doubt, &last), (Doubt::Name(_), Some(Doubt::Name(_)))));
+        doubts.extend(last.filter(|last| !Unbegun::open(records).is(last)));
         let mut unknown = None;
         doubts.retain_mut(|doubt| {
             let text = match doubt {
+                Doubt::Name(change) if change.is_done().is_none() => {
+                    &mut format!("rank {} was removing or renaming {}", change.rank, change.path.display())
+                }
                 Doubt::Unrepeatable(text) => text,
                 Doubt::Command { id, text, mounts, .. } => match Record::at(records, *id).fate() {
                     Fate::NotBegun => return false,
-                    Fate::Followed if !cuts_back && mounts.changed().is_none() => return true,
+                    Fate::Followed if mounts.changed().is_none() => return true,
                     fate => {
                         text.extend(mounts.changed().filter(|_| fate == Fate::Followed).map(unmounted));
                         force.then(|| Record::at(records, *id).remove());
@@ -118,7 +128,6 @@ pub(super) fn is_unrepeatable(request: &Request) -> bool {
     use Request::{Link, MakeFolder, Open, OpenFilter, Remove, Rename, Run, Script, Symlink};
     matches!(request, MakeFolder { .. } | Symlink { .. } | Link { .. } | Remove { .. } | Rename { .. })
         || matches!(request, Run { .. } | OpenFilter { .. } | Script(Cue::Start | Cue::Exit { .. }))
-        || matches!(request, Request::SharedAppend { .. })
         || matches!(*request, Open { flags, .. } if is_exclusive(flags))
 }
 
@@ -144,9 +153,13 @@ impl FileService {
         &mut self,
         records: PathBuf,
         syncs: bool,
-        witness: impl FnMut(Option<Doubt>) -> io::Result<()> + 'static,
+        mut witness: impl FnMut(Option<Doubt>) -> io::Result<()> + 'static,
     ) {
-        self.witness = Some(Box::new(witness));
+        let unbegun = Unbegun::open(&records);
+        self.witness = Some(Box::new(move |doubt| match &doubt {
+            Some(marked) => unbegun.during(marked, || witness(doubt.clone())),
+            None => witness(None),
+        }));
         self.files.used_mounts.keep_in(&records);
         (self.files.records, self.files.syncs) = (Some(records), syncs);
     }
@@ -170,7 +183,7 @@ impl FileService {
     /// The state after all that [`Self::poll`] has returned: the `whole`, or what has changed since the last commit.
     pub fn commit(&mut self, whole: bool) -> Commit {
         let changes = self.files.take_changes();
-        self.files.appended.clear();
+        let runs = self.files.appends.commit(|id| self.files.files.contains_key(&id));
         if !whole {
             self.spent[0].drain(..).for_each(|record| record.remove());
             self.spent.swap(0, 1);
@@ -184,7 +197,7 @@ impl FileService {
             mapped: self.files.mappings.state,
             background: None,
         };
-        let doubts = self.lasting_doubts.values().cloned().collect();
+        let doubts = self.lasting_doubts.values().cloned().chain(runs.into_iter().map(Doubt::Appends)).collect();
         Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
     }
 
@@ -213,8 +226,10 @@ impl FileService {
 
     /// The numbers of the commands that a restart would run again on files that they have changed, if a log began now.
     pub fn half_done_commands(&self) -> Vec<u64> {
-        // It is not known what a command has done under an earlier launcher.
-        let inherited = self.errands.inherited().map(|rank| u64::MAX - u64::from(rank));
+        // It is not known what a command has done under an earlier launcher. A request in doubt would be repeated too.
+        let done = self.lasting_doubts.iter().filter(|(_, doubt)| matches!(doubt, Doubt::Done(_))).map(|it| *it.0);
+        let inherited = self.errands.inherited().chain(self.files.appends.unconfirmed()).chain(done);
+        let inherited = inherited.map(|rank| u64::MAX - u64::from(rank));
         inherited.chain(self.files.unlogged.half_done(self.files.undo_log.as_ref())).collect()
     }
 
@@ -323,10 +338,14 @@ impl FileService {
         self.files.background().zip(background).inspect(|(all, kept)| all.retain(kept));
         self.actions.extend(self.flaw().map(Action::Notice));
         self.input.restore(input, &mut self.files.paths);
+        // Any other has been announced anew, since another program came first.
+        let last_name = doubts.iter().rfind(|doubt| matches!(doubt, Doubt::Name(_)));
         for doubt in doubts {
             match doubt {
-                Doubt::Name { rank, path, existed, renamed_to } if exists(path.as_ref()) != *existed => {
-                    existed.then(|| files.remove_folder(renamed_to.as_ref().unwrap_or(path)));
+                Doubt::Name(change @ NameChange { rank, path, renamed_to, kind, .. })
+                    if Some(doubt) == last_name && change.is_done() == Some(true) =>
+                {
+                    (*kind == Kind::Frees).then(|| files.remove_folder(renamed_to.as_ref().unwrap_or(path)));
                     renamed_to.iter().for_each(|to| files.rename(path.as_ref(), to.as_ref()));
                     self.lasting_doubts.insert(*rank, Doubt::Done(*rank));
                 }
@@ -354,10 +373,10 @@ impl FileService {
         (!snapshots.is_empty()).then(|| self.lent.suspect_all());
         self.files.keep_all_nameless();
         for doubt in doubts {
-            self.resolve_shared_append(doubt)?;
-            if let Doubt::Append { rank, handle, size } = *doubt {
-                self.files.cut_back((rank, handle), size)?;
-                self.files.unsynced.add_handle((rank, handle));
+            if let Doubt::Appends(run) = doubt
+                && let Some(opened) = self.files.handles.values().find(|opened| opened.id == run.file)
+            {
+                self.files.appends.inherit(run, opened.file.metadata().map_or(u64::MAX, |it| it.len()));
             }
         }
         self.note_change();
@@ -380,39 +399,17 @@ impl FileService {
         self.sync().map(|()| failures)
     }
 
+    /// Whether the last launcher has carried out the next request of `rank`.
+    pub(super) fn is_done(&self, rank: u32) -> bool {
+        self.lasting_doubts.get(&rank) == Some(&Doubt::Done(rank))
+    }
+
     /// What is left to do of a request that the last launcher has carried out. None if it has not.
     pub(super) fn finish_request(&mut self, rank: u32, request: &Request) -> Option<rustix::io::Result<Answer>> {
         self.lasting_doubts.remove(&rank).filter(|doubt| *doubt == Doubt::Done(rank))?;
         let Request::Open { handle, path, flags, mode, prefetch } = *request else { return Some(Ok(Answer::Done)) };
         let flags = flags & !OFlags::EXCL.bits();
         Some(self.files.carry_out(rank, &Request::Open { handle, path, flags, mode, prefetch }))
-    }
-
-    pub(super) fn announce(&mut self, rank: u32, request: &Request) -> io::Result<()> {
-        if self.witness.is_none() || self.lasting_doubts.contains_key(&rank) {
-            return Ok(());
-        }
-        let Some(mut doubt) = self.doubt(rank, request) else {
-            return self.witness.as_mut().filter(|_| request.has_effect()).map_or(Ok(()), |witness| witness(None));
-        };
-        let mut record = None;
-        // In a home folder a command needs the launcher to make names, so its end without one says nothing.
-        if let (Request::Run { .. }, Doubt::Unrepeatable(text), Some(records)) = (request, &doubt, &self.files.records)
-            && self.files.paths.policy.writable_homes().next().is_none()
-            && let Ok(id) = Record::create(records)
-        {
-            let (text, mounts) = (text.clone(), Mounts::at(self.files.file_systems().places()));
-            (record, doubt) = (Some(Record::at(records, id)), Doubt::Command { rank, id, text, mounts });
-        }
-        self.witness.as_mut().expect("just seen")(Some(doubt.clone()))
-            .inspect_err(|_| self.spent[1].extend(record.take()))?;
-        self.errands.records.extend(record.map(|record| (rank, (record, false))));
-        if let Doubt::Append { handle, .. } | Doubt::SharedAppend { handle, .. } = doubt {
-            self.files.appended.insert((rank, handle));
-        } else if matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(_)) {
-            self.lasting_doubts.insert(rank, doubt);
-        }
-        Ok(())
     }
 
     /// For the end of an errand. Fails if that was to learn the end of an earlier launcher's command, and could not; or
@@ -436,43 +433,10 @@ impl FileService {
     pub(super) fn void_records(&self) {
         self.errands.records.values().map(|(record, _)| record).chain(&self.spent[1]).for_each(Record::void);
     }
-
-    fn doubt(&self, rank: u32, request: &Request) -> Option<Doubt> {
-        let unrepeatable = |what: &str| Some(Doubt::Unrepeatable(format!("rank {rank} was {what}")));
-        let (path, to) = match *request {
-            Request::Write { handle, offset: None, .. } if !self.files.appended.contains(&(rank, handle)) => {
-                return self.files.size((rank, handle)).map(|size| Doubt::Append { rank, handle, size });
-            }
-            Request::SharedAppend { handle, position: None, bytes } => {
-                return self.files.doubt_append((rank, handle), bytes);
-            }
-            Request::Run { command, .. } | Request::OpenFilter { command, .. } => {
-                return unrepeatable(&format!("running {}", String::from_utf8_lossy(command)));
-            }
-            Request::Script(_) => return unrepeatable("running its script"),
-            Request::Rename { from, flags, .. } if flags & rustix::fs::RenameFlags::EXCHANGE.bits() != 0 => {
-                return unrepeatable(&format!("exchanging {}", String::from_utf8_lossy(from)));
-            }
-            Request::Rename { from, to, .. } => (from, Some(to)),
-            Request::Open { path, flags, .. } if is_exclusive(flags) => (path, None),
-            Request::MakeFolder { path, .. }
-            | Request::Symlink { path, .. }
-            | Request::Link { to: path, .. }
-            | Request::Remove { path, .. } => (path, None),
-            _ => return None,
-        };
-        let place = |path| self.files.paths.writable(path, false).map(OsString::from);
-        let path = place(path)?;
-        Some(Doubt::Name { rank, existed: exists(path.as_ref()), path, renamed_to: to.and_then(place) })
-    }
 }
 
 fn unmounted(place: &Path) -> String {
     format!(", whose writes to {} may be lost, since that has been unmounted", place.display())
-}
-
-fn exists(path: &Path) -> bool {
-    path.symlink_metadata().is_ok()
 }
 
 #[cfg(test)]

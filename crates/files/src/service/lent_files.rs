@@ -1,14 +1,11 @@
 //! The open files that ranks' children write by themselves, as far as the launcher knows of them.
 
 use std::collections::{HashMap, HashSet};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::FileExt;
 
 use rustix::io::{Errno, Result};
-use twox_hash::XxHash3_64;
 
+use super::FileService;
 use super::open_files::{Key, OpenFiles};
-use super::{Doubt, FileService};
 use crate::wire::supervisor::LentFile;
 use crate::wire::{Answer, FileId, Request, frame};
 
@@ -56,11 +53,6 @@ impl OpenFiles {
         position.inspect(|at| self.note_append((rank, *handle), at.saturating_add(bytes.len() as u64)));
     }
 
-    pub(super) fn doubt_append(&self, key @ (rank, handle): Key, bytes: &[u8]) -> Option<Doubt> {
-        let (length, checksum) = (bytes.len() as u64, XxHash3_64::oneshot(bytes));
-        Some(Doubt::SharedAppend { rank, handle, size: self.size(key)?, length, checksum })
-    }
-
     /// Answers [`Request::Lend`].
     pub(super) fn lend(&self, key: Key) -> Result<Answer> {
         let size = self.size(key).ok_or(Errno::SPIPE)?;
@@ -88,28 +80,5 @@ impl FileService {
         if self.lent.unasked.get(&id) != Some(&key) || has_readers && !is_last_act {
             self.stop(problem);
         }
-    }
-
-    /// Finds out whether the last launcher has made an append, since to cut it off could take a child's bytes too.
-    pub(super) fn resolve_shared_append(&mut self, doubt: &Doubt) -> std::result::Result<(), String> {
-        let Doubt::SharedAppend { rank, handle, size, length, checksum } = *doubt else { return Ok(()) };
-        let key = (rank, handle);
-        let Some(opened) = self.files.handles.get(&key).filter(|_| self.files.size(key) > Some(size)) else {
-            return Ok(());
-        };
-        let mut found = vec![0; length as usize];
-        let file = std::fs::File::open(format!("/proc/self/fd/{}", opened.file.as_raw_fd()));
-        if file.and_then(|it| it.read_exact_at(&mut found, size)).is_ok() && XxHash3_64::oneshot(&found) == checksum {
-            self.files.note_append(key, size + length);
-            self.files.unsynced.add_handle(key);
-            self.lasting_doubts.insert(rank, Doubt::Done(rank));
-        } else if !self.files.is_forced {
-            return Err(format!(
-                "rank {rank} was writing to {} beside a child process; remove that write if it is there, and attach with \
-                 --force to repeat it",
-                opened.name
-            ));
-        }
-        Ok(())
     }
 }

@@ -1,6 +1,7 @@
 //! The launcher's side: takes each rank's requests in order, and holds back those that could overtake another's.
 
 mod aliases;
+mod appends;
 mod background;
 mod bpf;
 mod capture;
@@ -16,6 +17,7 @@ mod errands;
 mod grants;
 mod guards;
 mod handover;
+mod identity;
 mod input;
 mod job_directory;
 mod keeper;
@@ -335,7 +337,7 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if self.witness.is_some() && handover::is_unrepeatable(&request) && self.turn.take() != Some(rank) {
+            if self.needs_turn(&request, &concerned) && self.turn.take() != Some(rank) {
                 self.stream(rank).held = true;
                 self.awaiting_turn.push_back(rank);
                 break;
@@ -344,6 +346,7 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
+            self.look_ahead(rank, &request, &inbox[end..]);
             if !self.blocked.is_empty() || !self.accept_offers(&request, &concerned) || !self.carry_out(rank, &request)
             {
                 self.stream(rank).held = true;
@@ -392,7 +395,7 @@ impl FileService {
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
-        let logged = self.files.log_change(rank, request);
+        let logged = if self.is_done(rank) { Ok(()) } else { self.files.log_change(rank, request) };
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
         {

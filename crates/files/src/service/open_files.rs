@@ -50,13 +50,10 @@ pub(super) struct OpenFiles {
     pub unrecorded: Unrecorded,
     pub used_mounts: super::used_mounts::UsedMounts,
     pub unsynced: Unsynced,
-    /// The handles whose first append since the last commit has been announced. That doubt covers the later ones.
-    pub appended: HashSet<Key>,
+    pub appends: super::appends::Appends,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
     pub notice: Option<String>,
-    /// The size of a file before an append that waits to be repeated.
-    failed_append: Option<u64>,
 }
 
 pub(super) struct Opened {
@@ -131,10 +128,9 @@ impl OpenFiles {
             unrecorded: Unrecorded::default(),
             used_mounts: Default::default(),
             unsynced: Unsynced::default(),
-            appended: HashSet::new(),
+            appends: Default::default(),
             kept: HashSet::new(),
             notice: None,
-            failed_append: None,
         }
     }
 
@@ -154,12 +150,6 @@ impl OpenFiles {
     pub fn note_append(&mut self, key @ (rank, handle): Key, end: u64) {
         let usage = self.files.get_mut(&self.handles[&key].id).expect("an open file has a usage");
         usage.users.get_mut(&rank).expect("a handle has a user").appended_to.insert(handle, end);
-    }
-
-    /// Takes back an append. The error is for the user.
-    pub fn cut_back(&self, key: Key, size: u64) -> Result<(), String> {
-        let Some(opened) = self.handles.get(&key).filter(|_| self.size(key) > Some(size)) else { return Ok(()) };
-        opened.file.set_len(size).map_err(|error| format!("cannot write {}: {error}", opened.name))
     }
 
     /// Has all handles of the file `id` use `copy` from now on.
@@ -194,7 +184,9 @@ impl OpenFiles {
 
     /// The other ranks that may have unsettled writes to these files.
     pub fn other_owners(&self, rank: u32, files: &[FileId]) -> BTreeSet<u32> {
-        files.iter().filter_map(|id| self.files[id].owner).filter(|&owner| owner != rank).collect()
+        let shared = files.iter().filter(|id| self.files[id].owner != Some(rank));
+        let appending = shared.flat_map(|id| self.appends.awaited(rank, *id));
+        files.iter().filter_map(|id| self.files[id].owner).chain(appending).filter(|&owner| owner != rank).collect()
     }
 
     /// The open files whose contents `request` could see or overwrite.
@@ -352,7 +344,7 @@ impl OpenFiles {
                 if offset.is_some() {
                     disk::write(file, offset, bytes)?;
                 } else {
-                    let end = disk::append(file, bytes, &mut self.failed_append)?;
+                    let end = self.appends.make(rank, (file, *id), bytes)?;
                     self.note_append((rank, handle), end);
                 }
             }

@@ -8,7 +8,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, MemfdFlags, Mode, OFlags};
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::Claim;
 use super::disk;
+use super::identity::born;
 use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
 use super::paths::{Paths, Place};
@@ -67,9 +68,8 @@ impl ClosedHandle {
     }
 }
 
-/// A time of birth before 1970 stands for one that is not known.
 fn identity(found: &Metadata) -> Option<(u64, Duration)> {
-    Some((found.ino(), found.created().ok()?.duration_since(UNIX_EPOCH).ok()?))
+    Some((found.ino(), born(found)?))
 }
 
 /// What is expected at the path of a file that is opened again.
@@ -153,7 +153,7 @@ impl OpenFiles {
     /// Returns what to tell the user of the names at which it has found other files than were open.
     pub fn reopen(&mut self, mut closed: Closed) -> Result<BTreeSet<String>, String> {
         self.find_renamed_folders(&mut closed);
-        let (mut unnamed, mut notices) = (HashMap::new(), BTreeSet::new());
+        let (mut unnamed, mut notices, mut made) = (HashMap::new(), BTreeSet::new(), HashSet::new());
         for (key, handle) in closed.handles.into_iter().filter_map(|(key, handle)| Some((key, handle?))) {
             let ClosedHandle { id, ref path, flags, is_empty, source, .. } = handle;
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
@@ -186,9 +186,9 @@ impl OpenFiles {
                 }
                 _ => {
                     // A scratch file has a name for a moment, perhaps on a disk that is lost.
-                    let is_new = writable && is_empty && usage.changes == 0;
-                    let flags = if is_new { flags | OFlags::CREATE } else { flags };
-                    self.paths.open(path.as_bytes(), flags, Mode::RUSR | Mode::WUSR).map(|it| (it.0.into(), it.1))
+                    let is_lost = writable && is_empty && usage.changes == 0 && !Path::new(path).exists();
+                    made.extend(is_lost.then_some(id));
+                    self.open_by_name(&handle, if is_lost { flags | OFlags::CREATE | OFlags::EXCL } else { flags })
                 }
             };
             let opened = opened.and_then(|it: (File, _)| Ok((disk::status(fs::fstat(&it.0)?).id, it)));
@@ -197,11 +197,10 @@ impl OpenFiles {
                     self.paths.refusal.take().map_or(format!("cannot open {name}: {error}"), |it| format!("it {it}"));
                 format!("rank {} has a file open, but {why}; put that right and try again", key.0)
             })?;
-            if is_by_name && !is_empty && file.metadata().is_ok_and(|found| handle.is_another(&found)) {
+            if is_by_name && !made.contains(&id) {
                 // The last launcher may have fenced a direct write by putting a copy there.
                 let is_strange = usage.granted.is_empty() && self.has_same_inodes(closed.origin.as_ref(), real_id);
-                let doubt = format!("{name} is not the file or folder that a rank was using");
-                notices.insert(self.go_on_despite(doubt, "put that one back", !is_strange && !handle.is_entered())?);
+                notices.extend(self.compare(&handle, &file, is_strange)?);
             }
             self.aliases.insert(real_id, id);
             self.files.insert(id, usage.clone());
@@ -213,6 +212,32 @@ impl OpenFiles {
         mapped.for_each(|(id, file)| self.restore_unfollowed(id, file));
         self.remove_unused_kept();
         Ok(notices)
+    }
+
+    /// A descriptor keeps its access although the file's mode forbids that, so the owner gets the permission for a moment.
+    fn open_by_name(&mut self, handle: &ClosedHandle, flags: OFlags) -> rustix::io::Result<(File, bool)> {
+        let mut open = |flags| {
+            let opened = self.paths.open(handle.path.as_bytes(), flags, Mode::RUSR | Mode::WUSR);
+            opened.map(|(file, changeable)| (File::from(file), changeable))
+        };
+        let opened = open(flags);
+        if matches!(opened, Err(rustix::io::Errno::ACCESS))
+            && let Ok((file, true)) = open(OFlags::PATH)
+            && file.metadata().is_ok_and(|found| found.is_file())
+        {
+            return disk::open_as_owner(&file, flags).map(|file| (file, true));
+        }
+        opened
+    }
+
+    /// Tells of a `file` that is another than the `handle` had. If that `is_strange`, it takes `--force`.
+    fn compare(&self, handle: &ClosedHandle, file: &File, is_strange: bool) -> Result<Option<String>, String> {
+        let matters = |found: &Metadata| is_strange || !handle.is_empty || found.len() > 0;
+        if !file.metadata().is_ok_and(|found| handle.is_another(&found) && matters(&found)) {
+            return Ok(None);
+        }
+        let doubt = format!("{} is not the file or folder that a rank was using", handle.path.display());
+        self.go_on_despite(doubt, "put that one back", !is_strange && !handle.is_entered()).map(Some)
     }
 
     /// A notice of the `doubt`; or a refusal with its `remedy`, unless that `is_expected` or the user insists.

@@ -267,7 +267,7 @@ pub enum Request<'a> {
         handle: Handle,
         is_logged: bool,
     },
-    /// One-way: an append to a file that children write too, and that therefore cannot be cut off again.
+    /// One-way: an append to a file that children write too.
     /// It goes to the `position` instead, if it has one and another rank may have moved the end.
     SharedAppend {
         handle: Handle,

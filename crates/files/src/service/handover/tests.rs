@@ -1,6 +1,7 @@
 //! What a service makes of its predecessor's commits.
 
 use super::*;
+use crate::wire::Handle;
 
 #[test]
 fn claims_outlast_their_launcher() {
@@ -89,4 +90,77 @@ fn a_file_that_was_replaced_takes_force() {
         std::fs::rename(name, away).and_then(|()| std::fs::write(name, "new")).unwrap();
     });
     assert!(plain.unwrap_err().contains("file is not the") && forced.is_ok());
+}
+
+/// Two ranks have the file "log" open. A launcher carries out their `requests` and is killed before its commit. After
+/// `meanwhile`, a successor gets them in the other order. Returns its last reply.
+fn repeat(folder: &Path, requests: [&[Request]; 2], meanwhile: impl FnOnce()) -> Option<Reply> {
+    let (records, doubts) = (tempfile::tempdir().unwrap(), std::rc::Rc::new(std::cell::RefCell::new(Vec::new())));
+    let service = || {
+        let (mut service, doubts) =
+            (FileService::new(crate::Policy::uniform(crate::Access::Write), || {}), doubts.clone());
+        service.set_witness(records.path().into(), false, move |doubt| {
+            doubts.borrow_mut().extend(doubt);
+            Ok(())
+        });
+        service
+    };
+    let serve = |service: &mut FileService, ranks: [u32; 2]| {
+        ranks
+            .into_iter()
+            .for_each(|rank| service.feed(rank, &Vec::from_iter(requests[rank as usize].iter().flat_map(wire::frame))));
+        let mut reply = None;
+        while let Some(action) = service.poll() {
+            match action {
+                Action::Flush { rank } => service.flushed(rank),
+                Action::Reply { bytes, .. } => reply = postcard::from_bytes(wire::first_frame(&bytes)?).ok(),
+                other => assert_eq!(other, Action::Commit),
+            }
+        }
+        reply
+    };
+    let (mut first, log, flags) = (service(), folder.join("log"), (OFlags::WRONLY | OFlags::CREATE).bits());
+    let open =
+        Request::Open { handle: Handle(1), path: log.as_os_str().as_encoded_bytes(), flags, mode: 0o600, prefetch: 0 };
+    let look = Request::Read { handle: Handle(1), offset: 0, length: 0, if_changed: true };
+    [(0, &open), (1, &open)].iter().for_each(|(rank, request)| first.feed(*rank, &wire::frame(request)));
+    first.flushed(0);
+    first.feed(0, &wire::frame(&look));
+    let commit = first.commit(true).files;
+    serve(&mut first, [0, 1]);
+    drop(first);
+    meanwhile();
+    let mut second = service();
+    second.restore(&[commit], &doubts.take()).unwrap();
+    serve(&mut second, [1, 0])
+}
+
+#[test]
+fn appends_in_doubt_are_made_once_and_no_other_byte_goes() {
+    let append = |bytes| Request::Write { handle: Handle(1), offset: None, bytes };
+    for (left, expected) in [
+        ("a1 a2 1 ", "a1 a2 1 "),
+        ("a1 a2 1 other ", "a1 a2 1 other "),
+        ("other ", "other 1 a1 a2 "),
+        ("a1 a2 other 1 more ", "a1 a2 other 1 more "),
+        ("a1 a", "a1 a2 1 "),
+        ("a\0\0\0\0\0\0\0other ", "a1 a2 1 other "),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        let log = folder.path().join("log");
+        repeat(folder.path(), [&[append(b"a1 "), append(b"a2 ")], &[append(b"1 ")]], || {
+            std::fs::write(&log, left).unwrap()
+        });
+        assert_eq!(std::fs::read_to_string(&log).unwrap(), expected, "from {left:?}");
+    }
+}
+
+#[test]
+fn a_request_that_has_failed_is_not_taken_for_done_when_another_program_changes_the_name() {
+    let folder = tempfile::tempdir().unwrap();
+    let lock = folder.path().join("lock");
+    std::fs::create_dir(&lock).unwrap();
+    let make = Request::MakeFolder { path: lock.as_os_str().as_encoded_bytes(), mode: 0o700 };
+    let reply = repeat(folder.path(), [&[make], &[]], || std::fs::remove_dir(&lock).unwrap());
+    assert!(matches!(reply, Some(Ok(_))) && lock.exists());
 }
