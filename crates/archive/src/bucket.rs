@@ -12,7 +12,7 @@ use holdfast_wire::StoreSettings;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::HttpError;
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, RetryError, WriteMultipart};
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError, WriteMultipart};
 use tokio::runtime::Runtime;
 
 use crate::store::{Contents, Store};
@@ -70,12 +70,22 @@ impl Bucket {
     }
 }
 
+fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    std::iter::successors(Some(error as &dyn Error), |cause| (*cause).source())
+}
+
+/// The store's status and the body of its reply, if it has sent one.
+fn reply_in(error: &object_store::Error) -> Option<(u16, &str)> {
+    let reply = causes(error).find_map(|cause| cause.downcast_ref::<RetryError>())?;
+    Some((reply.status()?.as_u16(), reply.body().unwrap_or_default()))
+}
+
 /// Tells an outage from a refusal, and keeps the store's own code out of all that the client library says.
 fn explain(error: object_store::Error) -> io::Error {
-    let causes = || std::iter::successors(Some(&error as &dyn Error), |cause| (*cause).source());
-    let reply = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
-    let Some((status, body)) = reply.and_then(|reply| Some((reply.status()?, reply.body().unwrap_or_default()))) else {
-        return match causes().any(|cause| cause.is::<HttpError>()) {
+    let causes = || causes(&error);
+    let Some((status, body)) = reply_in(&error) else {
+        let is_silent = causes().any(|cause| cause.is::<HttpError>());
+        return match is_silent {
             true => {
                 let cause = causes().last().expect("there is the error itself");
                 io::Error::new(ErrorKind::HostUnreachable, format!("the store does not answer ({cause})"))
@@ -84,7 +94,7 @@ fn explain(error: object_store::Error) -> io::Error {
         };
     };
     let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<')).map_or("", |(code, _)| code);
-    let (kind, advice) = match status.as_u16() {
+    let (kind, advice) = match status {
         404 if code == "NoSuchBucket" => (ErrorKind::InvalidInput, "; make the bucket, or correct its name"),
         404 => (ErrorKind::NotFound, ""),
         401 | 403 => (ErrorKind::PermissionDenied, "; check the access key, and what it may do in this bucket"),
@@ -93,7 +103,7 @@ fn explain(error: object_store::Error) -> io::Error {
         416 => (ErrorKind::InvalidData, ""),
         _ => (ErrorKind::InvalidInput, "; check the credentials, AWS_REGION and AWS_ENDPOINT_URL"),
     };
-    io::Error::new(kind, format!("the store answers {} {code}{advice}", status.as_u16()))
+    io::Error::new(kind, format!("the store answers {} {code}{advice}", status))
 }
 
 impl Store for Bucket {
@@ -107,6 +117,18 @@ impl Store for Bucket {
                 Err(error)
             }
         }
+    }
+
+    fn put_new(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        let is_done = self.wait(async {
+            match self.store.put_opts(&self.path(key), bytes.to_vec().into(), PutMode::Create.into()).await {
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
+                // Not every server has conditional writes.
+                Err(error) if matches!(reply_in(&error), Some((400 | 501, _))) => Ok(false),
+                Err(error) => Err(error),
+            }
+        })?;
+        if is_done { Ok(()) } else { self.put(key, &mut |sink| sink.write_all(bytes)) }
     }
 
     fn get(&self, key: &str) -> io::Result<Box<dyn Read + '_>> {
@@ -124,8 +146,9 @@ impl Store for Bucket {
         self.wait(objects.map_ok(|it| (it.location.filename().unwrap_or_default().into(), it.size)).try_collect())
     }
 
-    fn remove(&self, set: &str) -> io::Result<()> {
-        let paths = self.store.list(Some(&self.path(set))).map_ok(|object| object.location);
+    fn remove(&self, set: &str, names: &[String]) -> io::Result<()> {
+        let paths = Vec::from_iter(names.iter().map(|name| Ok(self.path(&format!("{set}/{name}")))));
+        let paths = futures_util::stream::iter(paths);
         self.wait(self.store.delete_stream(paths.boxed()).try_collect::<Vec<_>>()).map(drop)
     }
 }

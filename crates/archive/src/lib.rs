@@ -18,7 +18,7 @@ pub use set::{Index, Set, Unpacked};
 pub use settings::{own_settings, settings_for_machines, settings_in};
 pub use store::is_outage;
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::path::Path;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -57,20 +57,29 @@ impl Archive {
     /// An archive that `is_new` has no sets yet, so whatever is named like one is not its own.
     pub fn claim(place: &Place, settings: &StoreSettings, id: u64, is_new: bool) -> io::Result<()> {
         let (archive, mark) = (Archive::with_timeout(place, settings, ANSWER_TIME)?, format!("{id:016x}\n"));
-        match archive.0.get(MARK).and_then(io::read_to_string) {
-            // What is left of our own mark may have been cut short.
-            Ok(found) if !mark.starts_with(&found) => {
-                let advice = "it is another job's archive; go on with that by `holdfast restart`, or delete it";
-                return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
+        let read = || {
+            let mut found = Vec::new();
+            archive.0.get(MARK)?.take(mark.len() as u64 + 1).read_to_end(&mut found).map(|_| found)
+        };
+        let refuse = |advice| Err(io::Error::new(ErrorKind::AlreadyExists, advice));
+        let (found, is_written) = match read() {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                if is_new && let Some(number) = archive.numbers().unwrap_or_default().first() {
+                    return refuse(format!("its {GENERATION}{number} would be taken for a set; name another place"));
+                }
+                (archive.0.put_new(MARK, mark.as_bytes()).and_then(|()| read())?, true)
             }
-            Err(error) if !matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidData) => return Err(error),
-            Err(_) if is_new && let Some(number) = archive.numbers().unwrap_or_default().first() => {
-                let advice = format!("its {GENERATION}{number} would be deleted as an old set; name another place");
-                return Err(io::Error::new(ErrorKind::AlreadyExists, advice));
-            }
-            _ => {}
+            Err(error) if error.kind() == ErrorKind::InvalidData => (Vec::new(), false),
+            found => (found?, false),
+        };
+        // What is left of our own mark may have been cut short.
+        if found != mark.as_bytes() && (is_new || !mark.as_bytes().starts_with(&found)) {
+            return refuse(match found.len() == mark.len() {
+                true => "it is another job's archive; go on with that by `holdfast restart`, or delete it".into(),
+                false => format!("it has a file called `{MARK}`, as another job's archive would; name another place"),
+            });
         }
-        archive.0.put(MARK, &mut |sink| sink.write_all(mark.as_bytes()))
+        if is_written { Ok(()) } else { archive.0.put(MARK, &mut |sink| sink.write_all(mark.as_bytes())) }
     }
 
     /// Whether `place` is a folder that has been claimed with this `id`.

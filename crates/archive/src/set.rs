@@ -138,9 +138,23 @@ impl Set<'_> {
         self.unpack(rank, || Ok(io::sink())).map(drop)
     }
 
-    /// Deletes it, whole or not.
+    /// Deletes it, whole or not. Whatever else has been put there stays.
     pub fn remove(&self) -> io::Result<()> {
-        self.store.remove(&self.name)
+        let is_hex = |digits: &str| u64::from_str_radix(digits, 16).is_ok();
+        let is_rank = |name: &str| matches!(Vec::from_iter(name.split('-'))[..], ["rank", rank, machine] if is_hex(rank) && is_hex(machine));
+        let is_own = |name: &&String| match Vec::from_iter(name.split('.'))[..] {
+            [name, draft, "part"] => is_hex(draft) && (name == INDEX || is_rank(name)),
+            _ => is_rank(name),
+        };
+        let all = match self.store.sizes(&self.name) {
+            Err(error) if error.kind() == ErrorKind::NotADirectory => return Ok(()),
+            all => all?,
+        };
+        let mut own = Vec::from_iter(all.keys().filter(is_own).cloned());
+        if all.contains_key(INDEX) && (!own.is_empty() || self.checked_index().is_ok()) {
+            own.insert(0, INDEX.into());
+        }
+        self.store.remove(&self.name, &own)
     }
 
     /// Returns what copies and checks the object's next part.
@@ -173,6 +187,16 @@ mod tests {
 
     use super::*;
     use crate::store::Folder;
+
+    #[test]
+    fn removing_a_set_leaves_what_others_have_put_there() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Folder(folder.path().into());
+        let keys = ["own/index", "own/rank-0-1f", "own/rank-1-2e.9c.part", "own/notes", "other/index"];
+        keys.iter().for_each(|key| store.put(key, &mut |sink| sink.write_all(b"bytes")).unwrap());
+        ["own", "other"].into_iter().for_each(|name| Set { store: &store, name: name.into() }.remove().unwrap());
+        assert_eq!(keys.map(|key| folder.path().join(key).exists()), [false, false, false, true, true]);
+    }
 
     #[test]
     fn a_sound_object_from_another_set_is_refused() {

@@ -1,12 +1,14 @@
 //! What an archive needs of a file system or an object store, and the first of those.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 
-use rustix::fs::{AtFlags, Mode, OFlags, open, openat, renameat, unlinkat};
+use rustix::fs::{AtFlags, Mode, OFlags, RenameFlags, linkat, open, openat, renameat, renameat_with, unlinkat};
+use rustix::io::Errno;
 
 /// Writes the contents of an object.
 pub(crate) type Contents<'a> = &'a mut dyn FnMut(&mut dyn Write) -> io::Result<()>;
@@ -15,12 +17,15 @@ pub(crate) type Contents<'a> = &'a mut dyn FnMut(&mut dyn Write) -> io::Result<(
 pub(crate) trait Store: Send + Sync {
     /// The object appears whole or not at all, and is durable when this returns.
     fn put(&self, key: &str, contents: Contents) -> io::Result<()>;
+    /// Likewise, but an object that is there stays. Of several that try at once, one succeeds.
+    fn put_new(&self, key: &str, bytes: &[u8]) -> io::Result<()>;
     fn get(&self, key: &str) -> io::Result<Box<dyn Read + '_>>;
     /// The sets of which there is any object.
     fn sets(&self) -> io::Result<Vec<String>>;
     /// The size of each object of a set, by its name.
     fn sizes(&self, set: &str) -> io::Result<BTreeMap<String, u64>>;
-    fn remove(&self, set: &str) -> io::Result<()>;
+    /// Deletes these objects of a set, and the set if it has no others.
+    fn remove(&self, set: &str, names: &[String]) -> io::Result<()>;
 }
 
 /// Whether the store is down or overloaded, so that the same call may succeed later.
@@ -31,8 +36,21 @@ pub fn is_outage(error: &io::Error) -> bool {
 /// A folder that only its owner can read, since images hold a program's memory and environment.
 pub(crate) struct Folder(pub PathBuf);
 
-impl Store for Folder {
-    fn put(&self, key: &str, contents: Contents) -> io::Result<()> {
+/// Gives a draft a name that is free. Not every file system can see to that in both ways, and some in neither.
+fn rename_new(folder: &File, part: &OsStr, name: &OsStr) -> rustix::io::Result<()> {
+    let renamed = match linkat(folder, part, folder, name, AtFlags::empty()) {
+        Ok(()) | Err(Errno::EXIST) => Err(Errno::EXIST),
+        Err(_) => renameat_with(folder, part, folder, name, RenameFlags::NOREPLACE),
+    };
+    match renamed {
+        Err(Errno::EXIST) => unlinkat(folder, part, AtFlags::empty()),
+        Err(Errno::INVAL | Errno::NOSYS) => renameat(folder, part, folder, name),
+        renamed => renamed,
+    }
+}
+
+impl Folder {
+    fn write(&self, key: &str, contents: Contents, replaces: bool) -> io::Result<()> {
         let (path, part) = (self.0.join(key), self.0.join(format!("{key}.{:x}.part", holdfast_wire::random_id())));
         let folder = path.parent().expect("it is in the archive");
         if folder != self.0 && folder.is_symlink() {
@@ -51,9 +69,20 @@ impl Store for Folder {
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
         let mut file = File::from(openat(&folder, part, flags, Mode::RUSR | Mode::WUSR)?);
         let written = contents(&mut file).and_then(|()| file.sync_all());
-        let renamed = written.and_then(|()| Ok(renameat(&folder, part, &folder, name)?));
+        let rename = || if replaces { renameat(&folder, part, &folder, name) } else { rename_new(&folder, part, name) };
+        let renamed = written.and_then(|()| Ok(rename()?));
         renamed.inspect_err(|_| _ = unlinkat(&folder, part, AtFlags::empty()))?;
         folder.sync_all().and_then(|()| File::open(&self.0)?.sync_all())
+    }
+}
+
+impl Store for Folder {
+    fn put(&self, key: &str, contents: Contents) -> io::Result<()> {
+        self.write(key, contents, true)
+    }
+
+    fn put_new(&self, key: &str, bytes: &[u8]) -> io::Result<()> {
+        self.write(key, &mut |sink| sink.write_all(bytes), false)
     }
 
     fn get(&self, key: &str) -> io::Result<Box<dyn Read + '_>> {
@@ -69,7 +98,14 @@ impl Store for Folder {
         Ok(entries.filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len()))).collect())
     }
 
-    fn remove(&self, set: &str) -> io::Result<()> {
-        fs::remove_dir_all(self.0.join(set))
+    fn remove(&self, set: &str, names: &[String]) -> io::Result<()> {
+        let folder = match open(self.0.join(set), OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty())
+        {
+            Err(Errno::NOTDIR | Errno::LOOP) => return Ok(()),
+            opened => opened?,
+        };
+        names.iter().try_for_each(|name| unlinkat(&folder, name, AtFlags::empty()))?;
+        let removed = fs::remove_dir(self.0.join(set));
+        removed.or_else(|error| if error.kind() == ErrorKind::DirectoryNotEmpty { Ok(()) } else { Err(error) })
     }
 }

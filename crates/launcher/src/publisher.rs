@@ -210,7 +210,10 @@ impl Publisher {
         for number in self.folder.reachable_sets().into_iter().filter(|number| *number <= set) {
             match archive.set(number).index() {
                 Ok(_) if kept.len() < self.terms.keep as usize => kept.push(number),
-                Err(error) if holdfast_archive::is_outage(&error) => return Err(error),
+                // A refusal or an outage says nothing against the set.
+                Err(error) if !matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::InvalidData) => {
+                    return Err(error);
+                }
                 _ => {}
             }
         }
