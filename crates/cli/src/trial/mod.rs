@@ -193,6 +193,7 @@ impl Trial {
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(0)).ok();
         let mut program = Program { directory: workplace.into(), ..self.program.clone() };
+        close_original(&resolved(&self.program.directory), &mut program);
         program.environment.insert("PWD".into(), workplace.into());
         program.environment.insert("HOLDFAST_READINGS".into(), self.readings.path().into());
         let events = outputs.0.with_extension("events");
@@ -340,6 +341,23 @@ fn redirect_links(original: &Path, copy: &Path) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Leaves the job of a run no way to write in the `original` of its directory, unless that is the temporary folder itself.
+fn close_original(original: &Path, program: &mut Program) {
+    let copy = program.directory.clone();
+    let in_copy = |path: &Path| Some(PathBuf::from_iter(copy.iter().chain(path.strip_prefix(original).ok()?)));
+    let temporary = resolved(&std::env::temp_dir());
+    if original == temporary || original.parent().is_none() {
+        return;
+    }
+    let writable = program.grants.0.iter_mut().filter(|(path, access)| *access == Access::Write && *path != temporary);
+    for path in writable.map(|(path, _)| path).chain(program.apps.iter_mut().flat_map(|app| &mut app.working_directory))
+    {
+        *path = in_copy(path).unwrap_or(path.clone());
+    }
+    // A grant only widens, but of two for one path the narrower comes first.
+    program.grants.0.extend([Access::Hidden, Access::Read].map(|access| (original.into(), access)));
 }
 
 /// Takes out of the `copy` of the job's directory what the job may not read in the original, such as a token file.
