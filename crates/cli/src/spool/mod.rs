@@ -9,10 +9,11 @@ mod shelter;
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use holdfast_files::{sync_file, sync_path};
 use holdfast_launcher::fence::Guard;
@@ -24,6 +25,10 @@ use crate::job_folder::Syncing;
 
 /// Old output is shown in portions of about this size, since each takes some syncs.
 const PORTION: usize = 1 << 20;
+
+/// If stdout and stderr are one file, this keeps either from writing between the other's record of its size and its write.
+static ONE_FILE: LazyLock<Option<Mutex<()>>> =
+    LazyLock::new(|| (Outlet::Stdout.file() == Outlet::Stderr.file()).then(Mutex::default));
 
 /// Reads the chunks of a spool. Each is a rank and a length of 32 bits, and then the bytes; a frame has some of those.
 pub struct Reader {
@@ -94,22 +99,14 @@ impl Spool {
 
         let (mut reader, mut lengths, mut total, mut portion) = (Reader::open(path)?, BTreeMap::new(), 0, Vec::new());
         while let Some(Chunk { rank, bytes }) = reader.next_chunk()? {
-            let mut unseen = &bytes[(spool.cursor.shown.saturating_sub(total) as usize).min(bytes.len())..];
-            if let Some((file, at)) = &mut interrupted {
-                let found = already_in(file, *at, unseen);
-                (*at, spool.cursor.shown, unseen) =
-                    (*at + found as u64, spool.cursor.shown + found as u64, &unseen[found..]);
-                interrupted.take_if(|_| !unseen.is_empty()).map(|(file, _)| sync_file(file));
-            }
-            portion.extend_from_slice(unseen);
+            portion.extend_from_slice(&bytes[(spool.cursor.shown.saturating_sub(total) as usize).min(bytes.len())..]);
             if portion.len() >= PORTION {
-                spool.show(&std::mem::take(&mut portion), &mut Err)?;
+                spool.show_old(&std::mem::take(&mut portion), &mut interrupted)?;
             }
             total += bytes.len() as u64;
             *lengths.entry(rank).or_default() += bytes.len() as u64;
         }
-        interrupted.map(|(file, _)| sync_file(file));
-        spool.show(&portion, &mut Err)?;
+        spool.show_old(&portion, &mut interrupted)?;
         spool.size = reader.position;
         spool.file.set_len(spool.size)?;
         // A new cursor has nothing to say yet, and a full disk must pause the job rather than refuse it.
@@ -131,16 +128,29 @@ impl Spool {
         fs::remove_file(path).and_then(|()| fs::remove_file(path.with_extension("shown"))).ok();
     }
 
+    /// Shows what the last launcher's `interrupted` write to a file has not put there of `bytes`.
+    fn show_old(&mut self, mut bytes: &[u8], interrupted: &mut Option<(File, u64)>) -> io::Result<()> {
+        if let Some((file, at)) = interrupted.take() {
+            let found = already_in(&file, at, bytes);
+            let count = found.end - found.start;
+            (self.cursor.shown, bytes) = (self.cursor.shown + count, &bytes[count as usize..]);
+            sync_file(&file).ok();
+            *interrupted = bytes.is_empty().then_some((file, found.end));
+        }
+        self.show(bytes, &mut Err)
+    }
+
     /// Fails only if the cursor cannot be kept, or if it `needs_outlet`.
     fn show(&mut self, bytes: &[u8], retry: Retry) -> io::Result<()> {
         let Some(outlet) = self.outlet.filter(|_| !bytes.is_empty()) else { return Ok(()) };
         let written = if let Some(target) = &self.target {
+            let turn = ONE_FILE.as_ref().map(|turn| turn.lock().expect("a panic aborts"));
             let size = rustix::fs::fstat(outlet.descriptor())?.st_size as u64;
             while let Err(error) = self.cursor.record(Some((target.clone(), size))) {
                 retry(error)?;
             }
             let synced = || if self.sync { sync_file(outlet.descriptor()) } else { Ok(()) };
-            let written = outlet.write(bytes, retry).and_then(|()| synced());
+            let written = outlet.write(bytes, retry).map(|()| drop(turn)).and_then(|()| synced());
             if written.is_ok() {
                 self.cursor.shown += bytes.len() as u64;
                 while let Err(error) = self.cursor.record(None) {
@@ -168,15 +178,24 @@ impl Spool {
     }
 }
 
-/// How many of `bytes` a file has from `at` on. A power cut may have kept its size and left zeros for some of them. If
-/// the file is open for writing, those are mended.
-fn already_in(file: &File, at: u64, bytes: &[u8]) -> usize {
-    let mut there = vec![0; bytes.len()];
+/// Where a file has the first of `bytes`: from `at` on, or after another writer's lines there. A power cut may have kept its
+/// size and left zeros for some of them. If the file is open for writing, those are mended.
+fn already_in(file: &File, at: u64, bytes: &[u8]) -> Range<u64> {
+    let mut there = vec![0; bytes.len() + PORTION];
     let length = file.read_at(&mut there, at).unwrap_or(0);
-    let pairs = there[..length].iter().zip(bytes);
+    there.truncate(length);
+    let mut line_starts = (0..length).filter(|start| *start == 0 || there[start - 1] == b'\n');
+    if let Some(start) = line_starts.find(|start| there[*start..].starts_with(bytes)) {
+        return at + start as u64..at + (start + bytes.len()) as u64;
+    }
+    let pairs = there.iter().zip(bytes);
     let same = pairs.clone().take_while(|(theirs, ours)| theirs == ours).count();
     let torn = pairs.take_while(|(theirs, ours)| theirs == ours || **theirs == 0).count();
-    if file.write_all_at(&bytes[..torn], at).is_ok() { torn } else { same }
+    let count = if file.write_all_at(&bytes[..torn], at).is_ok() { torn } else { same };
+    // Another writer's line may merely begin alike. A kill ends a write with a page.
+    let is_ours = torn == length || torn > same || (at + count as u64).is_multiple_of(4096);
+    let whole_lines = bytes[..count].iter().rposition(|byte| *byte == b'\n').map_or(0, |last| last + 1);
+    at..at + if is_ours { count } else { whole_lines } as u64
 }
 
 impl Sink for Spool {
@@ -217,6 +236,15 @@ impl Sink for Spool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_interrupted_write_is_told_from_another_writers_lines() {
+        for (there, found) in [("error 1\nenergy 1\n", 8..17), ("error 1\n", 0..0), ("ener", 0..4)] {
+            let file = tempfile::tempfile().unwrap();
+            file.write_all_at(there.as_bytes(), 0).unwrap();
+            assert_eq!(already_in(&file, 0, b"energy 1\n"), found, "{there:?}");
+        }
+    }
 
     #[test]
     fn a_launcher_killed_in_mid_write_leaves_an_exact_account() {
