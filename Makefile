@@ -98,6 +98,12 @@ build/site/debian:
 promise-check: dist
 	tests/bugs/histories/history.py $(CHECK)
 
+# Random file calls beside another program, through kills, power cuts, `attach` and `restart`, from fresh seeds. It needs root.
+RESCUES = 200
+.PHONY: rescue-check
+rescue-check: dist
+	first=$$(date +%s); tests/bugs/power/rescues.py $$(seq $$first $$((first + $(RESCUES) - 1)))
+
 # Packaged codes on their own MPI, and through two losses. It needs micromamba and 9 GB. CHECK may name some of them.
 codes-check: dist
 	@scripts/install-packages.sh codes-packages.txt

@@ -41,10 +41,18 @@ as for lack of descriptors; or if it coincides with another open so closely that
 
 That is no limit. To always ask would close it. So might a supervisor that opens the file itself, takes a lease for writing on that description, and hands it to the command. Children would need the same from their agent.
 
-For a file that a rank appends to, the launcher stores before each write where that will leave the end (`undo/ends.rs`). A greater size at the next write or at the restart may be a stranger's, and so may whatever follows a command's open to append.
-Only the first such record is synced, so after a reboot or on another computer the end is unknown. So it is once a command has opened the file to rewrite it. To ask there would make every solver with a log need `--force` after a power cut.
+Once a command has opened a file to rewrite it, its end is unknown too. In these cases the bytes are kept, in a copy that the restart names. In a copy of the job's directory no file is recognised, but the original has them.
 
-In all these cases the bytes are kept, in a copy that the restart names. In a copy of the job's directory no file is recognised, but the original has them.
+## Ranks' appends are known by their contents
+
+Before each write the launcher notes where that will leave the end (`undo/ends.rs`). A greater size at the next write is a stranger's, and that mark is synced.
+The size is not. So at first a restart after a reboot, or on another computer, cut whatever it found and kept a copy.
+
+To sync the size would not do: a power cut can leave the file shorter, and a stranger can fill the room. So a checksum of each page as the write will leave it is synced first (`undo/own_pages.rs`),
+and where the size is unknown a restart cuts only pages that are among those. Zeros at a page's end are left out, since a power cut may add them.
+That costs 8 bytes for each page of each write, and a sync for each batch of a rank's writes to such a file; only with `--archive`. The test is `restart-proves-appends-after-reboot.py`.
+
+At first a command's append to a file that the job had already changed counted as a stranger's, so `echo a > f; echo b >> f` took `--force`. The watcher now proves those too.
 
 **Built and taken back:** always asking before commands' appends are cut, with no watcher (the commit "Ask before a restart cuts appends that may be another program's"). It is 400 lines shorter and misses nothing.
 But 15 tests of ordinary jobs then needed `--force`, and `--auto-restart` stopped for any job with a `>>` in a command.

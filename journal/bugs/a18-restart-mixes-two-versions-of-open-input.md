@@ -1,9 +1,8 @@
-# A18: restart mixes two versions of open input
+# A18: after `restart` an open input gave bytes of two versions
 
-**Who found it.** Independent testing of the operator's tools, at 36260a08.
-
-**How it showed.** After `restart`, an open input that was replaced gives bytes of both versions. It repeated, and did not show without its trigger.
-
-**Cause,** not confirmed by a change. `closed_for_rollback` sets `Source::Any`.
-
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+- **Found by** independent testing of the operator's tools.
+- **How it showed.** A rank read on in a file that had replaced its input, with code 0.
+- **Cause.** A checkpoint took any file at the path, since a rollback may put a copy there.
+- **Fix.** It has each open file's identity. The dry run accepts that file, the log's copy of it, or one with its size and time. Any other is named, and takes `--force`.
+- **Test.** `tests/bugs/operations/restart-mixes-two-versions-of-open-input.py`.
+- **Cost.** The old version is not kept. That would take a link to every open input, which commands would see.

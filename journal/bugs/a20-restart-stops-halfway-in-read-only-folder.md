@@ -1,9 +1,8 @@
-# A20: restart stops halfway in read only folder
+# A20: `restart` stopped halfway in a read-only folder
 
-**Who found it.** Independent testing of the operator's tools, at 36260a08.
-
-**How it showed.** `restart` removes results and then fails, if the job has made a folder writable and read-only again. It repeated, and did not show without its trigger.
-
-**Cause,** not confirmed by a change. `before_mode` logs only the first `chmod`, and the dry run misses that.
-
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+- **Found by** independent testing of the operator's tools.
+- **How it showed.** It removed results and then failed.
+- **Cause.** Only a folder's first change of mode was logged, and the dry run did not look at permissions.
+- **Fix.** Each change of a folder's mode is logged. The dry run checks that it may write in every other folder in which a name is to change.
+- **Test.** `tests/bugs/operations/restart-stops-halfway-in-read-only-folder.py`.
+- **Cost.** A record for each `chmod` of a folder.

@@ -1,9 +1,8 @@
-# A21: attach changes umask
+# A21: `attach` changed the job's umask
 
-**Who found it.** Independent testing of the operator's tools, at 36260a08.
-
-**How it showed.** After `attach`, a job's new files get the umask of `attach`, so private ones become readable. It repeated, and did not show without its trigger.
-
-**Cause,** not confirmed by a change. Probably the new launcher's umask applies.
-
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+- **Found by** independent testing of the operator's tools.
+- **How it showed.** Files that should be private were readable after `attach`.
+- **Cause.** Files are made under the launcher's umask, and each launcher had its own.
+- **Fix.** The records and each archived set have the first launcher's, and its successors adopt it.
+- **Test.** `tests/bugs/operations/attach-changes-umask.py`.
+- **Cost.** None.

@@ -1,9 +1,8 @@
-# A22: restart loses removed fifo
+# A22: `restart` did not put back a removed FIFO
 
-**Who found it.** Independent testing of the operator's tools, at 36260a08.
-
-**How it showed.** `restart` does not put back a removed FIFO. It repeated, and did not show without its trigger.
-
-**Cause,** not confirmed by a change. `before_removal` does not log FIFOs.
-
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+- **Found by** independent testing of the operator's tools.
+- **How it showed.** The job's `unlink` failed the second time.
+- **Cause.** The undo log had no record for one.
+- **Fix.** It has, and for sockets too.
+- **Test.** `tests/bugs/operations/restart-loses-removed-fifo.py`.
+- **Cost.** A record for each.

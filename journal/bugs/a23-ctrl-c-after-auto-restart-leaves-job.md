@@ -1,9 +1,8 @@
-# A23: ctrl c after auto restart leaves job
+# A23: after an automatic restart Ctrl-C left the job running
 
-**Who found it.** Independent testing of the operator's tools, at 36260a08.
-
-**How it showed.** After an automatic restart, Ctrl-C leaves the job running. It repeated, and did not show without its trigger.
-
-**Cause,** not confirmed by a change. `auto_restart.rs` executes a plain `restart`.
-
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+- **Found by** independent testing of the operator's tools.
+- **How it showed.** The launcher left with code 75.
+- **Cause.** The launcher had become a plain `holdfast restart`, whose Ctrl-C only ends the launcher.
+- **Fix.** It passes on that it began as `holdfast run`.
+- **Test.** `tests/bugs/operations/ctrl-c-after-auto-restart-leaves-job.py`.
+- **Cost.** None.

@@ -1,8 +1,9 @@
 # A5: `restart` deleted its copy of a name in use again
 
 - **Found by** independent testing of the operator's tools.
-- **How it showed:** day 1 used the third input, and the first two were gone.
-- **Cause:** a name in use was taken as proof that its removal had failed.
-- **Fix:** a file with another inode and other bytes is copied aside and named, and the kept one gets its name back.
-- **Test:** `tests/bugs/operations/restart-deletes-kept-input.py`, which fails without the fix.
-- **Cost and limits:** both files are read once more. The later inputs must be delivered again from those copies. A link or folder under that name is not covered.
+- **How it showed.** Day 1 used the third input, and the first two were gone.
+- **Cause.** A name in use was taken as proof that its removal had failed.
+- **Fix.** A kept file goes only if the name has that very file, or one with its bytes and time. Anything else [makes way](a4-restart-skips-rename-of-folder.md).
+  If that has other bytes, the job would miss a delivery, so the restart names it and needs `--force`.
+- **Test.** `tests/bugs/operations/restart-deletes-kept-input.py`.
+- **Cost.** Both files are read once more. After `--force` the later inputs must be delivered again, from the folder of copies.

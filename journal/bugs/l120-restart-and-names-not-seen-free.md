@@ -14,6 +14,10 @@ A launcher that stops in order also kills its commands first, and waits for thei
 **Cost.** Only with `--archive`: two `futimens` for each request that changes a file. A stop waits up to 2 s for a command that has left its process group.
 There may be needless copies: of a command's files if the launcher was killed amid it, after a power cut, or in a directory that was copied without its times. A restart that lacks the room for them stops.
 
-**Limits.** What others do to the job's files while it still changes any, or within a second if its launcher was killed inside such a call, passes for the job's.
+**Edits while the job runs** passed for the job's, since it changed other files later. So each log has the time of modification with which the job left each file (`undo/stamps.rs`).
+A file is copied if it had another at the job's next change or at the restart, or has no stamp. That costs two `statx` and two unsynced writes for each request that changes a file.
+The test is `tests/bugs/operations/restart-copies-edits-amid-the-run.py`.
+
+**Limits.** An edit passes for the job's while a command, a child or a direct write has the same file, or within one tick of the file system's clock. What wrapper scripts do is not undone.
 
 **Attacked.** By reading, and with the review's scripts of L5, L6 and L8 to L11, which hold. Nothing was found.

@@ -47,6 +47,8 @@ pub struct AutoRestart<'a> {
     pub quiet: bool,
     /// Only `restart`'s option is not on record with the job.
     pub any_processor: bool,
+    /// This launcher began as a `holdfast run`, whose Ctrl-C cancels the job.
+    pub is_run: bool,
     /// As [`count`] has left them.
     pub earlier: &'a [u64],
 }
@@ -59,7 +61,7 @@ impl AutoRestart<'_> {
         let mut command = Command::new(std::env::current_exe()?);
         let syncing = self.sync_files.to_possible_value().expect("none is skipped");
         command.args(["restart", "--sync-files", syncing.get_name()]).args(self.quiet.then_some("--quiet"));
-        command.args(self.any_processor.then_some("--any-processor"));
+        command.args(self.any_processor.then_some("--any-processor")).args(self.is_run.then_some("--as-run"));
         command.args(self.pool.iter().map(|address| format!("--pool={address}")));
         command.args(self.machines.map(|count| format!("--machines={count}")));
         command.args(self.earlier.iter().map(|set| format!("--failed-from={set}")));

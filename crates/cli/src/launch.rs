@@ -350,6 +350,7 @@ fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'stat
             &[SIGINT, SIGALRM, SIGTERM]
         }
         Task::Submit(_) if !is_detached => &[SIGINT, SIGALRM],
+        Task::Restart(_, legacy) if legacy.continues_run => &[SIGINT, SIGALRM],
         _ => &[],
     }
 }

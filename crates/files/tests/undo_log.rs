@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use holdfast_files::wire::{Handle, Request, Target, frame};
-use holdfast_files::{Access, DryRun, FileService, Policy, UndoLog, roll_back};
+use holdfast_files::{Access, Copies, DryRun, FileService, Policy, UndoLog};
 use proptest::prelude::*;
 use rustix::fs::OFlags;
 
@@ -107,7 +107,7 @@ fn a_name_that_the_job_has_left_free_is_left_to_others() {
         fs::write(work.join("c"), "the user's").unwrap();
         expected.extend(tree(&work).remove_entry(&work.join("c")));
         assert_eq!(dry_run(std::slice::from_ref(&log), &checkpoint), Ok(()));
-        roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
+        roll_back(&log);
         assert_eq!(tree(&work), expected, "{steps:?}");
     }
 }
@@ -127,7 +127,7 @@ fn is_undone(before: fn(&Path), steps: &[(u8, usize, usize)], after: fn(&Path)) 
     drop(service);
     after(&work);
     assert_eq!(dry_run(std::slice::from_ref(&log), &checkpoint), Ok(()));
-    roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
+    roll_back(&log);
     assert_eq!(tree(&work), expected);
 }
 
@@ -189,7 +189,7 @@ proptest! {
         }
         for (log, expected, checkpoint) in moments.into_iter().rev() {
             prop_assume!(UndoLog::is_whole(&log));
-            roll_back(&log, &Policy::uniform(Access::Write), |_| ()).unwrap();
+            roll_back(&log);
             prop_assert_eq!(tree(&work), expected);
             let mut service = FileService::new(Policy::uniform(Access::Write), || {});
             prop_assert_eq!(service.restore(&[checkpoint], &[]), Ok(()));
@@ -197,11 +197,17 @@ proptest! {
     }
 }
 
+fn roll_back(log: &Path) {
+    let (mut dry_run, mut copies) = (DryRun::default(), Copies::new(log.with_extension("copies")));
+    dry_run.roll_back(log, &Policy::uniform(Access::Write)).unwrap();
+    assert!(dry_run.plan.roll_back(log, &mut copies, |_| ()).unwrap());
+}
+
 fn dry_run(logs: &[PathBuf], checkpoint: &[u8]) -> Result<(), String> {
     let mut dry_run = DryRun::default();
     let tried = logs.iter().try_for_each(|log| dry_run.roll_back(log, &Policy::uniform(Access::Write)));
     tried
-        .and_then(|()| FileService::check_rollback(dry_run, &[checkpoint]).map(drop))
+        .and_then(|()| FileService::check_rollback(&mut dry_run, &[checkpoint]).map(drop))
         .map_err(|error| error.to_string())
 }
 
@@ -282,24 +288,30 @@ fn a_dry_run_finds_lost_records_and_damaged_copies() {
     }
 }
 
+/// Makes `a` and `d/a`. A log keeps a file by a link only if it finds no other name for it.
+fn link_from_another_folder(work: &Path) {
+    fs::create_dir_all(work.join("d")).and_then(|()| fs::write(work.join("a"), "old")).unwrap();
+    fs::hard_link(work.join("a"), work.join("d/a")).unwrap();
+}
+
 #[test]
 fn a_file_gets_a_checksum_as_it_loses_the_last_of_its_names() {
     for is_in_later_log in [false, true] {
         let root = tempfile::tempdir_in("/dev/shm").unwrap();
         let (work, mut logs) = (root.path(), vec![root.path().join("first")]);
-        fs::write(work.join("a"), "old").and_then(|()| fs::hard_link(work.join("a"), work.join("b"))).unwrap();
+        link_from_another_folder(work);
         let mut service = FileService::new(Policy::uniform(Access::Write), || {});
         service.log_changes(UndoLog::create(&logs[0], &[]).unwrap());
         let checkpoint = service.checkpoint().unwrap();
         carry_out(&mut service, work, 0, (11, 0, 2));
         // Under its other name it is still the user's to change.
-        fs::write(work.join("b"), "new").unwrap();
+        fs::write(work.join("d/a"), "new").unwrap();
         assert_eq!(dry_run(&logs, &checkpoint), Ok(()));
         if is_in_later_log {
             service.log_changes(UndoLog::create(&work.join("second"), &logs).unwrap());
             logs.insert(0, work.join("second"));
         }
-        carry_out(&mut service, work, 1, (11, 1, 2));
+        carry_out(&mut service, work, 1, (11, 4, 2));
         assert_eq!(dry_run(&logs, &checkpoint), Ok(()));
         fs::write(work.join("first/kept-0"), "odd").unwrap();
         assert!(dry_run(&logs, &checkpoint).unwrap_err().contains("damaged"));
@@ -308,12 +320,11 @@ fn a_file_gets_a_checksum_as_it_loses_the_last_of_its_names() {
 
 #[test]
 fn damage_to_a_file_with_hard_links_is_found_and_is_repaired_unless_somebody_has_a_name_for_it() {
-    let (open, remove_a, remove_b) = ((0, 0, 0), (11, 0, 2), (11, 1, 2));
+    let (open, remove_a, remove_b) = ((0, 0, 0), (11, 0, 2), (11, 4, 2));
     for requests in [&[remove_a][..], &[remove_a, remove_b], &[open, remove_a, remove_b]] {
         let root = tempfile::tempdir_in("/dev/shm").unwrap();
         let (work, logs) = (root.path().join("work"), [root.path().join("undo/1")]);
-        fs::create_dir(&work).and_then(|()| fs::write(work.join("a"), "old")).unwrap();
-        fs::hard_link(work.join("a"), work.join("b")).unwrap();
+        link_from_another_folder(&work);
         let mut service = service_in(&work);
         service.log_changes(UndoLog::create(&logs[0], &[]).unwrap());
         let (checkpoint, kept) = (service.checkpoint().unwrap(), logs[0].join("kept-0"));

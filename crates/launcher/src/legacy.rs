@@ -42,6 +42,8 @@ pub struct Legacy {
     pub lock: Option<fs::File>,
     /// Set if the records may be forged: the archives that the user has named.
     pub named_archives: Option<Vec<holdfast_wire::Place>>,
+    /// The user has started this launcher by `holdfast run`, and it has restarted the job by itself.
+    pub continues_run: bool,
     sound_length: u64,
     is_forced: bool,
     pub(crate) relied_on: Reliance,

@@ -35,4 +35,4 @@ pub use lines::Chunk;
 pub use mailbox::Remote;
 pub use printer::{Retry, Sink};
 pub use session::{Parting, RankCommand, Session, Settings, Task};
-pub use undo_folder::UndoFolder;
+pub use undo_folder::{RollbackNotices, UndoFolder};

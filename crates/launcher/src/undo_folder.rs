@@ -26,7 +26,7 @@ use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::{DryRun, FileService, Policy, UNDO_PREFIX, UndoLog};
+use holdfast_files::{Copies, DryRun, FileService, Policy, UNDO_PREFIX, UndoLog};
 use holdfast_format::{from_stored, to_stored};
 use holdfast_protocol::{MachineId, Offset, Stream};
 use holdfast_wire::{ArchiveTerms, Program};
@@ -39,6 +39,19 @@ pub(crate) const CHECKPOINT: &str = "checkpoint";
 const COPY: &str = "copy";
 const OWNER: &str = "owner";
 const LAST: &str = "last";
+
+/// What a rollback has to tell.
+#[derive(Default)]
+pub struct RollbackNotices {
+    /// The folders that have what was taken back as appends, each with the files that this is from.
+    pub appended: Vec<(PathBuf, Vec<PathBuf>)>,
+    /// The path of each thing that may be somebody else's, and of its copy.
+    pub copies: Vec<(PathBuf, PathBuf)>,
+    /// The folders that the job has made, and that stay for what others have put there.
+    pub staying: Vec<PathBuf>,
+    /// The commands that have run since the set.
+    pub commands: Vec<String>,
+}
 
 /// The path of one.
 #[derive(Clone)]
@@ -181,7 +194,7 @@ impl UndoFolder {
     /// Gives a refusal that `--force` overrides, if changes of the job's would stay, or another program's may be lost.
     pub fn check_rollback(&self, set: u64, legacy: &Legacy, policy: &Policy) -> io::Result<Option<String>> {
         let check = || {
-            let dry_run = self.dry_run(set, policy)?;
+            let mut dry_run = self.dry_run(set, policy)?;
             let unseen = dry_run.unseen.last().map(|command| {
                 format!(
                     "not all that `{command}` has done to files can be undone, and it may run again. Nothing has changed; \
@@ -195,32 +208,28 @@ impl UndoFolder {
                      would be cut off too. Nothing has changed; pass --force, and take any from the copy that it names"
                 )
             });
-            let lapsed = FileService::check_rollback(dry_run, &legacy.files)?.map(|path| {
+            let lapsed = FileService::check_rollback(&mut dry_run, &legacy.files)?.map(|path| {
                 format!(
                     "a rank's lock on {} has lapsed, so another program may have changed what it guards. Nothing has \
                      changed; if no other program takes that lock, pass --force",
                     path.display()
                 )
             });
+            let replaced = dry_run.replaced.iter().map(|path| path.display().to_string());
+            let replaced = replaced.reduce(|all, next| all + ", " + &next).map(|paths| {
+                format!(
+                    "another file has taken the name {paths}, so the job may not get the inputs that it had. Nothing has \
+                     changed; put that right, or pass --force, which keeps and names each file that must make way"
+                )
+            });
             // One `--force` overrides them all, so the user must hear of them all.
-            Ok([unseen, shared, lapsed].into_iter().flatten().reduce(|all, next| format!("{all}. Also, {next}")))
+            Ok([unseen, shared, lapsed, replaced]
+                .into_iter()
+                .flatten()
+                .reduce(|all, next| format!("{all}. Also, {next}")))
         };
         let repaired = || self.back_to(set).filter(|number| UndoLog::repair(&self.log(*number))).count();
         check().or_else(|error| if repaired() > 0 { check() } else { Err(error) })
-    }
-
-    /// Copies the files that [`Self::roll_back`] would destroy and that others may have changed, to a folder that outlasts
-    /// this one. Returns the path of each, and of its copy.
-    pub fn copy_later_files(&self, set: u64, policy: &Policy) -> io::Result<Vec<(PathBuf, PathBuf)>> {
-        let folder = self.folder_for_copies();
-        let dry_run = self.dry_run(set, policy)?;
-        dry_run.note_left_appends(&self.0).and_then(|()| dry_run.copy_later_files(&folder))
-    }
-
-    /// Likewise for what it would take back as commands' appends. Returns that folder, and the files that they are from.
-    pub fn keep_appended(&self, set: u64, policy: &Policy) -> io::Result<(PathBuf, Vec<PathBuf>)> {
-        let folder = self.folder_for_copies();
-        self.dry_run(set, policy)?.keep_appended(&folder).map(|paths| (folder, paths))
     }
 
     fn folder_for_copies(&self) -> PathBuf {
@@ -236,11 +245,33 @@ impl UndoFolder {
         self.numbers().into_iter().rev().take_while(move |number| *number >= set)
     }
 
-    /// Returns the files to the moment of a set. Returns the commands that have run since.
-    pub fn roll_back(&self, set: u64, policy: &Policy) -> io::Result<Vec<String>> {
-        let mut commands = Vec::new();
+    /// Returns the files to the moment of a set. `notices` gets what the user must know of that, even if it fails.
+    pub fn roll_back(&self, set: u64, policy: &Policy, notices: &mut RollbackNotices) -> io::Result<()> {
+        let mut copies = Copies::new(self.folder_for_copies());
+        let mut stages = std::iter::repeat_with(|| self.roll_back_as_planned(set, policy, &mut copies, notices));
+        let outcome = stages.find(|outcome| !matches!(outcome, Ok(false))).expect("the stages have no end");
+        notices.copies = copies.made;
+        outcome.map(|_| UndoLog::forget_unseen(&self.log(set)))
+    }
+
+    /// False if the plan was partial.
+    fn roll_back_as_planned(
+        &self,
+        set: u64,
+        policy: &Policy,
+        copies: &mut Copies,
+        notices: &mut RollbackNotices,
+    ) -> io::Result<bool> {
+        let (mut dry_run, folder) = (self.dry_run(set, policy)?, self.folder_for_copies());
+        let cut = dry_run.keep_appended(&folder);
+        let cut = cut.map_err(|error| io::Error::other(format!("cannot keep what the job has appended: {error}")))?;
+        notices.appended.extend((!cut.is_empty()).then_some((folder, cut)));
+        dry_run.note_left_appends(&self.0).and_then(|()| dry_run.copy_edited_files(copies))?;
+        notices.staying.extend(std::mem::take(&mut dry_run.staying).into_values());
         for number in self.back_to(set) {
-            holdfast_files::roll_back(&self.log(number), policy, |command| commands.insert(0, command))?;
+            if !dry_run.plan.roll_back(&self.log(number), copies, |command| notices.commands.insert(0, command))? {
+                return Ok(false);
+            }
             // Before the next log takes the files beyond its moment.
             if number > set {
                 match fs::remove_file(self.log(number).join(CHECKPOINT)) {
@@ -249,8 +280,7 @@ impl UndoFolder {
                 }
             }
         }
-        UndoLog::forget_unseen(&self.log(set));
-        Ok(commands)
+        Ok(true)
     }
 
     /// No restart will use this set. Its log stays, since it is on the way to earlier ones.

@@ -3,7 +3,7 @@
 """A rank appends to a log that another program appends to as well. The launcher is killed, the other program adds lines and
 syncs them, and `attach` takes over. Those lines must stay (P11, P40).
 
---control ends the launcher with SIGTERM. An `attach` that refuses, and changes nothing, passes too.
+--control ends the launcher with SIGTERM.
 """
 import os
 import signal
@@ -24,13 +24,13 @@ def scenario(desk):
     pool, log, theirs = desk.found(), desk.work / "results.log", []
     log.touch()
     job = desk.start("run", pool, "-n", 2, desk.build("model", SOURCE))
-    for turn in range(40):
-        need("the launcher", lambda: job.events("accepted") or job.code() is not None)
+    for turn in range(20):
+        need("the launcher", lambda job=job: job.events("accepted") or job.code() is not None)
         lost = [line for line in theirs if line not in log.read_text()]
         if lost or job.code() is not None or time.time() > BEGAN + 120:
             break
         size = log.stat().st_size
-        job.until("more lines", lambda: log.stat().st_size > size + 200)
+        job.until("more lines", lambda size=size: log.stat().st_size > size + 200)
         job.stop(signal.SIGTERM if CONTROL else signal.SIGKILL)
         with open(log, "a") as file:
             for number in range(100):
@@ -45,7 +45,9 @@ def scenario(desk):
     note(job.said(9))
     everything = b"".join(it.read_bytes() for it in desk.work.rglob("*") if it.is_file())
     lost = [line for line in theirs if line.encode() not in everything]
-    return not lost, f"code {job.code()}; after {len(theirs) // 100} attaches, {len(lost)} of the other program's {len(theirs)} lines are gone"
+    own = [line for line in log.read_text().splitlines() if line.startswith("step")]
+    is_whole = job.code() == 0 and own == [f"step {step}" for step in range(len(own))]
+    return is_whole and not lost, f"code {job.code()}; after {len(theirs) // 100} attaches, {len(lost)} of the other program's {len(theirs)} lines are gone"
 
 
 main(scenario)

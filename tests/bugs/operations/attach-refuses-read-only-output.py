@@ -5,11 +5,9 @@ by itself (P41, P40).
 
 --control uses mode 0644. Root may open any file, so as root this runs Holdfast without that capability.
 """
-import os
 import signal
-import sys
 
-from desk import CONTROL, PRELUDE, Missed, main
+from desk import CONTROL, PRELUDE, Missed, heed_modes, main
 
 SOURCE = PRELUDE + r'''
 static void model(char **argv) {
@@ -36,6 +34,5 @@ def scenario(desk):
     return standby.code() == 0 and text == "first\nsecond\n", f"the standby gives {standby.code()} and {text!r}: {standby.said(1)}"
 
 
-if os.geteuid() == 0 and "--bounded" not in sys.argv:
-    os.execvp("setpriv", ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override", sys.executable, *sys.argv, "--bounded"])
+heed_modes()
 main(scenario)

@@ -3,7 +3,7 @@
 """A rank reads and removes `forcing`, and another program delivers the next one whenever that name is free. The launcher is
 killed, and `attach` takes over. Each removal must be made once, so the rank gets every delivery (P22, P40, P11).
 
---control ends the launcher with SIGTERM. An `attach` that refuses passes too.
+--control ends the launcher with SIGTERM.
 """
 import signal
 import threading
@@ -40,7 +40,7 @@ def scenario(desk):
     threading.Thread(target=deliver, daemon=True).start()
     job = desk.start("run", pool, "-n", 2, desk.build("model", SOURCE))
     while attaches < 40 and time.time() < BEGAN + 120:
-        need("deliveries", lambda: job.text().count("\n") > 5 or job.code() is not None)
+        need("deliveries", lambda job=job: job.text().count("\n") > 5 or job.code() is not None)
         if missed() or job.code() is not None:
             break
         job.stop(signal.SIGTERM if CONTROL else signal.SIGKILL)
@@ -49,7 +49,7 @@ def scenario(desk):
     (desk.work / "end").touch()
     if job.wait() is None or not attaches:
         raise Missed(f"the job gave {job.code()}: {job.said()}")
-    return not missed(), f"code {job.code()}; after {attaches} attaches, the deliveries that were removed unread are {missed()}"
+    return job.code() == 0 and not missed(), f"code {job.code()}; after {attaches} attaches, the deliveries that were removed unread are {missed()}"
 
 
 main(scenario)

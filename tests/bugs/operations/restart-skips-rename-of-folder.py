@@ -3,7 +3,7 @@
 """At a year's end a job moves its folder `out` to `year1`, and makes a new `out`. `restart` must take that back.
 
 The trigger: somebody has put a plot into the new `out` while the job ran. --control leaves the plot out.
-A restart that refuses, and changes nothing, passes too.
+The plot must be kept.
 """
 import signal
 
@@ -30,9 +30,7 @@ def scenario(desk):
     archive = desk.root / "archive"
     job = desk.start("run", "-n", 2, "--checkpoint-every", "3s", "--archive", archive, desk.build("model", SOURCE))
     job.until_printed("first year")
-    if job.events("archived"):
-        raise Missed("the set came too early")
-    job.until_archived()
+    job.until("a set", lambda: job.events("archived"))
     (desk.work / "begin").touch()
     job.until_printed("second year")
     if not CONTROL:
@@ -45,8 +43,9 @@ def scenario(desk):
         raise Missed(f"the restart does not end: {again.said()}")
     note(again.said(9))
     anywhere = len(list(desk.root.rglob("month01")))
-    return files(desk) == wanted, (f"code {again.code()}, with {len(files(desk))} of {len(wanted)} months; "
-                                   f"{anywhere} copies are left of month01, which was written before the set")
+    is_whole = (again.code(), files(desk)) == (0, wanted) and (CONTROL or any(desk.work.rglob("plot.png")))
+    return is_whole, (f"code {again.code()}, with {len(files(desk))} of {len(wanted)} months; "
+                      f"{anywhere} copies are left of month01, which was written before the set")
 
 
 main(scenario)

@@ -95,6 +95,7 @@ impl Attach {
             events: self.telling.events.as_deref(),
             quiet: self.telling.quiet,
             any_processor: false,
+            is_run: false,
             earlier: &[],
         }
         .follow(ended)

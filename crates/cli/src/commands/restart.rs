@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
 use holdfast_files::{COMMANDS_FOLDER, end_recorded_commands};
-use holdfast_launcher::{Legacy, Task, UndoFolder, records};
+use holdfast_launcher::{Legacy, RollbackNotices, Task, UndoFolder, records};
 use holdfast_protocol::cluster::JobSpec;
 use holdfast_protocol::{Lane, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Policy, resolved};
@@ -68,6 +68,9 @@ pub struct Restart {
     /// The sets that earlier automatic restarts have gone back to
     #[arg(long, hide = true)]
     failed_from: Vec<u64>,
+    /// This goes on from a `holdfast run`, whose Ctrl-C cancels the job
+    #[arg(long, hide = true)]
+    as_run: bool,
     /// What --archive named
     #[arg(value_name = "PLACE")]
     archive: Place,
@@ -92,6 +95,7 @@ impl Restart {
             events: self.telling.events.as_deref(),
             quiet: self.telling.quiet,
             any_processor: self.any_processor,
+            is_run: self.as_run,
             earlier: &self.failed_from,
         }
         .follow(ended)
@@ -131,7 +135,7 @@ impl Restart {
         auto_restart::count(&mut self.failed_from, set)?;
         self.check_rollback(&folder, set, &legacy, &policy)?;
         archiving::read_files(&program, spec.submitter)?;
-        legacy.lock = lock;
+        (legacy.lock, legacy.continues_run) = (lock, self.as_run);
         self.unchecked.then(|| legacy.forget_checksums());
 
         let submitter = MachineId(holdfast_wire::random_id());
@@ -340,9 +344,10 @@ fn newest_sound_set(
 }
 
 fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
-    let (kept, cut) =
-        folder.keep_appended(set, policy).context("cannot keep what the job has appended; restart again")?;
-    if !cut.is_empty() {
+    let mut notices = RollbackNotices::default();
+    let outcome = folder.roll_back(set, policy, &mut notices);
+    let RollbackNotices { appended, copies, staying, commands } = notices;
+    for (kept, cut) in appended {
         say(format!(
             "what the job has appended to {} is taken back, with whatever another program added meanwhile; those \
              bytes are kept below {}",
@@ -350,14 +355,15 @@ fn return_files(folder: &UndoFolder, set: u64, policy: &Policy) -> Result<()> {
             kept.display()
         ));
     }
-    let copies = folder.copy_later_files(set, policy);
-    for (path, copy) in
-        copies.context("cannot keep a copy of a file that has changed since the job stopped; restart again")?
-    {
+    for (path, copy) in copies {
         let (path, copy) = (path.display(), copy.display());
         say(format!("{path} goes back too, but its last change may be yours, so a copy is kept as {copy}"));
     }
-    let commands = folder.roll_back(set, policy).context("put this right, and restart again")?;
+    outcome.context("put this right, and restart again")?;
+    if !staying.is_empty() {
+        let folders = name_some(staying.iter().map(|path| path.display().to_string()));
+        say(format!("these folders of the job's stay, for what others have put there: {folders}"));
+    }
     say(format!(
         "restarting from generation {set} of the archive; the job's files are returned to that moment, and stdout goes \
          back there too, but for lines that come out the same again"

@@ -96,6 +96,7 @@ impl Run {
             events: self.telling.events.as_deref(),
             quiet: self.telling.quiet,
             any_processor: false,
+            is_run: true,
             earlier: &[],
         };
         if self.pool.is_empty() {

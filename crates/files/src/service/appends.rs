@@ -32,6 +32,10 @@ pub struct Run {
 }
 
 impl Run {
+    pub(super) fn longer_by(self, length: u64) -> Run {
+        Run { to: self.to + length, ..self }
+    }
+
     fn is_torn(&self) -> bool {
         self.start < self.end && self.end - self.start < self.to - self.from
     }
@@ -71,8 +75,6 @@ pub(super) struct Appends {
     inherited: Vec<Run>,
     /// As [`Run::find`] gives it, for the append that is about to be made.
     found: Option<(u64, usize)>,
-    /// How many bytes a rank has asked to append to a file, from its next request on.
-    pub waiting: Option<(u32, FileId, u64)>,
     /// The size of a file before an append that waits to be repeated.
     failed_at: Option<u64>,
 }
@@ -105,7 +107,6 @@ impl Appends {
         force: bool,
     ) -> Result<Option<Run>> {
         let (from, length) = (self.made(rank, id), bytes.len() as u64);
-        let waiting = self.waiting.take_if(|it| (it.0, it.1) == (rank, id)).map_or(0, |it| it.2);
         let size = file.metadata().map_or(0, |it| it.len());
         let run = self.inherited.iter().find(|run| (run.rank, run.file) == (rank, id));
         let found = run.map_or(Ok(None), |run| run.find(file, bytes));
@@ -114,7 +115,7 @@ impl Appends {
             Some((_, count)) => count == bytes.len(),
             None => self.announced.get(&id).is_some_and(|run| run.rank == rank && from + length <= run.to),
         };
-        let (start, to) = (self.found.map_or(size, |(at, _)| at), from + length.max(waiting));
+        let (start, to) = (self.found.map_or(size, |(at, _)| at), from + length);
         Ok((!is_covered).then_some(Run { rank, file: id, from, to, start, end: u64::MAX }))
     }
 
@@ -122,12 +123,6 @@ impl Appends {
     pub fn note_announced(&mut self, run: Run) {
         self.supersede(&run);
         self.announced.insert(run.file, run);
-    }
-
-    /// Whether the next append of `rank` belongs to a run that is on record.
-    pub fn is_amid_run(&self, rank: u32, file: FileId) -> bool {
-        let mut runs = self.announced.get(&file).into_iter().chain(&self.inherited);
-        runs.any(|run| (run.rank, run.file) == (rank, file) && self.made(rank, file) < run.to)
     }
 
     /// Appends what the file lacks of `bytes`, and returns where they end.

@@ -22,6 +22,7 @@ use self::names::{Kind, NameChange};
 use self::unbegun::Unbegun;
 use super::appends::Run;
 use super::background::Background;
+use super::disk::mask_of;
 use super::input::Position;
 use super::mappings::Mapped;
 use super::mounts::Mounts;
@@ -99,6 +100,8 @@ struct Snapshot {
     broken_lock: Option<String>,
     /// In a checkpoint, the commands that have left something running, and that a restart will not run again.
     background: Option<Vec<OsString>>,
+    /// The first launcher's `umask`, under which all make the job's files.
+    mask: Option<u32>,
 }
 
 impl Snapshot {
@@ -109,7 +112,7 @@ impl Snapshot {
             sum.files.extend(part.files);
             (sum.unanswered, sum.input, sum.mapped) = (part.unanswered, part.input, part.mapped);
             sum.broken_lock = part.broken_lock;
-            sum.background = part.background;
+            (sum.background, sum.mask) = (part.background, part.mask.or(sum.mask));
         }
         Ok(sum)
     }
@@ -196,6 +199,7 @@ impl FileService {
             broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
             background: None,
+            mask: whole.then(|| mask_of("self").ok()).flatten(),
         };
         let doubts = self.lasting_doubts.values().cloned().chain(runs.into_iter().map(Doubt::Appends)).collect();
         Commit { files: postcard::to_allocvec(&snapshot).expect("plain data"), doubts }
@@ -220,7 +224,7 @@ impl FileService {
         // A command that is running goes on changing files.
         for (rank, stream) in &self.streams {
             let request = wire::first_frame(&stream.errand).and_then(|body| postcard::from_bytes(body).ok());
-            request.into_iter().for_each(|request| _ = self.files.log_change(*rank, &request));
+            request.into_iter().for_each(|request| _ = self.files.log_change(*rank, &request, &[]));
         }
     }
 
@@ -231,6 +235,13 @@ impl FileService {
         let inherited = self.errands.inherited().chain(self.files.appends.unconfirmed()).chain(done);
         let inherited = inherited.map(|rank| u64::MAX - u64::from(rank));
         inherited.chain(self.files.unlogged.half_done(self.files.undo_log.as_ref())).collect()
+    }
+
+    /// Whether a command, a filter or what one has left running may be at work.
+    pub(super) fn has_commands(&mut self) -> bool {
+        self.streams.values().any(|stream| !stream.errand.is_empty())
+            || !self.errands.filters.is_empty()
+            || self.errands.has_background() == Some(true)
     }
 
     /// When the youngest of the filters that ranks write to was opened. A restart would go on without those.
@@ -251,6 +262,7 @@ impl FileService {
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
     /// If the job `goes_on`, those whose ends will be on record go on too.
     pub fn end_commands(&mut self, goes_on: bool) {
+        goes_on.then(|| self.files.keep_all_nameless());
         let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
         self.errands.kill_commands();
         self.files.records_of_commands().filter(|_| !goes_on).into_iter().for_each(end_recorded_commands);
@@ -312,13 +324,14 @@ impl FileService {
             broken_lock: self.files.locking.broken.clone(),
             mapped: self.files.mappings.state,
             background: self.files.background().map(|it| self.errands.returned(&it)),
+            mask: mask_of("self").ok(),
         };
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
     }
 
     /// Fails unless a service could go on from a [`Self::checkpoint`] after the rollback of which this is the `dry_run`.
     /// Gives a file on which a rank had a lock then.
-    pub fn check_rollback(dry_run: DryRun, checkpoint: &[impl AsRef<[u8]>]) -> io::Result<Option<PathBuf>> {
+    pub fn check_rollback(dry_run: &mut DryRun, checkpoint: &[impl AsRef<[u8]>]) -> io::Result<Option<PathBuf>> {
         let files = Snapshot::sum(checkpoint).map_err(io::Error::other)?.files;
         dry_run.conclude(&files).map(|()| files.locked_file().map(Path::to_owned))
     }
@@ -331,13 +344,15 @@ impl FileService {
     /// Goes on from a checkpoint, or from commits in their order and the `doubts` since, on a service that has not been
     /// fed. The error is for the user.
     pub fn restore(&mut self, snapshots: &[impl AsRef<[u8]>], doubts: &[Doubt]) -> Result<(), String> {
-        let Snapshot { mut files, unanswered, input, mapped, broken_lock, background } = Snapshot::sum(snapshots)?;
+        let Snapshot { mut files, unanswered, input, mapped, broken_lock, background, mask } =
+            Snapshot::sum(snapshots)?;
         self.files.locking.broken = broken_lock;
         // Only a checkpoint has a `background`, and all that came before it is durable.
         (!snapshots.is_empty() && background.is_none()).then(|| self.files.used_mounts.inherit());
         self.files.background().zip(background).inspect(|(all, kept)| all.retain(kept));
         self.actions.extend(self.flaw().map(Action::Notice));
-        self.input.restore(input, &mut self.files.paths);
+        (!snapshots.is_empty()).then(|| self.input.restore(input, &mut self.files.paths, self.files.is_forced));
+        mask.map(|mask| rustix::process::umask(rustix::fs::Mode::from_bits_truncate(mask)));
         // Any other has been announced anew, since another program came first.
         let last_name = doubts.iter().rfind(|doubt| matches!(doubt, Doubt::Name(_)));
         for doubt in doubts {

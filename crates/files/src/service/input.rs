@@ -12,13 +12,15 @@ use std::sync::{Arc, Mutex};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{self, FileType, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::net::{RecvFlags, recv};
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use serde::{Deserialize, Serialize};
 
-use super::nameless::is_regular;
+use super::identity::Identity;
 use super::paths::Paths;
 use crate::wire::{Answer, Reply};
 
+const OWN: &str = "/proc/self/fd/0";
 const CHUNK: usize = 1 << 20;
 const PEEKED_MAX: usize = 1 << 12;
 /// What a read fails with if this launcher does not have the input.
@@ -44,8 +46,13 @@ pub(super) struct Position {
     checksum: u32,
     /// While it has been given nothing, the count and checksum of the bytes that were seen to come first. Any input would do otherwise.
     first: (u16, u32),
+    /// Of a file, as it was last seen.
+    file: Option<Identity>,
     /// There was no more.
     is_at_end: bool,
+    /// The user vouches for this launcher's input, even if it has nothing.
+    #[serde(skip)]
+    may_be_empty: bool,
 }
 
 enum Source {
@@ -68,9 +75,11 @@ pub(super) struct Input {
 
 fn own_origin() -> Origin {
     match fs::fstat(io::stdin()).map(|it| FileType::from_raw_mode(it.st_mode)) {
-        Ok(FileType::RegularFile) => Origin::File(std::fs::read_link("/proc/self/fd/0").unwrap_or_default().into()),
+        Ok(FileType::RegularFile) => Origin::File(std::fs::read_link(OWN).unwrap_or_default().into()),
         Ok(FileType::Fifo | FileType::Socket) => Origin::Pipe,
         _ if io::stdin().is_terminal() => Origin::Terminal,
+        // Such as `/dev/zero`.
+        Ok(FileType::CharacterDevice) if std::fs::read_link(OWN).is_ok_and(|it| it != *"/dev/null") => Origin::Pipe,
         _ => Origin::Nothing,
     }
 }
@@ -86,6 +95,7 @@ fn peek_own() -> rustix::io::Result<Vec<u8>> {
     let mut bytes = vec![0; PEEKED_MAX];
     let length = match fs::tell(io::stdin()) {
         Ok(at) => rustix::io::pread(io::stdin(), &mut bytes, at)?,
+        Err(_) if let Ok((length, _)) = recv(io::stdin(), &mut bytes, RecvFlags::PEEK | RecvFlags::DONTWAIT) => length,
         Err(_) => {
             let (reader, writer) = pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
             pipe::tee(io::stdin(), &writer, PEEKED_MAX, SpliceFlags::NONBLOCK)?;
@@ -105,15 +115,16 @@ impl Input {
     }
 
     /// Goes on from an earlier launcher's `position`. That may be forged, so it opens only what the job could.
-    pub fn restore(&mut self, position: Position, paths: &mut Paths) {
+    pub fn restore(&mut self, mut position: Position, paths: &mut Paths, is_forced: bool) {
+        position.is_at_end |= position.origin == Origin::Nothing;
+        position.may_be_empty = is_forced;
         let file = match &position.origin {
-            Origin::Nothing => return,
             Origin::Terminal if self.position.origin != Origin::Nothing => return,
             Origin::File(path) => paths.open(path.as_bytes(), OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty()).ok(),
             _ => None,
         };
         paths.refusal = None;
-        let source = Source::Earlier(position.clone(), file.map(|it| it.0.into()).filter(is_regular));
+        let source = Source::Earlier(position.clone(), file.map(|it| it.0.into()).filter(|it| position.is_in(it)));
         *self = Input { position, source: Arc::new(Mutex::new(source)), can_observe: false };
     }
 
@@ -130,6 +141,7 @@ impl Input {
                 let Ok((at, status)) = fs::tell(io::stdin()).and_then(|at| Ok((at, fs::fstat(io::stdin())?))) else {
                     return;
                 };
+                position.file = std::fs::metadata(OWN).ok().map(|file| Identity::of(&file));
                 (position.start, position.is_at_end) =
                     (at.saturating_sub(position.length), at >= status.st_size as u64);
             }
@@ -238,12 +250,20 @@ impl Read for Own {
 }
 
 impl Position {
+    /// Whether `file` is the earlier launcher's, or a copy that has kept its time.
+    fn is_in(&self, file: &File) -> bool {
+        let found = file.metadata().ok().filter(|it| it.is_file()).map(|it| Identity::of(&it));
+        self.file.zip(found).is_some_and(|(old, new)| old.is_same(&new) != Some(false) || old.looks_like(&new))
+    }
+
     /// For when this launcher's own input has been read up to here.
     fn check_first(&self) -> Source {
-        let mut bytes = vec![0; self.first.0.into()];
+        // Of a pipe that was still empty, nothing is known. An empty input is more likely none at all, as under `ssh`.
+        let is_unknown = (self.length, self.first.0) == (0, 0) && !self.may_be_empty;
+        let mut bytes = vec![0; self.first.0.max(is_unknown.into()).into()];
         match Own.read_exact(&mut bytes) {
             _ if bytes.is_empty() => Source::Own,
-            Ok(()) if crc32fast::hash(&bytes) == self.first.1 => Source::Begun(bytes),
+            Ok(()) if is_unknown || crc32fast::hash(&bytes) == self.first.1 => Source::Begun(bytes),
             _ => Source::Lacking,
         }
     }

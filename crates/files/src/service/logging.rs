@@ -12,15 +12,15 @@ use crate::wire::Request;
 
 impl OpenFiles {
     /// Has the undo log note what `request` will change. Fails if that may work later: otherwise the log is given up.
-    pub fn log_change(&mut self, rank: u32, request: &Request) -> Result<()> {
+    pub fn log_change(&mut self, rank: u32, request: &Request, later: &[u8]) -> Result<()> {
         if matches!(request, Request::BeforeChild) {
             self.unlogged.has_children = true;
             self.record_children();
         }
-        let mut logged = self.try_to_log(rank, request);
+        let mut logged = self.try_to_log(rank, request, later);
         if logged.as_ref().is_err_and(|error| error.to_string() == UNKNOWN_NAME) {
             self.find_lost_names(self.opened_by(rank, request).map(|it| it.id));
-            logged = self.try_to_log(rank, request);
+            logged = self.try_to_log(rank, request, later);
         }
         let may_pass = |error| matches!(error, Errno::NOSPC | Errno::DQUOT) || is_outage(error);
         match logged {
@@ -35,12 +35,12 @@ impl OpenFiles {
         }
     }
 
-    fn try_to_log(&mut self, rank: u32, request: &Request) -> io::Result<()> {
+    fn try_to_log(&mut self, rank: u32, request: &Request, later: &[u8]) -> io::Result<()> {
         let Some(mut log) = self.undo_log.take() else { return Ok(()) };
         let opened = self.opened_by(rank, request).filter(|opened| opened.changeable);
         let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));
         let file = opened.map(|opened| (&opened.file, &name as _));
-        let logged = log.before(request, file, &self.paths, |id| self.has_writer(id));
+        let logged = log.before((request, later), file, &self.paths, |id| self.has_writer(id));
         self.undo_log = Some(log);
         logged
     }

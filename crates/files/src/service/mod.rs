@@ -71,7 +71,7 @@ use open_files::OpenFiles;
 pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use supervised_rank::SupervisedRank;
-pub use undo::{DryRun, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, roll_back, watch_appends};
+pub use undo::{Copies, DryRun, Plan, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, watch_appends};
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 pub use used_mounts::MOUNTS_FILE;
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};
@@ -234,6 +234,7 @@ impl FileService {
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
         self.judge_commands();
+        self.files.keep_what_children_removed();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
@@ -289,7 +290,10 @@ impl FileService {
 
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
-        self.files.sync().inspect_err(|_| self.void_records())
+        let synced = self.files.sync().inspect_err(|_| self.void_records());
+        // Or nobody could unmount those disks.
+        (!self.files.unsynced.roots.is_empty() && !self.has_commands()).then(|| self.files.unsynced.roots.clear());
+        synced
     }
 
     /// Has the next sync cover what ranks' children have written, which nobody knows.
@@ -346,8 +350,9 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            self.look_ahead(rank, &request, &inbox[end..]);
-            if !self.blocked.is_empty() || !self.accept_offers(&request, &concerned) || !self.carry_out(rank, &request)
+            if !self.blocked.is_empty()
+                || !self.accept_offers(&request, &concerned)
+                || !self.carry_out(rank, &request, &inbox[end..])
             {
                 self.stream(rank).held = true;
                 self.blocked.push(rank);
@@ -387,15 +392,15 @@ impl FileService {
     }
 
     /// False if the disk has no room, and the request has had no effect that repeating it would not have.
-    fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
-        if let Err(error) = self.announce(rank, request) {
+    fn carry_out(&mut self, rank: u32, request: &Request, later: &[u8]) -> bool {
+        if let Err(error) = self.announce(rank, request, later) {
             self.no_room = format!("its records of the job: {error}");
             return false;
         }
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
-        let logged = if self.is_done(rank) { Ok(()) } else { self.files.log_change(rank, request) };
+        let logged = if self.is_done(rank) { Ok(()) } else { self.files.log_change(rank, request, later) };
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
         {

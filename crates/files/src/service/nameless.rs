@@ -7,6 +7,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags};
@@ -24,6 +25,16 @@ const SEARCHED_MAX: usize = 1 << 18;
 
 /// A copy among the records that is not in use yet, and the mode of its original.
 type Copy = Option<(File, Mode)>;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// For [`OpenFiles::keep_what_children_removed`].
+#[derive(Default)]
+pub(super) struct RemovalWatch {
+    next_look: Option<Instant>,
+    /// A copy would part these from the children that write them.
+    pub lent: std::collections::HashSet<FileId>,
+}
 
 /// Where the job has an open file.
 pub(super) enum Name {
@@ -213,6 +224,19 @@ impl OpenFiles {
         if lost.into_iter().filter(|id| self.link(*id)).count() > 0 {
             self.sync_records().unwrap_or_else(|error| self.warn_of_unkept(error));
         }
+    }
+
+    /// So may a child, of which the launcher hears nothing. Where many files are open, it looks less often.
+    pub fn keep_what_children_removed(&mut self) {
+        let began = Instant::now();
+        if self.records.is_none() || self.removal_watch.next_look.is_some_and(|next| began < next) {
+            return;
+        }
+        self.removal_watch.lent.retain(|id| self.files.contains_key(id));
+        let is_lent = |opened: &Opened| self.removal_watch.lent.contains(&opened.id) && is_nameless(&opened.file);
+        let is_due = self.has_had_children() && !self.handles.values().any(is_lent);
+        is_due.then(|| self.keep_all_nameless());
+        self.removal_watch.next_look = Some(began + LOOK_EVERY * (1 + self.handles.len() as u32 / 100));
     }
 
     /// The last launcher may have kept files for requests that it never committed.

@@ -24,7 +24,7 @@ impl FileService {
             {
                 // Any such doubt is about a request in that rank's stream, and not about this one.
                 let doubt = self.lasting_doubts.remove_entry(&rank);
-                let is_made = self.carry_out(rank, &Request::Write { handle, offset, bytes: &bytes });
+                let is_made = self.carry_out(rank, &Request::Write { handle, offset, bytes: &bytes }, &[]);
                 self.lasting_doubts.extend(doubt);
                 if !is_made {
                     return false;

@@ -53,6 +53,7 @@ pub(super) struct OpenFiles {
     pub appends: super::appends::Appends,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
+    pub removal_watch: super::nameless::RemovalWatch,
     pub notice: Option<String>,
 }
 
@@ -130,6 +131,7 @@ impl OpenFiles {
             unsynced: Unsynced::default(),
             appends: Default::default(),
             kept: HashSet::new(),
+            removal_watch: Default::default(),
             notice: None,
         }
     }

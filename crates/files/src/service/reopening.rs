@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::Claim;
 use super::disk;
-use super::identity::born;
+use super::identity::{Identity, born};
 use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
 use super::paths::{Paths, Place};
@@ -83,6 +83,8 @@ enum Source {
     Unnamed,
     /// Nothing: the job has removed it, and it has a name only among the launcher's records.
     Kept,
+    /// Like `Any`, and a restart first checks that no other file has taken this one's name.
+    Was(Identity),
 }
 
 /// What is not on record yet.
@@ -118,6 +120,14 @@ impl Closed {
                 let is_new = is_writable && handle.is_empty && self.files.get(&handle.id)?.changes == 0;
                 if is_new { Path::new(&handle.path).parent() } else { Some(handle.path.as_ref()) }
             },
+        )
+    }
+
+    /// The regular files that were open at a checkpoint.
+    pub fn identities(&self) -> impl Iterator<Item = (&Path, Identity)> {
+        let all = self.handles.values().flatten();
+        all.filter_map(
+            |it| if let Source::Was(identity) = it.source { Some((it.path.as_ref(), identity)) } else { None },
         )
     }
 
@@ -349,6 +359,10 @@ impl OpenFiles {
             handle.source = Source::Any;
             if let Name::At(path) = name {
                 handle.path = path.into();
+                // A direct write may yet be fenced by putting a copy there.
+                let is_lasting = |it: &Metadata| it.is_file() && self.files[&handle.id].granted.is_empty();
+                handle.source =
+                    Some(file.metadata()?).filter(is_lasting).map_or(Source::Any, |it| Source::Was(Identity::of(&it)));
             } else if matches!(name, Name::Unknown) && self.handles[key].writable {
                 // A copy would part it from its other names.
                 return Err(io::Error::other(UNKNOWN_NAME));

@@ -49,6 +49,9 @@ pub(super) struct Unsynced {
     /// No later sync makes up for it.
     failure: Option<String>,
     seen_elsewhere: SeenElsewhere,
+    /// The file systems in use, as opened before the commands that have not been synced. A descriptor that is opened
+    /// later hears of no failed write that anybody else has been told of.
+    pub roots: Vec<File>,
 }
 
 impl Unsynced {
@@ -115,6 +118,10 @@ impl OpenFiles {
         if self.unsynced.paths.len() >= PATHS_MAX {
             self.sync().ok();
         }
+        let runs = matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(_));
+        if runs && self.unsynced.roots.is_empty() {
+            self.unsynced.roots = self.file_systems().open_used().map(|(file, _)| file).collect();
+        }
         let (place, unsynced) = (|path, follow| self.paths.writable(path, follow), &mut self.unsynced);
         match *request {
             Request::Write { handle, .. }
@@ -154,7 +161,7 @@ impl OpenFiles {
 
     /// Makes all changes so far durable. The error is for the user, and every later call has it too.
     pub fn sync(&mut self) -> Result<(), String> {
-        let Unsynced { handles, closed, paths, is_anywhere, searched_at, failure, seen_elsewhere } =
+        let Unsynced { handles, closed, paths, is_anywhere, searched_at, failure, seen_elsewhere, roots } =
             std::mem::take(&mut self.unsynced);
         let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as i64);
         let open = handles.iter().filter_map(|key| self.handles.get(key)).chain(&closed);
@@ -162,11 +169,11 @@ impl OpenFiles {
         let open: Vec<_> = open.map(|opened| (Path::new(&opened.name), Some(&opened.file))).collect();
         let all: Vec<_> = open.into_iter().chain(paths.iter().map(|path| (path.as_path(), None))).collect();
         let synced = sync_together(&all);
-        let synced =
-            synced.and_then(|()| if is_anywhere { self.file_systems().sync_since(searched_at) } else { Ok(()) });
+        let synced = synced
+            .and_then(|()| if is_anywhere { self.file_systems().sync_since(searched_at, &roots) } else { Ok(()) });
         self.unsynced.searched_at = if is_anywhere { now } else { searched_at };
         self.unsynced.failure = failure.or(synced.err()).or(seen_elsewhere.get().filter(|_| is_anywhere).cloned());
-        self.unsynced.seen_elsewhere = seen_elsewhere;
+        (self.unsynced.seen_elsewhere, self.unsynced.roots) = (seen_elsewhere, roots);
         self.unsynced.failure.clone().map_or(Ok(()), Err)
     }
 
@@ -206,7 +213,7 @@ impl FileSystems {
     /// Makes durable whatever anybody has written to those of its folders, and to any other that it has used.
     /// That may take long. The error is for the user.
     pub fn sync(&self) -> Result<(), String> {
-        self.sync_since(0).inspect_err(|failure| _ = self.1.set(failure.clone()))
+        self.sync_since(0, &[]).inspect_err(|failure| _ = self.1.set(failure.clone()))
     }
 
     /// At least one on each.
@@ -215,15 +222,20 @@ impl FileSystems {
         places.filter(|path| self.0.access(path) == Access::Write && !is_the_launchers(path))
     }
 
-    fn sync_since(&self, since: i64) -> Result<(), String> {
-        let mut devices = HashSet::new();
+    fn open_used(&self) -> impl Iterator<Item = (File, PathBuf)> {
         let is_used = |place: &PathBuf| self.0.writable().any(|it| it == place) || self.2.has(place);
-        for (file, path) in self.places().filter(is_used).filter_map(|path| Some((open(&path).ok()??, path))) {
+        self.places().filter(is_used).filter_map(|path| Some((open(&path).ok()??, path)))
+    }
+
+    fn sync_since(&self, since: i64, roots: &[File]) -> Result<(), String> {
+        let mut devices = HashSet::new();
+        for (file, path) in self.open_used() {
             let Ok(device) = file.metadata().map(|it| it.dev()) else { continue };
             if fs::fstatfs(&file).is_ok_and(|it| it.f_type == FUSE) {
                 self.sync_tree(&path, device, since)?;
             } else if devices.insert(device) {
-                named(&path, fs::syncfs(file).map_err(Into::into))?;
+                let earlier = roots.iter().find(|it| it.metadata().is_ok_and(|it| it.dev() == device));
+                named(&path, fs::syncfs(earlier.unwrap_or(&file)).map_err(Into::into))?;
             }
         }
         Ok(())

@@ -262,10 +262,10 @@ pub enum Request<'a> {
     },
     /// One-way: what the launcher must know to judge a second writer of a temporary file.
     Writer(WriterFact<'a>),
-    /// A child may get this file to write. Answered by a [`supervisor::LentFile`]. If that `is_logged`, it counts as an append.
+    /// A child may get this file to write. Answered by a [`supervisor::LentFile`]. An undo log saves it from `logged_from` on.
     Lend {
         handle: Handle,
-        is_logged: bool,
+        logged_from: Option<u64>,
     },
     /// One-way: an append to a file that children write too.
     /// It goes to the `position` instead, if it has one and another rank may have moved the end.

@@ -8,6 +8,7 @@ use rustix::fs::OFlags;
 use super::names::{Kind, NameChange};
 use super::{Doubt, is_exclusive, is_unrepeatable};
 use crate::service::mounts::Mounts;
+use crate::service::open_files::OpenFiles;
 use crate::service::waiter::Record;
 use crate::service::{Action, FileService};
 use crate::wire::{self, FileId, Request};
@@ -22,6 +23,21 @@ fn appended<'a>(request: &Request<'a>) -> Option<&'a [u8]> {
     }
 }
 
+/// How many bytes a rank's `later` requests append to the file `id`, before they do anything else with it.
+fn appended_next(files: &OpenFiles, rank: u32, id: FileId, mut later: &[u8]) -> u64 {
+    let mut total = 0;
+    while let Some(body) = wire::first_frame(later)
+        && let Ok(next @ (Request::Write { .. } | Request::SharedAppend { .. })) = postcard::from_bytes(body)
+    {
+        if files.opened_by(rank, &next).is_some_and(|opened| opened.id == id) {
+            let Some(bytes) = appended(&next) else { break };
+            total += bytes.len() as u64;
+        }
+        later = &later[wire::HEADER + body.len()..];
+    }
+    total
+}
+
 impl FileService {
     /// Whether a commit must come right before `request`.
     pub(in crate::service) fn needs_turn(&self, request: &Request, concerned: &[FileId]) -> bool {
@@ -34,22 +50,7 @@ impl FileService {
         self.witness.is_some() && (is_unrepeatable(request) || hides_appends())
     }
 
-    /// If `request` is an append, lets its doubt cover those to that file among the `later` requests too.
-    pub(in crate::service) fn look_ahead(&mut self, rank: u32, request: &Request, mut later: &[u8]) {
-        let append = |it: &Request| Some((appended(it)?.len() as u64, self.files.opened_by(rank, it)?.id));
-        let is_first = |(_, id): &(u64, FileId)| self.witness.is_some() && !self.files.appends.is_amid_run(rank, *id);
-        let Some((mut total, id)) = append(request).filter(is_first) else { return };
-        while let Some(body) = wire::first_frame(later)
-            && let Ok(next @ (Request::Write { .. } | Request::SharedAppend { .. })) = postcard::from_bytes(body)
-            && (append(&next).is_some() || self.files.opened_by(rank, &next).is_some_and(|it| it.id != id))
-        {
-            total += append(&next).filter(|(_, other)| *other == id).map_or(0, |(length, _)| length);
-            later = &later[wire::HEADER + body.len()..];
-        }
-        self.files.appends.waiting = Some((rank, id, total));
-    }
-
-    fn announce_append(&mut self, rank: u32, request: &Request, bytes: &[u8]) -> io::Result<()> {
+    fn announce_append(&mut self, rank: u32, request: &Request, bytes: &[u8], later: &[u8]) -> io::Result<()> {
         let (files, witness) = (&mut self.files, self.witness.as_mut().expect("the caller has seen it"));
         let key = request.handle().map(|handle| (rank, handle)).filter(|key| files.size(*key).is_some());
         let Some(opened) = key.map(|key| &files.handles[&key]).filter(|_| !bytes.is_empty()) else {
@@ -64,17 +65,18 @@ impl FileService {
             self.actions.push_front(Action::Failed(text.clone()));
             return Err(io::Error::other(text));
         };
+        let run = run.map(|run| run.longer_by(appended_next(files, rank, opened.id, later)));
         witness(run.clone().map(Doubt::Appends))?;
         run.into_iter().for_each(|run| files.appends.note_announced(run));
         Ok(())
     }
 
-    pub(in crate::service) fn announce(&mut self, rank: u32, request: &Request) -> io::Result<()> {
+    pub(in crate::service) fn announce(&mut self, rank: u32, request: &Request, later: &[u8]) -> io::Result<()> {
         if self.witness.is_none() || self.lasting_doubts.contains_key(&rank) {
             return Ok(());
         }
         if let Some(bytes) = appended(request) {
-            return self.announce_append(rank, request, bytes);
+            return self.announce_append(rank, request, bytes, later);
         }
         let Some(mut doubt) = self.doubt(rank, request) else {
             return self.witness.as_mut().filter(|_| request.has_effect()).map_or(Ok(()), |witness| witness(None));

@@ -250,6 +250,8 @@ impl UndoLog {
             let note = if file.is_touched { Note::Touched { until, modified } } else { Note::Unwritten { until } };
             notes.extend((file.openers == 0).then_some((file.records.start, note)));
         }
+        let unused = command.named.iter().filter(|path| !self.commands.values().any(|other| other.has_named(path)));
+        unused.for_each(|path| self.stamps.after_unseen(path));
         notes::write(&self.folder, &notes)?;
         self.cancel_free(command.named)
     }
@@ -301,7 +303,7 @@ impl UndoLog {
         flags: OFlags,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        let found = status(&path);
+        let found = self.look(&path);
         let is_logged = found.is_some_and(|it| self.changed.contains_key(&it.id));
         let may_change = match found {
             Some(_) if access(&path, Access::WRITE_OK) == Err(Errno::ACCESS) => false,
@@ -314,15 +316,18 @@ impl UndoLog {
         if !may_change || appends && found.is_some() && command.appends.contains_key(&path) {
             return Ok(());
         }
+        self.stamps.before(&path, true)?;
+        command.named.insert(path.clone());
         let is_alone = !self.disturb_appends(&path) && !found.is_some_and(|it| is_open(it.id));
         if appends {
             doubled::note_append(&self.folder, &path)?;
             found.map(|it| self.end_unwritten(it.id)).transpose()?;
             let from = found.map(|it| it.size);
             let record = (!is_logged).then(|| self.before_append(&path, from)).transpose()?;
-            record.inspect(|_| self.watcher.order(Order::Watch((&path).into(), from)));
-            let slots = Vec::from_iter(self.slot_for(&path, record));
-            is_logged.then(|| self.ends.before_command(&path)).transpose()?;
+            let followed = is_logged.then(|| self.ends.before_command(&path)).transpose()?.flatten();
+            self.watcher.order(Order::Watch((&path).into(), from));
+            followed.iter().for_each(|slot| self.watcher.order(Order::ProveIn((&path).into(), slot.clone())));
+            let slots = Vec::from_iter(self.slot_for(&path, record).or(followed));
             command.appends.insert(path, Append { from, record, is_alone, slots });
             return Ok(());
         }
@@ -382,7 +387,9 @@ impl UndoLog {
                 command.forget_appends(&to);
                 self.before_rename(path, to, flags, false, is_open)
             }
-            Change::Truncate(_, size) => self.before_change(&path, size..u64::MAX),
+            Change::Truncate(_, size) => {
+                self.stamps.before(&path, true).and_then(|()| self.before_change(&path, size..u64::MAX))
+            }
             Change::SetMode(_) => self.before_mode(&path),
         }
     }

@@ -4,117 +4,187 @@
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File, Metadata};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::notes;
+use super::own_appends::Slot;
+use super::own_pages::{OwnPages, Pages, Restored};
+use crate::service::identity::born;
 use crate::wire::Request;
 
 /// Beside a log: for each such file an [`End`], in [`ROOM`] bytes.
 pub(super) const ENDS: &str = "ends";
 const ROOM: u64 = 64;
+/// Beside that, at the same offsets: the watcher's proofs of what commands have appended to those files.
+pub(super) const END_PROOFS: &str = "end-proofs";
 
 static BOOT: LazyLock<u32> =
     LazyLock::new(|| crc32fast::hash(&fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default()));
 
 /// An inode and its time of birth, which other computers see alike.
-type Key = (u64, Option<Duration>);
+pub(super) type Key = (u64, Option<Duration>);
 
-fn key(file: &Metadata) -> Key {
-    (file.ino(), file.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()))
+pub(super) fn key(file: &Metadata) -> Key {
+    (file.ino(), born(file))
+}
+
+/// For the checksums of its pages.
+fn seed(file: &Metadata) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(file.ino(), &born(file).unwrap_or_default().as_nanos().to_le_bytes())
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct End {
     file: Key,
-    /// A sync for each append would cost too much, so this is known to be the latest only during the same `boot`.
+    /// This is not synced, and so is known to be the latest only during the same `boot`. The checksums of pages are.
     size: u64,
     boot: u32,
     has_had_stranger: bool,
     /// No command has opened the file to rewrite it.
     is_exact: bool,
+    /// A command has appended to it since it was last written anew.
+    is_watched: bool,
 }
 
-/// Those of the log that is in use, each with its offset; and the files that children may be writing unseen.
-pub(super) struct Ends(File, HashMap<Key, (u64, End)>, HashSet<Key>);
+/// Those of the log that is in use.
+pub(super) struct Ends {
+    file: File,
+    proofs: PathBuf,
+    /// Each with its offset in both.
+    followed: HashMap<Key, (u64, End)>,
+    /// The files that children may be writing unseen.
+    lent: HashSet<Key>,
+    pages: Pages,
+}
 
 impl Ends {
-    pub fn new(file: File) -> Ends {
-        Ends(file, HashMap::new(), HashSet::new())
+    /// For the log in `folder`.
+    pub fn new(folder: &Path, file: File, pages: File) -> Ends {
+        let (followed, lent) = Default::default();
+        Ends { file, proofs: folder.join(END_PROOFS), followed, lent, pages: Pages::new(pages) }
     }
 
-    /// For before a rank's request on `file`. Fortran appends to a file that `is_old` by seeking its end.
-    pub fn before(&mut self, request: &Request, file: &Metadata, is_old: bool) -> io::Result<()> {
+    /// For before a rank's request on `file`, whose `later` ones may share a sync. The file had its `old_size` when the log began.
+    pub fn before(
+        &mut self,
+        (request, later): (&Request, &[u8]),
+        file: &File,
+        old_size: Option<u64>,
+    ) -> io::Result<()> {
+        let found = &file.metadata()?;
+        let (seeded, old_size) = ((file, seed(found)), old_size.unwrap_or(found.len()));
         let size = match *request {
-            Request::Write { offset, bytes, .. } => {
-                if file.is_file() && offset.is_none_or(|at| is_old && at > 0 && at == file.len()) {
-                    self.follow(file);
+            Request::Write { handle, offset, bytes } => {
+                // Fortran appends to an old file by seeking its end.
+                let appends = offset.is_none_or(|at| at == old_size && at > 0 && at == found.len());
+                if found.is_file() && appends && !self.pages.follows(seeded.1) {
+                    self.pages.follow(seeded, old_size..found.len())?;
+                    self.follow(found);
                 }
-                offset.unwrap_or(file.len()).saturating_add(bytes.len() as u64).max(file.len())
+                let mut end = found.len();
+                let mut place = |(offset, bytes): (Option<u64>, _)| {
+                    let at = offset.unwrap_or(end);
+                    end = end.max(at.saturating_add(<[u8]>::len(bytes) as u64));
+                    ((at, bytes), end)
+                };
+                let (write, size) = place((offset, bytes));
+                self.pages.before_write(seeded, write, Request::writes_in(later, handle).map(|it| place(it).0))?;
+                size
             }
-            Request::Resize { size, grow_only, .. } => size.max(if grow_only { file.len() } else { 0 }),
+            Request::Resize { size, grow_only: true, .. } if size <= found.len() => found.len(),
+            Request::Resize { size, .. } => self.pages.before_resize(seeded, size, found.len()).map(|()| size)?,
             Request::Lend { .. } => {
-                (file.is_file() && (is_old || file.len() == 0)).then(|| self.follow(file));
-                self.2.insert(key(file));
-                file.len()
+                (found.is_file() && [old_size, 0].contains(&found.len())).then(|| self.follow(found));
+                self.lent.insert(key(found));
+                found.len()
             }
             _ => return Ok(()),
         };
-        self.note(file, file.len(), if self.2.contains(&key(file)) { u64::MAX } else { size })
+        self.note(found, found.len(), if self.lent.contains(&key(found)) { u64::MAX } else { size }, None)
     }
 
     /// The job accounts for what `path` has, or is about to have, up to `size`.
     pub fn set(&mut self, path: &Path, size: u64) -> io::Result<()> {
-        path.metadata().map_or(Ok(()), |file| self.note(&file, 0, size))
+        let Ok(file) = path.metadata() else { return Ok(()) };
+        self.pages.forget_page(seed(&file));
+        self.note(&file, 0, size, Some(false))
     }
 
-    /// For before a command appends to `path`. Its writes are not seen, so none of them counts as the job's.
-    pub fn before_command(&mut self, path: &Path) -> io::Result<()> {
-        let Ok(file) = path.metadata() else { return Ok(()) };
+    /// For before a command appends to `path`. Its writes are not seen, so they count as the job's only by a proof in this slot.
+    pub fn before_command(&mut self, path: &Path) -> io::Result<Option<Slot>> {
+        let Ok(file) = path.metadata() else { return Ok(None) };
         self.follow(&file);
-        // Beyond a reboot, only this mark counts.
-        self.note(&file, file.len(), file.len()).and_then(|()| self.note(&file, u64::MAX, file.len()))
+        self.pages.forget_page(seed(&file));
+        self.note(&file, file.len(), file.len(), Some(true))?;
+        Ok(Some(Slot::at(&self.proofs, self.followed[&key(&file)].0)))
     }
 
     fn follow(&mut self, file: &Metadata) {
-        let end = End { file: key(file), size: u64::MAX, boot: *BOOT, has_had_stranger: false, is_exact: true };
-        let at = ROOM * self.1.len() as u64;
-        self.1.entry(end.file).or_insert((at, end));
+        let (has_had_stranger, is_watched, at) = (false, false, ROOM * self.followed.len() as u64);
+        let end = End { file: key(file), size: u64::MAX, boot: *BOOT, has_had_stranger, is_exact: true, is_watched };
+        self.followed.entry(end.file).or_insert((at, end));
     }
 
-    fn note(&mut self, file: &Metadata, found: u64, size: u64) -> io::Result<()> {
-        let Some((at, end)) = self.1.get_mut(&key(file)) else { return Ok(()) };
-        let is_news = found > end.size && !end.has_had_stranger;
+    fn note(&mut self, file: &Metadata, found: u64, size: u64, is_watched: Option<bool>) -> io::Result<()> {
+        let Some((at, end)) = self.followed.get_mut(&key(file)) else { return Ok(()) };
+        let slot = end.is_watched.then(|| Slot::at(&self.proofs, *at));
+        let is_proven = || slot.as_ref().and_then(Slot::read).is_some_and(|(proven, _)| found <= proven);
+        let is_news = found > end.size && !end.has_had_stranger && !is_proven();
+        // The proof would cover whatever takes the place of those bytes.
+        slot.filter(|_| size < file.len() || is_watched == Some(false)).map(|it| it.clear()).transpose()?;
         let (is_first, is_exact) = (end.is_exact && end.size == u64::MAX, end.is_exact && size < u64::MAX);
-        let next = End { size, has_had_stranger: end.has_had_stranger || is_news, is_exact, ..*end };
-        (next != *end).then(|| self.0.write_all_at(&notes::with_checksum(&next), *at)).transpose()?;
-        (is_first || is_news).then(|| self.0.sync_data()).transpose()?;
+        let (has_had_stranger, is_watched) = (end.has_had_stranger || is_news, is_watched.unwrap_or(end.is_watched));
+        let next = End { size, has_had_stranger, is_exact, is_watched, ..*end };
+        (next != *end).then(|| self.file.write_all_at(&notes::with_checksum(&next), *at)).transpose()?;
+        (is_first || End { size, ..*end } != next).then(|| self.file.sync_data()).transpose()?;
         *end = next;
         Ok(())
     }
 }
 
-/// The sizes up to which those files are the job's, as a log has left them, where that is known.
+/// Whose the bytes are that a rollback would take out of a file.
+pub(super) enum Origin {
+    Job,
+    /// The job's only as far as this has a proof.
+    Watched(Slot),
+    /// A command or child has written the file anew, and nothing shows where that has left the end.
+    Unmeasured,
+    Unproven,
+}
+
+/// The ends as a log has left them.
 #[derive(Default)]
-pub(super) struct OwnSizes(HashMap<Key, Option<u64>>);
+pub(super) struct OwnSizes(HashMap<Key, (End, Slot)>, OwnPages);
 
 impl OwnSizes {
     pub fn read(folder: &Path) -> OwnSizes {
         let bytes = fs::read(folder.join(ENDS)).unwrap_or_default();
-        OwnSizes(HashMap::from_iter(bytes.chunks(ROOM as usize).filter_map(|bytes| {
+        let ends = bytes.chunks(ROOM as usize).zip(0..).filter_map(|(bytes, index)| {
             let (end, _) = notes::take_checked::<End>(bytes)?;
-            let size = (end.boot == *BOOT && end.is_exact).then_some(end.size);
-            Some((end.file, if end.has_had_stranger { Some(0) } else { size }))
-        })))
+            Some((end.file, (end, Slot::at(&folder.join(END_PROOFS), ROOM * index))))
+        });
+        OwnSizes(ends.collect(), OwnPages::read(folder))
     }
 
-    /// Whether the file at `path` may have another program's bytes, at this `size`. None if nothing shows that either way.
-    pub fn is_shared(&self, path: &Path, size: u64) -> Option<bool> {
-        let own = path.metadata().ok().and_then(|file| self.0.get(&key(&file)));
-        own.map_or(Some(false), |own| own.map(|own| size > own))
+    /// Of what the file at `path` has in `range`.
+    pub fn origin(&self, (path, restored): (&Path, &[Restored]), range: Range<u64>) -> Origin {
+        let Ok(file) = path.metadata() else { return Origin::Job };
+        match self.0.get(&key(&file)) {
+            None => Origin::Job,
+            Some((end, _)) if end.has_had_stranger => Origin::Unproven,
+            Some((end, _)) if end.boot == *BOOT && end.is_exact && range.end <= end.size => Origin::Job,
+            Some(_) if self.1.has(seed(&file)) && self.1.proves((path, restored), seed(&file), range.clone()) => {
+                Origin::Job
+            }
+            Some((end, slot)) if end.is_watched && range.end > end.size => Origin::Watched(slot.clone()),
+            Some((end, _)) if end.is_watched || !end.is_exact => Origin::Unmeasured,
+            Some(_) => Origin::Unproven,
+        }
     }
 }

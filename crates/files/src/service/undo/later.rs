@@ -3,16 +3,17 @@
 //! That change is somebody else's, or that of a command whose end was not seen. Since that cannot be told, the rollback is
 //! the same with and without a copy.
 
-use std::fs::{self, DirBuilder};
+use std::fs;
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, symlink};
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use rustix::fs::{AtFlags, FileType, OFlags, Timespec, Timestamps, UTIME_NOW};
+use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 
+use super::copies::Copies;
 use super::record::LOG;
-use super::{DryRun, UNDO_PREFIX, UndoLog, copy, sync_folder};
+use super::{DryRun, UNDO_PREFIX, UndoLog};
 use crate::service::paths::Place;
 
 /// An empty file with the time of the job's last change, by the file system's clock.
@@ -63,39 +64,12 @@ pub(super) fn is_later(place: &Place, last: LastChange) -> bool {
     changed > last.time && (!last.is_copied && !is_kept || (found.st_mtime, found.st_mtime_nsec as i64) > last.time)
 }
 
-fn keep(place: &Place, to: &Path) -> io::Result<()> {
-    let own = to.parent().unwrap_or(to);
-    DirBuilder::new().recursive(true).mode(0o700).create(own)?;
-    if FileType::from_raw_mode(place.stat()?.st_mode).is_symlink() {
-        symlink(fs::read_link(&place.path)?, to)?;
-    } else {
-        copy(place.open_plain(OFlags::RDONLY)?, &Place::of(to)?)?;
-    }
-    own.ancestors().take(3).try_for_each(sync_folder)
-}
-
 impl DryRun {
-    /// Copies those files into `folder`, which is made if there are any, and removes those that are in a rollback's way.
-    /// Returns the path of each, and of its copy.
-    pub fn copy_later_files(&self, folder: &Path) -> io::Result<Vec<(PathBuf, PathBuf)>> {
-        let mut copies = Vec::new();
-        for (now, path) in &self.destroyed {
-            let is_foreign = |place: &Place| {
-                self.successors.contains(now) || self.last_change.is_some_and(|last| is_later(place, last))
-            };
-            let Some(place) = Place::exactly(now).ok().filter(is_foreign) else { continue };
-            let to = folder.join(copies.len().to_string()).join(path.file_name().unwrap_or_default());
-            keep(&place, &to).map_err(|error| {
-                // Nothing has changed yet, and the next try needs the room.
-                fs::remove_dir_all(folder).ok();
-                io::Error::other(format!("{}: {error}", now.display()))
-            })?;
-            copies.push((now.clone(), to));
-        }
-        for (path, _) in copies.iter().filter(|(path, _)| self.in_the_way.contains(path)) {
-            let place = Place::exactly(path)?;
-            rustix::fs::unlinkat(&place.folder, place.name(), AtFlags::empty()).and_then(|()| place.sync_folder())?;
-        }
-        Ok(copies)
+    /// Copies those files, and those that others have changed while the job ran.
+    pub fn copy_edited_files(&self, copies: &mut Copies) -> io::Result<()> {
+        let is_edited =
+            |place: &Place| self.edited.contains(&place.path) || self.last_change.is_some_and(|it| is_later(place, it));
+        let edited = self.destroyed.keys().filter_map(|now| Place::exactly(now).ok()).filter(is_edited);
+        copies.copy_all(edited)
     }
 }

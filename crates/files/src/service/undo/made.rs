@@ -1,7 +1,7 @@
 //! The names that the job has made since the log began, or tried to. Once such a name is free, its records together change
 //! nothing. They are then cancelled, or a rollback would remove what others put there later.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 
@@ -11,24 +11,35 @@ use super::record::Record;
 use super::{UndoLog, status};
 use crate::service::paths::Place;
 
-/// Each with the offsets of its records. Nothing else depends on those.
+/// Each with the offsets of its records. Nothing else depends on those. Also the last few of them, in order.
 #[derive(Default)]
-pub(super) struct Made(BTreeMap<PathBuf, Vec<u64>>);
+pub(super) struct Made(BTreeMap<PathBuf, Vec<u64>>, VecDeque<PathBuf>);
+
+const LATEST_MAX: usize = 64;
 
 impl Made {
     pub fn add(&mut self, offset: u64, record: &Record) {
+        if let Record::Linked { other, .. } = record {
+            Path::new(other).ancestors().for_each(|name| _ = self.0.remove(name));
+        }
         for path in record.paths() {
             let is_needed = match record {
                 Record::Mounted(_) => continue,
                 Record::Absent(_) | Record::Appending { from: None, .. } => {
                     self.0.entry(path.into()).or_default();
+                    self.1.push_front(path.into());
+                    self.1.truncate(LATEST_MAX);
                     false
                 }
                 Record::Moved { .. } => {
                     take_tree(&mut self.0, path);
                     true
                 }
-                Record::File { .. } | Record::Link { .. } | Record::Folder { .. } => false,
+                Record::File { .. }
+                | Record::Link { .. }
+                | Record::Folder { .. }
+                | Record::Node { .. }
+                | Record::Linked { .. } => false,
                 // It may be an old file under a new name.
                 _ => status(path).is_none_or(|it| !it.is_folder() && it.links > 1),
             };
@@ -37,6 +48,10 @@ impl Made {
                 None => path.ancestors().for_each(|name| _ = self.0.remove(name)),
             }
         }
+    }
+
+    pub fn latest(&self) -> impl Iterator<Item = &Path> {
+        self.1.iter().map(PathBuf::as_path)
     }
 
     pub fn has(&self, path: &Path) -> bool {
@@ -82,7 +97,7 @@ mod tests {
     use holdfast_sandbox::{Access, Policy};
     use rustix::fs::OFlags;
 
-    use super::super::{DryRun, Unlogged, roll_back};
+    use super::super::{Copies, DryRun, Unlogged};
     use super::*;
     use crate::service::paths::Paths;
     use crate::service::supervisor::Event;
@@ -100,8 +115,9 @@ mod tests {
             let event = call.map_or(Event::Ended, |call| Event::Changes(call, std::sync::mpsc::channel().0));
             log.follow_command(id, &event, &paths, |_| false).unwrap();
         });
-        DryRun::default().roll_back(&folder, &paths.policy).unwrap();
-        roll_back(&folder, &paths.policy, |_| ()).unwrap();
+        let mut dry_run = DryRun::default();
+        dry_run.roll_back(&folder, &paths.policy).unwrap();
+        dry_run.plan.roll_back(&folder, &mut Copies::new(work.join("copies")), |_| ()).unwrap();
         root
     }
 

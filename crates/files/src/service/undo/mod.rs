@@ -1,13 +1,14 @@
 //! An undo log, with which the job's files can be returned to the moment at which the log was begun.
 //!
 //! It is a write-ahead log: how something was is on the disk before it is changed. That is needed once for each file, and
-//! for each block that the file had at that moment. Appends and new files cost at most one more sync, and reads nothing at all.
+//! for each block that the file had at that moment. A new file or a batch of appends costs one more sync, and reads nothing at all.
 //!
 //! A name that has come or gone is durable before the next request is logged, on whichever file system it is. So after a
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
 mod appended;
 mod commands;
+mod copies;
 mod doubled;
 mod dry_run;
 mod ends;
@@ -16,10 +17,13 @@ mod later;
 mod made;
 mod notes;
 mod own_appends;
+mod own_pages;
 mod parity;
 mod record;
 mod removal;
+mod requests;
 mod rollback;
+mod stamps;
 mod watcher;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -28,21 +32,22 @@ use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use rustix::fs::{FileType, OFlags, RenameFlags};
 
 use super::disk;
 use super::nameless::{Name, UNKNOWN_NAME};
-use super::paths::{Paths, Place};
+use super::paths::Place;
 use super::unsynced::sync_path;
-use crate::wire::script::Cue;
-use crate::wire::{FileId, Request, Status, Target};
+use crate::wire::{FileId, Status};
 pub(super) use commands::{FIRST_OF_CHILDREN, Unlogged};
+pub use copies::Copies;
 pub(super) use doubled::doubled_appends;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
-pub use rollback::roll_back;
+pub use rollback::Plan;
 pub use watcher::{WATCHER_ARGUMENT, watch_appends};
 
 /// The start of the name of a folder of undo logs. A job does not see those when it lists its directory.
@@ -51,8 +56,6 @@ pub const UNDO_PREFIX: &str = ".holdfast-undo-";
 const BLOCK: u64 = 1 << 20;
 /// The extension of the file beside the copy of one that has no name.
 const DIGEST: &str = "digest";
-/// So many files are looked for at each request. Any other passes for an old one, which only takes more records.
-const CREATING_MAX: usize = 16;
 
 type FindName<'a> = &'a dyn Fn() -> io::Result<Name>;
 
@@ -86,6 +89,11 @@ pub struct UndoLog {
     unwritten: HashMap<FileId, commands::Unwritten>,
     watcher: watcher::Watcher,
     ends: ends::Ends,
+    stamps: stamps::Stamps,
+    /// The file whose time the request under way may change.
+    stamping: Option<PathBuf>,
+    /// The times of birth of the files that the other fields know by their inode numbers.
+    births: HashMap<FileId, Duration>,
 }
 
 /// A file whose attributes are logged, or need not be.
@@ -156,7 +164,9 @@ impl UndoLog {
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
         create(own_appends::PROOFS)?;
-        let ends = ends::Ends::new(create(ends::ENDS)?);
+        create(ends::END_PROOFS)?;
+        let ends = ends::Ends::new(folder, create(ends::ENDS)?, create(own_pages::PAGES)?);
+        let stamps = stamps::Stamps::new(create(stamps::STAMPS)?)?;
         note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
@@ -183,6 +193,9 @@ impl UndoLog {
             commands: HashMap::new(),
             watcher: Default::default(),
             ends,
+            stamps,
+            stamping: None,
+            births: HashMap::new(),
             unwritten: HashMap::new(),
         })
     }
@@ -215,107 +228,6 @@ impl UndoLog {
         &self.folder
     }
 
-    /// Logs what `request` is about to change. `file` is its open file, with a way to find that file's name. `is_open`
-    /// tells which files any rank may write.
-    pub(super) fn before(
-        &mut self,
-        request: &Request,
-        file: Option<(&File, FindName)>,
-        paths: &Paths,
-        is_open: impl Fn(FileId) -> bool,
-    ) -> io::Result<()> {
-        self.begin_request();
-        let (changes, start) = (request.changes_file(), self.log.1);
-        changes.then(|| self.expect_change());
-        let logged = self.log_request(request, file, paths, is_open);
-        // Syncs may have taken long.
-        (changes && self.log.1 > start).then(|| self.expect_change());
-        logged
-    }
-
-    fn log_request(
-        &mut self,
-        request: &Request,
-        file: Option<(&File, FindName)>,
-        paths: &Paths,
-        is_open: impl Fn(FileId) -> bool,
-    ) -> io::Result<()> {
-        if let (Request::Write { .. } | Request::Resize { .. } | Request::Lend { .. }, Some((file, _))) =
-            (request, file)
-        {
-            let (found, id) = (file.metadata()?, disk::status(rustix::fs::fstat(file)?).id);
-            self.ends.before(request, &found, self.changed.get(&id).is_none_or(|it| it.old_size == found.len()))?;
-        }
-        // What the job may not change is not looked at either.
-        let named = |path, follow| paths.writable(path, follow);
-        match (request, file) {
-            (&Request::Write { offset, bytes, .. }, Some(file)) => {
-                self.before_change_to(file, offset.map_or(0..0, |at| at..at.saturating_add(bytes.len() as u64)))
-            }
-            (&Request::Resize { size, grow_only: false, .. }, Some(file)) => {
-                self.before_change_to(file, size..u64::MAX)
-            }
-            (Request::Resize { .. } | Request::SetMode { .. } | Request::SetTimes { .. }, Some(file)) => {
-                self.before_change_to(file, 0..0)
-            }
-            (Request::Lend { is_logged: true, .. }, Some(file)) => self.before_change_to(file, 0..0),
-            (&Request::SetMode { target: Target::Path { path, .. }, .. }, _) => {
-                named(path, true).map_or(Ok(()), |path| self.before_mode(&path))
-            }
-            (&Request::SetTimes { target: Target::Path { path, follow }, .. }, _) => {
-                named(path, follow).map_or(Ok(()), |path| self.before_change(&path, 0..0))
-            }
-            (&Request::Open { path, flags, .. }, _) => {
-                let flags = OFlags::from_bits_retain(flags);
-                let may_disturb = flags.intersects(OFlags::ACCMODE) && !self.commands.is_empty();
-                let path = (may_disturb || flags.intersects(OFlags::CREATE | OFlags::TRUNC)).then(|| named(path, true));
-                let path = path.flatten().inspect(|path| _ = self.disturb_appends(path));
-                let Some(path) = path else { return Ok(()) };
-                self.before_open(path.clone(), flags)?;
-                may_disturb.then(|| self.announce_open(&path, flags));
-                Ok(())
-            }
-            (
-                &Request::MakeFolder { path, .. } | &Request::Symlink { path, .. } | &Request::Link { to: path, .. },
-                _,
-            ) => {
-                let path = named(path, false).filter(|path| status(path).is_none());
-                path.map_or(Ok(()), |path| self.append(Record::Absent(path.clone().into())))
-            }
-            (&Request::Remove { path, .. }, _) => {
-                named(path, false).map_or(Ok(()), |path| self.before_removal(&path, false, is_open))
-            }
-            (&Request::Rename { from, to, flags }, _) => match named(from, false).zip(named(to, false)) {
-                Some((from, to)) => self.before_rename(from, to, RenameFlags::from_bits_retain(flags), true, is_open),
-                None => Ok(()),
-            },
-            (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
-                self.before_command(String::from_utf8_lossy(command).into())
-            }
-            (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
-            _ => Ok(()),
-        }
-    }
-
-    fn begin_request(&mut self) {
-        for path in std::mem::take(&mut self.creating).into_iter().rev().take(CREATING_MAX).rev() {
-            match status(&path) {
-                Some(created) => _ = self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() }),
-                None if self.commands.values().any(|command| command.has_named(&path)) => self.creating.push(path),
-                None => {}
-            }
-        }
-        self.last_request = self.log.1;
-        self.named.clear();
-    }
-
-    /// For when a rank's request has been carried out, or has failed. If this fails, its records count in full.
-    pub(super) fn after_request(&mut self) {
-        let named = std::mem::take(&mut self.named);
-        self.cancel_free(named).ok();
-        self.is_changing.then(|| self.note_change());
-    }
-
     /// Takes back the records of a rename that has failed. Once other changes follow, a rollback could not tell that it has.
     pub(super) fn retract(&mut self) {
         fs::remove_file(self.folder.join(format!("kept-{}", self.last_request))).ok();
@@ -326,6 +238,22 @@ impl UndoLog {
             self.made.retract(self.last_request);
             // The note of a mount may have been among them.
             self.file_systems.retain(|device| self.folder.metadata().is_ok_and(|own| own.dev() == *device));
+        }
+    }
+
+    /// The status of `path`, whose inode number then stands for no earlier file.
+    fn look(&mut self, path: &Path) -> Option<Status> {
+        let found = status(path)?;
+        path.symlink_metadata().inspect(|file| self.note_birth(found.id, file)).ok();
+        Some(found)
+    }
+
+    fn note_birth(&mut self, id: FileId, file: &fs::Metadata) {
+        let born = super::identity::born(file).unwrap_or_default();
+        if self.births.insert(id, born).is_some_and(|earlier| earlier != born) {
+            self.changed.remove(&id);
+            self.modes.remove(&id);
+            self.unwritten.remove(&id);
         }
     }
 
@@ -347,6 +275,7 @@ impl UndoLog {
 
     fn before_change_to(&mut self, (file, name): (&File, FindName), range: Range<u64>) -> io::Result<()> {
         let status = disk::status(rustix::fs::fstat(file)?);
+        self.note_birth(status.id, &file.metadata()?);
         self.end_unwritten(status.id)?;
         if self.changed.get(&status.id).is_some_and(|known| known.unsaved(&range).next().is_none()) {
             return Ok(());
@@ -360,9 +289,10 @@ impl UndoLog {
     }
 
     fn before_mode(&mut self, path: &Path) -> io::Result<()> {
-        let Some(status) = status(path) else { return Ok(()) };
+        let Some(status) = self.look(path) else { return Ok(()) };
         let is_logged = self.changed.contains_key(&status.id) && !self.unwritten.contains_key(&status.id);
-        if !is_logged && !self.modes.contains(&status.id) {
+        // A rollback needs each mode that a folder has had, to change the names that the job has changed under it.
+        if status.is_folder() || !is_logged && !self.modes.contains(&status.id) {
             self.append(Record::Mode(path.into(), status))?;
             self.modes.insert(status.id);
         }
@@ -371,7 +301,7 @@ impl UndoLog {
 
     /// Logs the attributes of `path`, and the old contents of `range`.
     fn before_change(&mut self, path: &Path, range: Range<u64>) -> io::Result<()> {
-        let Some(status) = status(path) else { return Ok(()) };
+        let Some(status) = self.look(path) else { return Ok(()) };
         self.end_unwritten(status.id)?;
         let is_file = FileType::from_raw_mode(status.mode).is_file();
         if !self.changed.contains_key(&status.id) && (is_file || status.is_folder()) {
@@ -407,7 +337,7 @@ impl UndoLog {
     ) -> io::Result<()> {
         // A rename between two names of one file, or of a name onto itself, does nothing.
         let is_another = |moved: &Status| status(&to).is_none_or(|it| it.id != moved.id);
-        let Some(moved) = status(&from).filter(is_another) else { return Ok(()) };
+        let Some(moved) = self.look(&from).filter(is_another) else { return Ok(()) };
         if let Some(other) = status(&to).filter(|_| flags.contains(RenameFlags::EXCHANGE)) {
             if moved.is_folder() || other.is_folder() {
                 return Err(io::Error::other("it swapped a folder"));

@@ -44,12 +44,12 @@ impl Note {
     }
 }
 
-/// Whether all that a file has `from` there on came before the end of the command that has this `note`, or none.
-pub(super) fn ends_with_appended(path: &Path, from: u64, note: Option<&Note>) -> bool {
+/// Whether a file has, `from` there on, the first bytes of the command that has this `note`, or none.
+pub(super) fn begins_as_noted(path: &Path, from: u64, note: Option<&Note>) -> bool {
     match (Note::of_end(path, from), note) {
-        (Some(Note::Appended { to: size, start: found }), Some(Note::Appended { to, start })) => {
-            // A power cut can leave a file its size, with zeros for what was not synced.
-            size <= *to && found.iter().zip(start).all(|(found, noted)| found == noted || *found == 0)
+        // A power cut can leave a file its size, with zeros for what was not synced.
+        (Some(Note::Appended { start: found, .. }), Some(Note::Appended { start, .. })) => {
+            found.iter().zip(start).all(|(found, noted)| found == noted || *found == 0)
         }
         (found, _) => found.is_some(),
     }
@@ -113,9 +113,9 @@ mod tests {
         let path = folder.path().canonicalize().unwrap().join("log");
         fs::write(&path, "old new").unwrap();
         let note = Note::of_end(&path, 4);
-        for (now, is_its) in [("old \0\0\0", true), ("old n\0", true), ("old \0\0x", false), ("old \0\0\0x", false)] {
+        for (now, is_its) in [("old \0\0\0", true), ("old n\0", true), ("old \0\0x", false)] {
             fs::write(&path, now).unwrap();
-            assert_eq!(ends_with_appended(&path, 4, note.as_ref()), is_its, "{now:?}");
+            assert_eq!(begins_as_noted(&path, 4, note.as_ref()), is_its, "{now:?}");
         }
     }
 

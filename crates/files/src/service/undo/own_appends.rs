@@ -42,7 +42,15 @@ pub(super) struct Slot(OsString, u64);
 impl Slot {
     /// For the record at `offset` of the log in `folder`.
     pub fn of(folder: &Path, offset: u64) -> Slot {
-        Slot(folder.join(PROOFS).into(), 2 * offset)
+        Slot::at(&folder.join(PROOFS), 2 * offset)
+    }
+
+    pub fn at(file: &Path, offset: u64) -> Slot {
+        Slot(file.into(), offset)
+    }
+
+    pub fn clear(&self) -> io::Result<()> {
+        self.write(Proof::default())
     }
 
     pub fn read(&self) -> Option<Proof> {
@@ -112,8 +120,11 @@ impl Watches {
     }
 
     pub fn release(&mut self, slots: &[Slot]) {
-        let all = self.files.values_mut().flat_map(|file| &mut file.slots);
-        all.for_each(|(slot, is_last)| *is_last |= slots.contains(slot));
+        // Several commands may have the same one.
+        for slot in slots {
+            let mut all = self.files.values_mut().flat_map(|file| &mut file.slots);
+            all.find(|(other, is_last)| other == slot && !is_last).into_iter().for_each(|(_, is_last)| *is_last = true);
+        }
     }
 
     pub fn announce_open(&mut self, path: &Path) {

@@ -50,6 +50,10 @@ pub(super) enum Record {
     Unseen(String),
     /// A kind and mode. A change to that alone says nothing of the contents, which others may change.
     Mode(OsString, Status),
+    /// A named pipe or a socket that was about to be removed.
+    Node { path: OsString, mode: u32 },
+    /// The file of the last record had this `other` name too, and its copy is needed only if that has gone.
+    Linked { path: OsString, other: OsString, inode: u64 },
 }
 
 impl Record {
@@ -63,6 +67,8 @@ impl Record {
             | Record::Mode(path, _)
             | Record::File { path, .. }
             | Record::Link { path, .. }
+            | Record::Node { path, .. }
+            | Record::Linked { path, .. }
             | Record::Folder { path, .. }
             | Record::Contents { path, .. }
             | Record::Appending { path, .. }

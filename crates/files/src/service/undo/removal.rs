@@ -4,6 +4,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::fs;
 use std::io;
+use std::os::unix::fs::DirEntryExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, FileType, OFlags};
@@ -12,6 +13,9 @@ use super::record::Record;
 use super::{UndoLog, copy, parity, status, sync_folder};
 use crate::service::paths::Place;
 use crate::wire::FileId;
+
+/// So many entries of a folder are searched for a file's other name.
+const NAMES_MAX: usize = 4096;
 
 /// By inode number, the names that logs have for files that had others too.
 #[derive(Default)]
@@ -33,6 +37,14 @@ impl Links {
 }
 
 impl UndoLog {
+    /// Another name of the file at `path`: one that the job has just made, or one in the same folder.
+    fn other_name(&self, path: &Path, id: FileId) -> Option<PathBuf> {
+        let beside = fs::read_dir(path.parent()?).into_iter().flatten().flatten().take(NAMES_MAX);
+        let beside = beside.filter(|entry| entry.ino() == id.inode).map(|entry| entry.path());
+        let mut names = self.made.latest().map(Path::to_owned).chain(beside);
+        names.find(|other| other != path && status(other).is_some_and(|it| it.id == id))
+    }
+
     /// A file that `is_swapped` gets another name for this one.
     pub(super) fn before_removal(
         &mut self,
@@ -40,11 +52,12 @@ impl UndoLog {
         is_swapped: bool,
         is_open: impl Fn(FileId) -> bool,
     ) -> io::Result<()> {
-        let Some(status) = status(path) else { return Ok(()) };
+        let Some(status) = self.look(path) else { return Ok(()) };
         self.named.push(path.into());
         let record = match FileType::from_raw_mode(status.mode) {
             FileType::Directory => Record::Folder { path: path.into(), mode: status.mode },
             FileType::Symlink => Record::Link { path: path.into(), text: fs::read_link(path)?.into() },
+            FileType::Fifo | FileType::Socket => Record::Node { path: path.into(), mode: status.mode },
             FileType::RegularFile if !self.changed.get(&status.id).is_some_and(|changed| changed.is_new) => {
                 let kept = format!("kept-{}", self.log.1);
                 let to = self.folder.join(&kept);
@@ -54,7 +67,10 @@ impl UndoLog {
                 // A rank may go on writing to a file that has no name.
                 let place = Place::exactly(path)?;
                 let link = || rustix::fs::linkat(&place.folder, place.name(), CWD, &to, AtFlags::empty());
-                let is_copied = is_open(status.id) && status.links == 1 || link().is_err();
+                // Commands and children would count a link among the file's other names, and `gzip` would then skip it.
+                let other = (!is_swapped && status.links > 1).then(|| self.other_name(path, status.id)).flatten();
+                let other = other.filter(|_| place.open_plain(OFlags::RDONLY).is_ok());
+                let is_copied = other.is_some() || is_open(status.id) && status.links == 1 || link().is_err();
                 if is_copied {
                     copy(place.open_plain(OFlags::RDONLY)?, &Place::of(&to)?)?;
                 } else if let Ok(file) = place.open_plain(OFlags::RDONLY) {
@@ -67,7 +83,9 @@ impl UndoLog {
                 let (digest, while_unchanged) = if is_final { (found, None) } else { (None, found) };
                 let record = Record::File { path: path.into(), kept, digest, while_unchanged, old: status };
                 self.links.add(&self.folder, &record);
-                record
+                let Some(other) = other else { return self.append(record) };
+                self.append(record)?;
+                Record::Linked { path: path.into(), other: other.into(), inode: status.id.inode }
             }
             // Its inode number is about to be free for anybody's next file.
             FileType::RegularFile if status.links == 1 && !is_swapped && !is_open(status.id) => {

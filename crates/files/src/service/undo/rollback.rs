@@ -1,58 +1,136 @@
-//! Applies an undo log, from its last record to its first.
+//! Takes the steps that a dry run has planned for an undo log, from its last record to its first. It decides nothing itself.
 //!
 //! Each record is cut off the log once its effect is durable, and applying it twice does no harm. So a rollback that is
 //! interrupted can be run again.
 //!
 //! This runs outside the sandbox, on names that the job has chosen. So it follows no link, and changes only what the job may.
 
+use std::collections::HashMap;
 use std::fs::{self, File, Permissions};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use holdfast_sandbox::{Access, Policy};
-use rustix::fs::{AtFlags, FileType, Mode, OFlags, mkdirat, renameat, symlinkat, unlinkat, utimensat};
+use rustix::fs::{
+    AtFlags, FileType, Mode, OFlags, RenameFlags, linkat, mkdirat, mknodat, symlinkat, unlinkat, utimensat,
+};
 use rustix::io::Errno;
 
-use super::notes::{Note, ends_with_appended, noted_records};
-use super::record::{DATA, Digest, LENGTH, LOG, Record, cannot_restore, note_length};
+use super::copies::Copies;
+use super::notes::noted_records;
+use super::record::{DATA, LENGTH, LOG, Record, cannot_restore, note_length};
 use super::{copy, disk, status};
 use crate::service::paths::{Place, is_the_launchers};
-use crate::wire::FileId;
+use crate::wire::{FileId, Timestamp};
 
-/// Returns the job's files to when the log in `folder` was begun, and leaves it empty. Later logs must be rolled back
-/// first, and a [`super::DryRun`] of all before that. `ran` is told of each command that has run meanwhile.
-pub fn roll_back(folder: &Path, policy: &Policy, mut ran: impl FnMut(String)) -> io::Result<()> {
-    let log = Place::of(&folder.join(LOG))?.open_plain(OFlags::WRONLY)?;
-    let length = Place::of(&folder.join(LENGTH))?.open_plain(OFlags::WRONLY)?;
-    for (offset, record, note) in noted_records(folder)?.into_iter().rev() {
-        if let Record::Command(command) = &record {
-            ran(command.clone());
-        }
-        let paths = if matches!(record, Record::Mounted(_)) { Vec::new() } else { record.paths() };
-        let applied = admit(&paths, &record, policy).and_then(|places| match &places[..] {
-            [] => Ok(()),
-            places => apply(folder, &record, note.as_ref(), places)
-                .and_then(|()| Ok(places.iter().try_for_each(Place::sync_folder)?)),
-        });
-        applied.map_err(|error| cannot_restore(paths[0], &error))?;
-        note_length(&length, offset)?;
-        log.set_len(offset)?;
-        log.sync_data()?;
-    }
-    Place::of(&folder.join(DATA))?.open_plain(OFlags::WRONLY)?.set_len(0)
+/// What is done to the first path of a record.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Step {
+    /// What has that name moves to the folder of copies.
+    SetAside,
+    Remove,
+    RemoveFolder,
+    /// It becomes as the record says.
+    Undo,
+    RestoreTimes,
+    /// It has its file, so the one that is kept goes.
+    Discard,
 }
 
-/// The places of a record's `paths`, or none if there is nothing to do.
-fn admit(paths: &[&Path], record: &Record, policy: &Policy) -> io::Result<Vec<Place>> {
-    let places = match paths.iter().map(|path| Place::exactly(path)).collect::<Result<Vec<_>, _>>() {
-        // Paths were logged without links. The dry run has found a reason why the folder is not there.
-        Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => return Ok(Vec::new()),
-        places => places?,
-    };
-    let moves = matches!(record, Record::Moved { .. }) && places[0].stat().is_err() && places[1].stat().is_ok();
-    permit(paths, moves, policy).map(|()| places)
+/// The steps of a rollback.
+#[derive(Default)]
+pub struct Plan {
+    /// By log, and by the offset of each record.
+    steps: HashMap<PathBuf, HashMap<u64, Vec<Step>>>,
+    /// The sizes and times that the dry run has found of the files that are to lose something, until they do.
+    expected: HashMap<FileId, Option<(u64, Timestamp)>>,
+    /// It ends at a file that cannot be looked at before these steps have put modes back. Another dry run must follow them.
+    pub is_partial: bool,
+}
+
+impl Plan {
+    pub(super) fn add(&mut self, folder: &Path, offset: u64, steps: Vec<Step>) {
+        if !self.is_partial {
+            self.steps.entry(folder.into()).or_default().insert(offset, steps);
+        }
+    }
+
+    pub(super) fn expect(&mut self, path: &Path) {
+        status(path).inspect(|it| _ = self.expected.entry(it.id).or_insert(Some((it.size, it.modified))));
+    }
+
+    /// Returns the job's files to when the log in `folder` was begun, and leaves it empty; or else gives false, where a
+    /// partial plan ends. Later logs must be rolled back first. `ran` is told of each command that has run meanwhile.
+    pub fn roll_back(&mut self, folder: &Path, copies: &mut Copies, mut ran: impl FnMut(String)) -> io::Result<bool> {
+        let log = Place::of(&folder.join(LOG))?.open_plain(OFlags::WRONLY)?;
+        let length = Place::of(&folder.join(LENGTH))?.open_plain(OFlags::WRONLY)?;
+        let mut planned = self.steps.remove(folder).unwrap_or_default();
+        for (offset, record, _) in noted_records(folder)?.into_iter().rev() {
+            let Some(steps) = planned.remove(&offset) else { return Ok(false) };
+            if let Record::Command(command) = &record {
+                ran(command.clone());
+            }
+            for step in steps {
+                self.take(folder, &record, step, copies).map_err(|error| cannot_restore(record.paths()[0], &error))?;
+            }
+            note_length(&length, offset)?;
+            log.set_len(offset)?;
+            log.sync_data()?;
+        }
+        Place::of(&folder.join(DATA))?.open_plain(OFlags::WRONLY)?.set_len(0).map(|()| true)
+    }
+
+    fn take(&mut self, folder: &Path, record: &Record, step: Step, copies: &mut Copies) -> io::Result<()> {
+        let place = &Place::exactly(record.paths()[0])?;
+        let found = place.stat().map(disk::status).ok();
+        let destroys = match record {
+            Record::Attributes(_, old) => {
+                step == Step::Undo && found.is_some_and(|it| !it.is_folder() && it.size > old.size)
+            }
+            _ => step == Step::Remove || matches!(record, Record::Contents { .. } | Record::Appending { .. }),
+        };
+        // Another program may be at work right now.
+        if let Some(found) = found.filter(|it| destroys && FileType::from_raw_mode(it.mode).is_file())
+            && self
+                .expected
+                .insert(found.id, None)
+                .is_none_or(|it| it.is_some_and(|it| it != (found.size, found.modified)))
+        {
+            copies.copy(place)?;
+        }
+        match (step, record) {
+            (Step::SetAside, _) => copies.take(place)?,
+            (Step::Remove, _) => remove(place)?,
+            (Step::RemoveFolder, _) => unlinkat(&place.folder, place.name(), AtFlags::REMOVEDIR)?,
+            (Step::Discard, Record::File { kept, .. }) => _ = remove(&kept_at(folder, kept)?),
+            (Step::Undo, Record::File { kept, .. }) => self.put_back(&kept_at(folder, kept)?, place)?,
+            (Step::RestoreTimes, Record::Attributes(_, old)) => {
+                let times = disk::timestamps(old.accessed, old.modified);
+                utimensat(&place.folder, place.name(), &times, AtFlags::SYMLINK_NOFOLLOW).ok();
+                place.open_plain(OFlags::RDONLY).map_or(Ok(()), |file| file.sync_all())?;
+            }
+            _ => undo(folder, record, place)?,
+        }
+        Ok(place.sync_folder()?)
+    }
+
+    /// Gives a kept file its name again, which it may have on another file system.
+    fn put_back(&mut self, kept: &Place, place: &Place) -> io::Result<()> {
+        match rename(kept, place) {
+            Err(Errno::XDEV) => {
+                let path = place.path.with_added_extension("holdfast-part");
+                let part = Place { folder: place.folder.try_clone()?, path };
+                copy(kept.open_plain(OFlags::RDONLY)?, &part)?;
+                self.expected.insert(disk::status(part.stat()?).id, None);
+                rename(&part, place)?;
+                place.sync_folder()?;
+                remove(kept)
+            }
+            moved => Ok(moved?),
+        }
+    }
 }
 
 /// Fails unless the job may change a record's `paths`. It `moves` if the second is about to get the name of the first.
@@ -71,13 +149,6 @@ pub(super) fn kept_at(folder: &Path, name: &str) -> Result<Place, Errno> {
     Place::of(&folder.join(Path::new(name).file_name().ok_or(Errno::INVAL)?))
 }
 
-/// Whether another file has been `found` under the name of one that is `kept`. If not, its removal has failed or is undone.
-pub(super) fn is_another(kept: &Place, found: &Place) -> bool {
-    let files = [kept, found]
-        .map(|it| it.stat().map(disk::status).ok().filter(|it| FileType::from_raw_mode(it.mode).is_file()));
-    matches!(files, [Some(one), Some(other)] if one.id != other.id) && Digest::of(kept).ok() != Digest::of(found).ok()
-}
-
 /// How many names the log in `folder` and those beside it have for a file.
 pub(super) fn links_beside(folder: &Path, id: FileId) -> u64 {
     let entries = |folder: &Path| fs::read_dir(folder).into_iter().flatten().flatten();
@@ -86,42 +157,28 @@ pub(super) fn links_beside(folder: &Path, id: FileId) -> u64 {
     kept.filter(|entry| status(&entry.path()).is_some_and(|it| it.id == id)).count() as u64
 }
 
-fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) -> io::Result<()> {
-    let kind = |place: &Place| match place.stat() {
-        Err(Errno::NOENT) => Ok(None),
-        found => found.map(|found| Some(FileType::from_raw_mode(found.st_mode))),
-    };
-    let (place, found) = (&places[0], kind(&places[0])?);
+fn undo(folder: &Path, record: &Record, place: &Place) -> io::Result<()> {
     match record {
-        Record::Absent(_) => match found {
-            // What a command has put there is left alone.
-            Some(FileType::Directory) => match unlinkat(&place.folder, place.name(), AtFlags::REMOVEDIR) {
-                Err(Errno::NOTEMPTY) => Ok(()),
-                removed => Ok(removed?),
-            },
-            Some(_) => remove(place),
-            None => Ok(()),
-        },
-        Record::File { kept, .. } if found.is_none() || is_another(&kept_at(folder, kept)?, place) => {
-            put_back(&kept_at(folder, kept)?, place)
+        Record::Link { text, .. } => Ok(symlinkat(text, &place.folder, place.name())?),
+        Record::Linked { other, .. } => {
+            let other = Place::exactly(other.as_ref())?;
+            Ok(linkat(&other.folder, other.name(), &place.folder, place.name(), AtFlags::empty())?)
         }
-        Record::File { kept, .. } => remove(&kept_at(folder, kept)?).or(Ok(())),
-        Record::Link { text, .. } if found.is_none() => Ok(symlinkat(text, &place.folder, place.name())?),
-        Record::Folder { mode, .. } if found.is_none() => {
+        Record::Folder { mode, .. } => {
             mkdirat(&place.folder, place.name(), Mode::RWXU)?;
             open_to_restore(place)?.set_permissions(Permissions::from_mode(*mode))
         }
-        Record::Moved { .. } if found.is_none() && kind(&places[1])?.is_some() => Ok(rename(&places[1], place)?),
-        Record::Mode(_, old) if found == Some(FileType::from_raw_mode(old.mode)) => restore_mode(place, old.mode),
-        Record::Attributes(_, old) if let Some(Note::Touched { modified, .. }) = note => {
-            if place.stat().is_ok_and(|now| disk::status(now).modified == *modified) {
-                let times = disk::timestamps(old.accessed, old.modified);
-                utimensat(&place.folder, place.name(), &times, AtFlags::SYMLINK_NOFOLLOW).ok();
-                place.open_plain(OFlags::RDONLY).map_or(Ok(()), |file| file.sync_all())?;
-            }
-            Ok(())
+        Record::Node { mode, .. } => {
+            let kind = if FileType::from_raw_mode(*mode).is_socket() { FileType::Socket } else { FileType::Fifo };
+            mknodat(&place.folder, place.name(), kind, Mode::empty(), 0)?;
+            restore_mode(place, *mode)
         }
-        Record::Attributes(_, old) if found == Some(FileType::from_raw_mode(old.mode)) => {
+        Record::Moved { to, .. } => {
+            let to = Place::exactly(to.as_ref())?;
+            Ok(rename(&to, place).and_then(|()| to.sync_folder())?)
+        }
+        Record::Mode(_, old) => restore_mode(place, old.mode),
+        Record::Attributes(_, old) => {
             let file = open_to_restore(place)?;
             if file.metadata()?.is_file() && file.metadata()?.len() != old.size {
                 file.set_len(old.size)?;
@@ -131,7 +188,7 @@ fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) 
             rustix::fs::futimens(&file, &disk::timestamps(old.accessed, old.modified)).ok();
             file.sync_all()
         }
-        Record::Contents { offset, length, at, .. } if found == Some(FileType::RegularFile) => {
+        Record::Contents { offset, length, at, .. } => {
             let mut data = Place::of(&folder.join(DATA))?.open_plain(OFlags::RDONLY)?;
             let mut file = open_to_restore(place)?;
             data.seek(SeekFrom::Start(*at))?;
@@ -139,12 +196,11 @@ fn apply(folder: &Path, record: &Record, note: Option<&Note>, places: &[Place]) 
             let is_whole = io::copy(&mut data.take(*length), &mut file)? == *length;
             if is_whole { file.sync_data() } else { Err(io::Error::other("the undo log lacks its old contents")) }
         }
-        Record::Appending { from, .. }
-            if found == Some(FileType::RegularFile) && ends_with_appended(&place.path, from.unwrap_or(0), note) =>
-        {
-            let Some(size) = from else { return remove(place) };
+        Record::Appending { from: Some(size), old, .. } => {
             let file = open_to_restore(place)?;
-            file.set_len(*size).and_then(|()| file.sync_all())
+            file.set_len(*size)?;
+            old.inspect(|old| _ = rustix::fs::futimens(&file, &disk::timestamps(old.accessed, old.modified)));
+            file.sync_all()
         }
         _ => Ok(()),
     }
@@ -154,8 +210,13 @@ fn remove(place: &Place) -> io::Result<()> {
     Ok(unlinkat(&place.folder, place.name(), AtFlags::empty())?)
 }
 
+/// Replaces nothing. Not every file system can see to that itself.
 fn rename(from: &Place, to: &Place) -> Result<(), Errno> {
-    renameat(&from.folder, from.name(), &to.folder, to.name())
+    let rename = |flags| rustix::fs::renameat_with(&from.folder, from.name(), &to.folder, to.name(), flags);
+    match rename(RenameFlags::NOREPLACE) {
+        Err(Errno::INVAL | Errno::NOSYS) if to.stat().is_err() => rename(RenameFlags::empty()),
+        renamed => renamed,
+    }
 }
 
 /// If its user may not change a mode, neither could the job.
@@ -167,7 +228,7 @@ fn unless_owners_right(error: io::Error) -> io::Result<()> {
 fn restore_mode(place: &Place, mode: u32) -> io::Result<()> {
     let found = File::from(place.open(OFlags::PATH, Mode::empty())?);
     let now = found.metadata()?;
-    if now.mode() == mode || !now.is_file() && !now.is_dir() {
+    if now.mode() == mode || now.is_symlink() {
         return Ok(());
     }
     let name = format!("/proc/self/fd/{}", found.as_raw_fd());
@@ -186,20 +247,5 @@ pub(super) fn open_to_restore(place: &Place) -> io::Result<File> {
             Ok(open()?)
         }
         opened => Ok(opened?),
-    }
-}
-
-/// Gives a kept file its name again, which it may have on another file system.
-fn put_back(kept: &Place, place: &Place) -> io::Result<()> {
-    match rename(kept, place) {
-        Err(Errno::XDEV) => {
-            let path = place.path.with_added_extension("holdfast-part");
-            let part = Place { folder: place.folder.try_clone()?, path };
-            copy(kept.open_plain(OFlags::RDONLY)?, &part)?;
-            rename(&part, place)?;
-            place.sync_folder()?;
-            remove(kept)
-        }
-        moved => Ok(moved?),
     }
 }

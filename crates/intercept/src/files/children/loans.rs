@@ -268,8 +268,9 @@ impl Files {
         let (handle, flags) = (description.handle()?, description.flags);
         let may_be_input = flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR && !description.is_written;
         let path = self.request_bytes(&Request::Path { handle }).ok();
-        let is_logged = path.is_some() && !may_be_input;
-        let launchers: LentFile = decode(&self.request_bytes(&Request::Lend { handle, is_logged }).ok()?);
+        let start = if flags & libc::O_APPEND == 0 { self.position(description).ok()? } else { u64::MAX };
+        let logged_from = (path.is_some() && !may_be_input).then_some(start);
+        let launchers: LentFile = decode(&self.request_bytes(&Request::Lend { handle, logged_from }).ok()?);
         description.is_shared_without_name = path.is_none() && launchers.has_other_rank;
         let path = path?;
         let (position, file, second_run) = (self.position(description).ok()?, None, None);

@@ -1,7 +1,10 @@
-//! Goes through undo logs without changing anything, to find out whether all is there that they need.
+//! Goes through undo logs without changing anything, to find out whether all is there that they need, and to plan each step
+//! of the rollback.
 //!
 //! A folder that is not mounted yet looks like one in which there is nothing to undo. So whatever is missing must have a
 //! reason: the job had made it after that moment, or a command of the job was seen to remove it.
+
+mod names;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::fs;
@@ -15,15 +18,18 @@ use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
-use super::ends::OwnSizes;
-use super::notes::{Note, noted_records};
+use super::ends::{Origin, OwnSizes};
+use super::notes::{Note, begins_as_noted, noted_records};
 use super::own_appends::{Proof, Slot};
+use super::own_pages::Restored;
 use super::record::{self, DATA, Record};
-use super::rollback::{is_another, kept_at, permit};
+use super::rollback::{Plan, Step, permit};
+use super::stamps::LastStamps;
 use super::{check_unnamed, commands, disk, doubled, gone, later};
+use crate::service::identity::Identity;
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
-use crate::wire::FileId;
+use crate::wire::{FileId, Status, Timestamp};
 
 /// A command of the old job may still be appending, with its watcher that far behind.
 const PROOF_TIME: Duration = Duration::from_secs(1);
@@ -45,8 +51,19 @@ pub struct DryRun {
     names: BTreeMap<PathBuf, Entry>,
     missing: BTreeMap<PathBuf, ()>,
     gone: HashSet<PathBuf>,
-    /// The folders that the job has made and that would stay, each with something in it that no log knows.
-    occupied: HashMap<PathBuf, PathBuf>,
+    /// Where the folders are now that the job has made and that would stay for what others have put there, each with its name by then.
+    pub staying: BTreeMap<PathBuf, PathBuf>,
+    /// What a rollback is to do.
+    pub plan: Plan,
+    /// Those for the record at hand.
+    steps: Vec<Step>,
+    /// The name that the last record has given back to a file that had another.
+    relinked: Option<PathBuf>,
+    /// The inode numbers of the files for which kept ones would stand.
+    originals: HashMap<FileId, u64>,
+    /// The times of modification that files would have got back; and where those are now whose modes would.
+    times: HashMap<FileId, Timestamp>,
+    modes: HashSet<PathBuf>,
     /// The bytes that each file has or would get back; and the name and size that it is to have.
     bytes: HashMap<FileId, Vec<Range<u64>>>,
     sizes: HashMap<FileId, (PathBuf, u64)>,
@@ -61,10 +78,11 @@ pub struct DryRun {
     has_commands: bool,
     /// Where the files and links are now that would be removed, cut or overwritten, each with its name by then.
     pub(super) destroyed: BTreeMap<PathBuf, PathBuf>,
-    /// Those of them that others have put under a name from which the job had moved something.
-    pub(super) in_the_way: HashSet<PathBuf>,
-    /// Those of them that have the name of a file that the job had removed. They are not the job's, however old.
-    pub(super) successors: HashSet<PathBuf>,
+    /// Those of them that somebody else has made or changed, however long ago.
+    pub(super) edited: HashSet<PathBuf>,
+    /// The names under which the job had other files than are there now.
+    pub replaced: BTreeSet<PathBuf>,
+    stamps: LastStamps,
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
@@ -72,6 +90,7 @@ pub struct DryRun {
     pub unproven: BTreeSet<PathBuf>,
     waits_since: Option<Instant>,
     own_sizes: OwnSizes,
+    restored: HashMap<FileId, Vec<Restored>>,
 }
 
 /// Takes out `top` and all below it, with their paths from there on.
@@ -93,21 +112,33 @@ impl DryRun {
         self.own_sizes = OwnSizes::read(folder);
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
-        // A time alone is put back only where the file is still as the job left it.
-        for (offset, record, note) in records.iter().rev().filter(|it| !matches!(it.2, Some(Note::Touched { .. }))) {
+        self.stamps = LastStamps::read(folder);
+        for (offset, record, note) in records.iter().rev() {
             self.has_commands |= matches!(record, Record::Command(_));
-            let Some(path) = record.paths().first().copied() else { continue };
             match self.apply((folder, *offset), record, note.as_ref(), policy) {
-                // The job may have taken away its own permission, which it would have back by now.
-                Err(error) if Errno::from_io_error(&error) == Some(Errno::ACCESS) => {}
-                applied => applied.map_err(|error| record::cannot_restore(path, &error))?,
+                // The job has taken away its own permission, which it would have back by now.
+                Err(error) if Errno::from_io_error(&error) == Some(Errno::ACCESS) && !self.modes.is_empty() => {
+                    self.plan.is_partial = true;
+                }
+                applied => applied.map_err(|error| record::cannot_restore(record.paths()[0], &error))?,
             }
+            self.plan.add(folder, *offset, std::mem::take(&mut self.steps));
         }
         Ok(())
     }
 
     /// Fails unless the files would be as they were, with all that were `open` then.
-    pub(in crate::service) fn conclude(mut self, open: &Closed) -> io::Result<()> {
+    pub(in crate::service) fn conclude(&mut self, open: &Closed) -> io::Result<()> {
+        for (path, old) in open.identities() {
+            if let (Ok(Some(found)), Entry::At(now)) = (self.status(path), self.entry(path))
+                && let Some(new) = Identity::at(now).filter(|_| self.stamps.is_original)
+                && old.is_same(&new) == Some(false)
+                && !old.looks_like(&new)
+                && self.originals.get(&found.id) != Some(&old.inode)
+            {
+                self.replaced.insert(path.into());
+            }
+        }
         for path in open.needed_paths() {
             if self.kind(path).is_ok_and(|kind| kind.is_none()) {
                 self.missing.insert(path.into(), ());
@@ -160,9 +191,17 @@ impl DryRun {
             return self.expect_mount(path.as_ref());
         }
         let paths = record.paths();
-        self.clear_the_way(record)?;
-        self.displace_successor(folder, record)?;
-        let (path, found) = (paths[0], self.kind(paths[0])?);
+        let Some(&path) = paths.first() else { return Ok(()) };
+        let found = self.kind(path)?;
+        // A time alone is put back only where the file is still as the job left it.
+        if let (Record::Attributes(_, old), Some(Note::Touched { modified, .. })) = (record, note) {
+            if let Some(file) = self.status(path)?.filter(|file| file.modified == *modified) {
+                permit(&paths, false, policy)?;
+                self.times.insert(file.id, old.modified);
+                self.steps.push(Step::RestoreTimes);
+            }
+            return Ok(());
+        }
         if matches!(record, Record::Absent(_)) {
             take_tree(&mut self.missing, path);
         }
@@ -173,58 +212,60 @@ impl DryRun {
         if !has_folders {
             return Ok(());
         }
-        let moves = matches!(record, Record::Moved { .. }) && found.is_none() && self.kind(paths[1])?.is_some();
-        permit(&paths, moves, policy)?;
-        self.look_for_strays(record, moves)?;
-        self.compare_end(path, record)?;
+        permit(&paths, false, policy)?;
+        self.compare_end(folder, path, record)?;
+        self.compare_stamp(path, record)?;
         match record {
-            Record::Absent(_) => {
-                self.file(path)?.inspect(|id| _ = self.sizes.remove(id));
-                self.remove(path);
-            }
-            Record::File { kept, digest, while_unchanged, old, .. } if found.is_none() => {
-                let kept = kept_at(folder, kept)?;
-                kept.stat().map_err(|error| io::Error::other(format!("the undo log lacks its copy: {error}")))?;
-                self.set(path, Entry::At(kept.path.clone()));
-                digest.iter().try_for_each(|digest| digest.check(&kept))?;
-                if while_unchanged
-                    .is_some_and(|digest| record::is_unchanged(&kept, old) && digest.check(&kept).is_err())
-                {
-                    self.suspects.insert(disk::status(kept.stat()?).id, path.into());
-                }
-            }
-            Record::Link { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Symlink)),
-            Record::Folder { .. } if found.is_none() => self.set(path, Entry::Made(FileType::Directory)),
-            Record::Moved { .. } if moves => {
-                self.set(path, self.entry(paths[1]));
-                move_tree(&mut self.names, paths[1], path);
-                self.set(paths[1], Entry::Absent);
-            }
-            Record::Moved { .. } if found.is_none() && !self.is_gone(paths[1]) => self.miss(path),
+            Record::Absent(_) => self.remove(path)?,
             Record::Attributes(_, old) if found != Some(FileType::from_raw_mode(old.mode)) => self.miss(path),
-            Record::Attributes(_, old) => {
-                if let Some(id) = self.file(path)? {
+            Record::Mode(_, old) if found != Some(FileType::from_raw_mode(old.mode)) => {}
+            Record::Attributes(_, old) | Record::Mode(_, old) => {
+                if let (Some(id), Record::Attributes(..)) = (self.file(path)?, record) {
                     self.sizes.insert(id, (path.into(), old.size));
                     self.cuts.insert(id, old.size);
+                    self.times.insert(id, old.modified);
                     (self.bytes[&id][0].end != old.size).then(|| self.destroy(path));
                 }
+                if let Entry::At(now) = self.entry(path) {
+                    self.modes.insert(now);
+                }
+                self.steps.push(Step::Undo);
             }
-            &Record::Appending { from, .. } => self.cut_back(path, from, note, &Slot::of(folder, offset))?,
+            &Record::Appending { from, old, .. } => {
+                self.cut_back(path, (from, old), note, &Slot::of(folder, offset))?
+            }
             &Record::Contents { offset, length, at, checksum, .. } => {
                 let data = Place::of(&folder.join(DATA))?.open_plain(rustix::fs::OFlags::RDONLY)?;
                 if record::checksum(&data, at..at + length).ok() != Some(checksum) {
                     return Err(io::Error::other("its old contents in the undo log are damaged"));
                 }
-                self.file(path)?.inspect(|id| self.bytes.entry(*id).or_default().push(offset..offset + length));
-                self.destroy(path);
+                if let Some(id) = self.file(path)? {
+                    self.bytes.entry(id).or_default().push(offset..offset + length);
+                    self.restored.entry(id).or_default().push((offset..offset + length, folder.join(DATA), at));
+                    self.destroy(path);
+                    self.steps.push(Step::Undo);
+                }
             }
-            _ => {}
+            _ => self.undo_naming(folder, record, policy)?,
+        }
+        Ok(())
+    }
+
+    /// Notes a file that is not as the job has left it under this log. The last of its records there comes first.
+    fn compare_stamp(&mut self, path: &Path, record: &Record) -> io::Result<()> {
+        if let (Some(found), Entry::At(now)) = (self.status(path)?, self.entry(path))
+            && matches!(record, Record::Absent(_) | Record::Attributes(..) | Record::Contents { .. })
+            && self.originals.get(&found.id).is_none_or(|inode| *inode == found.id.inode)
+            && self.stamps.compared.insert(found.id)
+            && self.stamps.is_edited(&now.symlink_metadata()?, found.modified)
+        {
+            self.edited.insert(now);
         }
         Ok(())
     }
 
     /// Notes a file that ranks have appended to and `record` would cut or remove, unless it is known to have only their bytes.
-    fn compare_end(&mut self, path: &Path, record: &Record) -> io::Result<()> {
+    fn compare_end(&mut self, folder: &Path, path: &Path, record: &Record) -> io::Result<()> {
         let from = match record {
             Record::Absent(_) => 0,
             Record::Attributes(_, old) => old.size,
@@ -232,29 +273,16 @@ impl DryRun {
         };
         if let (Some(id), Entry::At(now)) = (self.file(path)?, self.entry(path))
             && self.size(id) > from
-            && let is_shared @ (None | Some(true)) = self.own_sizes.is_shared(&now, self.size(id))
         {
-            self.unproven.extend(is_shared.map(|_| path.into()));
-            self.appended.insert(now, (from, path.into()));
-        }
-        Ok(())
-    }
-
-    /// A folder stays if others have put something into it. Fails if a rename, which `moves`, would need its name.
-    fn look_for_strays(&mut self, record: &Record, moves: bool) -> io::Result<()> {
-        let path = record.paths()[0];
-        if moves && let Some(stray) = self.occupied.get(path) {
-            return Err(io::Error::other(format!("{} is in the way; move it elsewhere", stray.display())));
-        }
-        if let (Record::Absent(_), Entry::At(now), Some(FileType::Directory)) =
-            (record, self.entry(path), self.kind(path)?)
-        {
-            for found in fs::read_dir(now).into_iter().flatten().flatten() {
-                let name = path.join(found.file_name());
-                let stays = matches!(self.entry(&name), Entry::At(now) if now == found.path());
-                let stray = if stays { Some(found.path()) } else { self.occupied.get(&name).cloned() };
-                self.occupied.extend(stray.map(|stray| (path.into(), stray)));
+            let later = self.restored.get(&id).into_iter().flatten().filter(|it| !it.1.starts_with(folder));
+            let (size, restored) = (self.size(id), Vec::from_iter(later.cloned()));
+            match self.own_sizes.origin((&now, &restored), from..size) {
+                Origin::Job => return Ok(()),
+                Origin::Unmeasured => {}
+                Origin::Watched(slot) if self.finds_proof(&slot, |(proven, _)| proven >= size) => {}
+                _ => _ = self.unproven.insert(path.into()),
             }
+            self.appended.insert(now, (from, path.into()));
         }
         Ok(())
     }
@@ -283,41 +311,13 @@ impl DryRun {
         Ok(())
     }
 
-    /// A rollback takes a rename to have failed if its first name is in use.
-    fn clear_the_way(&mut self, record: &Record) -> io::Result<()> {
-        let Record::Moved { from, to, .. } = record else { return Ok(()) };
-        let (from, to) = (Path::new(from), Path::new(to));
-        let is_later = |(place, last)| later::is_later(&place, last);
-        if matches!(self.entry(from), Entry::At(now) if now == from)
-            && matches!(self.kind(from)?, Some(FileType::RegularFile | FileType::Symlink))
-            && Place::exactly(from).ok().zip(self.last_change).is_some_and(is_later)
-            && self.kind(to)?.is_some()
-        {
-            // A file that it has failed to replace has another name beside the log.
-            let found =
-                if let Entry::At(now) = self.entry(to) { Place::look_at(&now)?.map(disk::status) } else { None };
-            if found.is_none_or(|it| it.is_folder() || it.links == 1) {
-                self.in_the_way.insert(from.into());
-                self.remove(from);
-            }
-        }
-        Ok(())
-    }
-
-    fn displace_successor(&mut self, folder: &Path, record: &Record) -> io::Result<()> {
-        if let Record::File { path, kept, .. } = record
-            && let Entry::At(now) = self.entry(path.as_ref())
-            && let Ok(found) = Place::exactly(&now)
-            && is_another(&kept_at(folder, kept)?, &found)
-        {
-            self.file(path.as_ref())?.inspect(|id| _ = self.sizes.remove(id));
-            self.successors.insert(now);
-            self.remove(path.as_ref());
-        }
-        Ok(())
-    }
-
-    fn cut_back(&mut self, path: &Path, from: Option<u64>, note: Option<&Note>, slot: &Slot) -> io::Result<()> {
+    fn cut_back(
+        &mut self,
+        path: &Path,
+        (from, old): (Option<u64>, Option<Status>),
+        note: Option<&Note>,
+        slot: &Slot,
+    ) -> io::Result<()> {
         let (to, start) =
             if let Some(Note::Appended { to, start }) = note { (*to, &start[..]) } else { (u64::MAX, &[][..]) };
         let Some(id) = self.file(path)? else { return Ok(()) };
@@ -332,12 +332,16 @@ impl DryRun {
             (!self.finds_proof(slot, covers)).then(|| self.unproven.insert(path.into()));
             self.appended.insert(now, (from, path.into()));
         }
+        // Bytes that a later record puts back are not there to compare yet.
+        let is_its = |now: &Path| self.restored.contains_key(&id) || begins_as_noted(now, from.unwrap_or(0), note);
         match from {
+            _ if size <= to && !matches!(self.entry(path), Entry::At(now) if is_its(&now)) => {}
             Some(from) if size <= to => {
                 self.cuts.insert(id, from.min(size));
-                (from < size).then(|| self.destroy(path));
+                self.times.extend(old.map(|old| (id, old.modified)));
+                (from < size).then(|| (self.destroy(path), self.steps.push(Step::Undo)));
             }
-            None if size <= to => self.remove(path),
+            None if size <= to => self.remove(path)?,
             _ => {
                 let (from, Entry::At(now)) = (from.unwrap_or(0), self.entry(path)) else { return Ok(()) };
                 if matches!(Note::of_end(&now, from), Some(Note::Appended { start: it, .. }) if it.starts_with(start)) {
@@ -358,18 +362,11 @@ impl DryRun {
         true
     }
 
-    fn remove(&mut self, path: &Path) {
-        if !self.left.is_empty() {
-            self.file(path).ok().flatten().inspect(|id| _ = self.left.remove(id));
-        }
-        self.destroy(path);
-        self.set(path, Entry::Absent);
-    }
-
     fn destroy(&mut self, path: &Path) {
         if let (Ok(Some(FileType::RegularFile | FileType::Symlink)), Entry::At(now)) =
             (self.kind(path), self.entry(path))
         {
+            self.plan.expect(&now);
             self.destroyed.entry(now).or_insert_with(|| path.into());
         }
     }
@@ -406,11 +403,17 @@ impl DryRun {
         })
     }
 
+    /// Of what would be at `path`, with the time that it would have. None also for what is yet to be made.
+    fn status(&self, path: &Path) -> io::Result<Option<Status>> {
+        let Entry::At(now) = self.entry(path) else { return Ok(None) };
+        let found = Place::look_at(&now)?.map(disk::status);
+        Ok(found.map(|it| Status { modified: self.times.get(&it.id).copied().unwrap_or(it.modified), ..it }))
+    }
+
     /// The regular file that would be at `path`.
     fn file(&mut self, path: &Path) -> io::Result<Option<FileId>> {
-        let Entry::At(now) = self.entry(path) else { return Ok(None) };
-        let found = Place::look_at(&now)?.map(disk::status).filter(|it| FileType::from_raw_mode(it.mode).is_file());
-        found.inspect(|found| self.bytes.entry(found.id).or_default().push(0..found.size));
+        let found = self.status(path)?.filter(|it| FileType::from_raw_mode(it.mode).is_file());
+        found.inspect(|it| _ = self.bytes.entry(it.id).or_insert_with(|| Vec::from_iter(Some(0..it.size))));
         Ok(found.map(|found| found.id))
     }
 }
