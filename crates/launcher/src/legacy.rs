@@ -42,6 +42,8 @@ pub struct Legacy {
     pub lock: Option<fs::File>,
     /// Set if the records may be forged: the archives that the user has named.
     pub named_archives: Option<Vec<holdfast_wire::Place>>,
+    /// The user has started this launcher by `holdfast run`, and it has restarted the job by itself.
+    pub continues_run: bool,
     sound_length: u64,
     is_forced: bool,
     pub(crate) relied_on: Reliance,
@@ -107,7 +109,7 @@ impl Legacy {
         Diary::open(place, (self.sound_length, &self.files), &self.checksums, files, &mut self.tapes)
     }
 
-    /// Takes back the appends that will be repeated, and opens the job's files again.
+    /// Opens the job's files again, and finds out what became of the requests in doubt.
     pub(crate) fn restore_files(&self, files: &mut FileService) -> Result<(), TakeoverError> {
         files.set_forced(self.is_forced);
         files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)

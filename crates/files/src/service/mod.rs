@@ -1,6 +1,7 @@
 //! The launcher's side: takes each rank's requests in order, and holds back those that could overtake another's.
 
 mod aliases;
+mod appends;
 mod background;
 mod bpf;
 mod capture;
@@ -16,6 +17,7 @@ mod errands;
 mod grants;
 mod guards;
 mod handover;
+mod identity;
 mod input;
 mod job_directory;
 mod keeper;
@@ -70,7 +72,7 @@ use open_files::OpenFiles;
 pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use supervised_rank::SupervisedRank;
-pub use undo::{DryRun, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, roll_back, watch_appends};
+pub use undo::{Copies, DryRun, Plan, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, watch_appends};
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 pub use used_mounts::MOUNTS_FILE;
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};
@@ -227,6 +229,7 @@ impl FileService {
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
         self.judge_commands();
+        self.files.keep_what_children_removed();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
@@ -282,7 +285,10 @@ impl FileService {
 
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
-        self.files.sync().inspect_err(|_| self.void_records())
+        let synced = self.files.sync().inspect_err(|_| self.void_records());
+        // Or nobody could unmount those disks.
+        (!self.files.unsynced.roots.is_empty() && !self.has_commands()).then(|| self.files.unsynced.roots.clear());
+        synced
     }
 
     /// Has the next sync cover what ranks' children have written, which nobody knows.
@@ -330,7 +336,7 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if self.witness.is_some() && handover::is_unrepeatable(&request) && self.turn.take() != Some(rank) {
+            if self.needs_turn(&request, &concerned) && self.turn.take() != Some(rank) {
                 self.stream(rank).held = true;
                 self.awaiting_turn.push_back(rank);
                 break;
@@ -339,7 +345,9 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if !self.blocked.is_empty() || !self.accept_offers(&request, &concerned) || !self.carry_out(rank, &request)
+            if !self.blocked.is_empty()
+                || !self.accept_offers(&request, &concerned)
+                || !self.carry_out(rank, &request, &inbox[end..])
             {
                 self.stream(rank).held = true;
                 self.blocked.push(rank);
@@ -361,20 +369,21 @@ impl FileService {
     }
 
     /// False if the disk has no room, and the request has had no effect that repeating it would not have.
-    fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
+    fn carry_out(&mut self, rank: u32, request: &Request, later: &[u8]) -> bool {
         // A command whose start cannot be logged must not run, nor be in doubt: its first change would cost the log.
         let starts_command = logging::starts_command(request);
-        if starts_command && let Err(error) = self.files.log_change(rank, request) {
+        if starts_command && let Err(error) = self.files.log_change(rank, request, later) {
             return self.withhold_command(rank, error);
         }
-        if let Err(error) = self.announce(rank, request) {
+        if let Err(error) = self.announce(rank, request, later) {
             self.no_room = format!("its records of the job: {error}");
             return false;
         }
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
-        let logged = if starts_command { Ok(()) } else { self.files.log_change(rank, request) };
+        let logged =
+            if starts_command || self.is_done(rank) { Ok(()) } else { self.files.log_change(rank, request, later) };
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
         {

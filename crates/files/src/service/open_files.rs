@@ -52,13 +52,11 @@ pub(super) struct OpenFiles {
     pub unrecorded: Unrecorded,
     pub used_mounts: super::used_mounts::UsedMounts,
     pub unsynced: Unsynced,
-    /// The handles whose first append since the last commit has been announced. That doubt covers the later ones.
-    pub appended: HashSet<Key>,
+    pub appends: super::appends::Appends,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
+    pub removal_watch: super::nameless::RemovalWatch,
     pub notice: Option<String>,
-    /// The size of a file before an append that waits to be repeated.
-    failed_append: Option<u64>,
 }
 
 pub(super) struct Opened {
@@ -136,10 +134,10 @@ impl OpenFiles {
             unrecorded: Unrecorded::default(),
             used_mounts: Default::default(),
             unsynced: Unsynced::default(),
-            appended: HashSet::new(),
+            appends: Default::default(),
             kept: HashSet::new(),
+            removal_watch: Default::default(),
             notice: None,
-            failed_append: None,
         }
     }
 
@@ -159,12 +157,6 @@ impl OpenFiles {
     pub fn note_append(&mut self, key @ (rank, handle): Key, end: u64) {
         let usage = self.files.get_mut(&self.handles[&key].id).expect("an open file has a usage");
         usage.users.get_mut(&rank).expect("a handle has a user").appended_to.insert(handle, end);
-    }
-
-    /// Takes back an append. The error is for the user.
-    pub fn cut_back(&self, key: Key, size: u64) -> Result<(), String> {
-        let Some(opened) = self.handles.get(&key).filter(|_| self.size(key) > Some(size)) else { return Ok(()) };
-        opened.file.set_len(size).map_err(|error| format!("cannot write {}: {error}", opened.name))
     }
 
     /// Has all handles of the file `id` use `copy` from now on.
@@ -199,7 +191,9 @@ impl OpenFiles {
 
     /// The other ranks that may have unsettled writes to these files.
     pub fn other_owners<'a>(&self, rank: u32, files: impl IntoIterator<Item = &'a FileId>) -> BTreeSet<u32> {
-        files.into_iter().filter_map(|id| self.files[id].owner).filter(|&owner| owner != rank).collect()
+        let shared = files.into_iter().filter(|id| self.files[id].owner != Some(rank));
+        let writers = shared.flat_map(|id| self.files[id].owner.into_iter().chain(self.appends.awaited(rank, *id)));
+        writers.filter(|&owner| owner != rank).collect()
     }
 
     /// The open files whose contents `request` could see or overwrite.
@@ -355,7 +349,7 @@ impl OpenFiles {
                 if offset.is_some() {
                     disk::write(file, offset, bytes)?;
                 } else {
-                    let end = disk::append(file, bytes, &mut self.failed_append)?;
+                    let end = self.appends.make(rank, (file, *id), bytes)?;
                     self.note_append((rank, handle), end);
                 }
             }

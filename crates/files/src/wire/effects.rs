@@ -3,7 +3,7 @@
 use rustix::fs::OFlags;
 
 use super::script::Cue;
-use super::{LockMode, Request};
+use super::{HEADER, Handle, LockMode, Request, first_frame};
 
 impl Request<'_> {
     /// Whether the launcher sends no [`super::Reply`] to this.
@@ -17,6 +17,20 @@ impl Request<'_> {
     pub(crate) fn as_write(&self) -> Option<Request<'_>> {
         let Request::SharedAppend { handle, position, bytes } = *self else { return None };
         Some(Request::Write { handle, offset: position, bytes })
+    }
+
+    /// The offsets and bytes of the writes through `handle`, among the one-way requests with which a `stream` begins.
+    pub(crate) fn writes_in(mut stream: &[u8], handle: Handle) -> impl Iterator<Item = (Option<u64>, &[u8])> {
+        let writes = std::iter::from_fn(move || {
+            let body = first_frame(stream)?;
+            stream = &stream[HEADER + body.len()..];
+            match postcard::from_bytes(body).ok()? {
+                Request::Write { handle, offset, bytes }
+                | Request::SharedAppend { handle, position: offset, bytes } => Some(Some((handle, (offset, bytes)))),
+                other => other.is_one_way().then_some(None),
+            }
+        });
+        writes.flatten().filter(move |it| it.0 == handle).map(|it| it.1)
     }
 
     /// Whether it may change a file's contents, status or names.
