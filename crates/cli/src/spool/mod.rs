@@ -136,8 +136,9 @@ impl Spool {
         }
         let (end, is_between_frames) = (reader.position, total == cursor.shown && reader.chunks.is_empty());
         let Some(first) = reader.next_chunk()?.filter(|_| is_between_frames && doubtful == 0) else { return Ok(()) };
-        let has_begun =
-            writing.is_some_and(|(path, at)| File::open(path).map_or(true, |it| already_in(&it, at, &first.bytes) > 0));
+        let has_begun = writing.is_some_and(|(path, at)| {
+            File::open(path).map_or(true, |it| !already_in(&it, at, &first.bytes).is_empty())
+        });
         let comes_again = |chunk: Chunk| lengths.get(&chunk.rank).copied().unwrap_or(0) >= needed(chunk.rank);
         if !has_begun && reader.chunks.drain(..).chain([first]).all(comes_again) && reader.next_chunk()?.is_none() {
             let file = records::open(path, File::options().write(true))?;

@@ -205,6 +205,11 @@ impl FileService {
         }
     }
 
+    /// The ranks whose [`Action::Flush`] has not been answered.
+    pub fn unflushed(&self) -> BTreeSet<u32> {
+        self.streams.iter().filter(|(_, stream)| stream.flush_asked_at.is_some()).map(|(rank, _)| *rank).collect()
+    }
+
     /// Answers [`Action::Flush`].
     pub fn flushed(&mut self, rank: u32) {
         let stream = self.streams.entry(rank).or_default();

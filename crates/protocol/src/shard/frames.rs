@@ -65,11 +65,8 @@ impl JobShard {
             JobFrame::Answer { number, reply } => self.roll_call.handle_answer(from, number, &reply),
             JobFrame::Hurry(urgency) => self.roll_call.hurry(context, urgency),
             JobFrame::Sound { rank, epoch, serial } => {
-                let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch);
-                if local_rank.is_some_and(|it| it.is_failing() || it.is_abreast(&self.streams, host)) {
-                    let end = self.urge(host, Stream::file_requests(rank));
-                    context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
-                }
+                let end = self.urge_files(host, rank, epoch);
+                end.into_iter().for_each(|end| context.send(from, JobFrame::Sounded { rank, epoch, serial, end }));
             }
             JobFrame::QueryOutput { rank, epoch, layout, at_once } => {
                 let ends = self.urge_output(host, (rank, epoch), layout, at_once);
@@ -81,6 +78,13 @@ impl JobShard {
             JobFrame::FromHost { .. } | JobFrame::ToHost { .. } | JobFrame::ChildRequest(_) => {}
             JobFrame::Event(_) | JobFrame::Sounded { .. } | JobFrame::Failing { .. } | JobFrame::OutputEnds(_) => {}
         }
+    }
+
+    /// Hurries out a rank's file requests, and says where they end. None while it catches up.
+    fn urge_files(&mut self, host: &mut dyn JobHost, rank: Rank, epoch: Epoch) -> Option<Offset> {
+        let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch)?;
+        let can_tell = local_rank.is_failing() || local_rank.is_abreast(&self.streams, host);
+        can_tell.then(|| self.urge(host, Stream::file_requests(rank)))
     }
 
     /// Hurries out all that a rank has written for the launcher, and says how much that is. None while it catches up.
