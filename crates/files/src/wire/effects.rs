@@ -1,14 +1,36 @@
-//! Which requests leave a trace outside the launcher.
+//! Which requests are answered, and which leave a trace outside the launcher.
 
 use rustix::fs::OFlags;
 
-use super::Request;
+use super::script::Cue;
+use super::{HEADER, Handle, LockMode, Request, first_frame};
 
 impl Request<'_> {
+    /// Whether the launcher sends no [`super::Reply`] to this.
+    pub fn is_one_way(&self) -> bool {
+        use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
+        matches!(self, Write { .. } | SharedAppend { .. } | Resize { .. })
+            || matches!(self, Close { .. } | Release { .. } | Report { .. } | Writer(_))
+    }
+
     /// The plain write that has the same effect, if this is a [`Self::SharedAppend`].
     pub(crate) fn as_write(&self) -> Option<Request<'_>> {
         let Request::SharedAppend { handle, position, bytes } = *self else { return None };
         Some(Request::Write { handle, offset: position, bytes })
+    }
+
+    /// The offsets and bytes of the writes through `handle`, among the one-way requests with which a `stream` begins.
+    pub(crate) fn writes_in(mut stream: &[u8], handle: Handle) -> impl Iterator<Item = (Option<u64>, &[u8])> {
+        let writes = std::iter::from_fn(move || {
+            let body = first_frame(stream)?;
+            stream = &stream[HEADER + body.len()..];
+            match postcard::from_bytes(body).ok()? {
+                Request::Write { handle, offset, bytes }
+                | Request::SharedAppend { handle, position: offset, bytes } => Some(Some((handle, (offset, bytes)))),
+                other => other.is_one_way().then_some(None),
+            }
+        });
+        writes.flatten().filter(move |it| it.0 == handle).map(|it| it.1)
     }
 
     /// Whether it may change a file's contents, status or names.
@@ -20,6 +42,14 @@ impl Request<'_> {
             Request::Remove { .. } | Request::Rename { .. } => true,
             _ => false,
         }
+    }
+
+    /// Whether the rank waits for it, and another process may take it for a sign that earlier writes are there.
+    pub(crate) fn may_announce(&self) -> bool {
+        use Request::{Lock, Script, Unlock};
+        self.changes_file() && !self.is_one_way()
+            || matches!(self, Script(Cue::Write { .. }) | Unlock { .. })
+            || matches!(self, Lock { lock, .. } if lock.mode == LockMode::Unlocked)
     }
 
     /// Whether it may do so, now or later, or tell a command anything.

@@ -229,11 +229,9 @@ pub enum Request<'a> {
     Settle,
     /// Likewise, for a child, which may change any file that is mapped.
     BeforeChild,
-    /// Claims a scratch file's name, or a process's in `/proc`. Fails with `EEXIST` if it is another's own, and with `EBUSY`
-    /// if it is shared.
+    /// Claims a process's name in `/proc`. Fails with `EEXIST` if another rank or job has it.
     Claim {
         name: &'a [u8],
-        creation: Creation,
     },
     /// Gives up all claims to a name that is gone.
     Unclaim {
@@ -262,12 +260,12 @@ pub enum Request<'a> {
     },
     /// One-way: what the launcher must know to judge a second writer of a temporary file.
     Writer(WriterFact<'a>),
-    /// A child may get this file to write. Answered by a [`supervisor::LentFile`]. If that `is_logged`, it counts as an append.
+    /// A child may get this file to write. Answered by a [`supervisor::LentFile`]. An undo log saves it from `logged_from` on.
     Lend {
         handle: Handle,
-        is_logged: bool,
+        logged_from: Option<u64>,
     },
-    /// One-way: an append to a file that children write too, and that therefore cannot be cut off again.
+    /// One-way: an append to a file that children write too.
     /// It goes to the `position` instead, if it has one and another rank may have moved the end.
     SharedAppend {
         handle: Handle,
@@ -282,13 +280,13 @@ pub enum Request<'a> {
 pub enum WriterFact<'a> {
     /// The program has been told this host name; or, if it is empty, that no other rank shares its machine.
     Node(&'a [u8]),
-    /// It has learnt this file's size, and goes on there.
+    /// It has learnt this file's size, and goes on there; or it has made the file, and maps it for writing.
     Appends(Handle),
     /// It has opened this file by `MPI_File_open`, and so shares it.
     Shares(Handle),
 }
 
-/// How a rank makes a name its own.
+/// How a rank makes a name. Only stored records of format 3 have `WriteAt`, `Append` and `Folder`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Creation {
     /// Whatever file is there is lost.
@@ -372,21 +370,6 @@ impl Request<'_> {
             _ => None,
         }
     }
-
-    /// Whether the launcher sends no [`Reply`] to this.
-    pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
-        matches!(
-            self,
-            Write { .. }
-                | SharedAppend { .. }
-                | Resize { .. }
-                | Close { .. }
-                | Release { .. }
-                | Report { .. }
-                | Writer(_)
-        )
-    }
 }
 
 /// An answer or an `errno`. In its frame a `bool` follows: whether a file that is [`MAPPED`] may have changed.
@@ -416,6 +399,8 @@ pub struct View {
     pub status: Status,
     /// Another rank has changed it since this rank's last view.
     pub changed: bool,
+    /// Its times do not show that no other process has.
+    pub is_doubtful: bool,
     /// This rank is not its owner, and must settle its writes before it sends a message.
     pub shared: bool,
     /// Another rank has it open for writing.

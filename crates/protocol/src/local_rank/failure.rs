@@ -4,14 +4,13 @@
 //! counts as a crash of the program's own (`cluster/recovery/crashes.rs`), and only the last one fails the job.
 
 use super::{Life, LocalRank, ShardContext};
-use crate::cluster::{Crash, JobLogEntry, LauncherState, Origin, Protect, ReplayFailure};
+use crate::cluster::{Crash, JobLogEntry, Origin, Protect, ReplayFailure};
 use crate::io::event::RankEvent;
 use crate::io::frame::JobFrame;
 use crate::membership::context::Context;
 use crate::types::ids::*;
 
-/// How long a crash that ends the job is left to the launcher, and how often that is told.
-const FAILING_TIME: Millis = 15_000;
+/// How often the launcher is told of a crash that ends the job.
 const FAILING_RETRY: Millis = 100;
 
 impl LocalRank {
@@ -56,19 +55,17 @@ impl LocalRank {
     }
 
     /// The log entry of the program's last crash would end the job at once, while what ranks have written is still on its way.
+    /// So it is the launcher that ends it, however long that is away.
     pub(super) fn report_crash(&mut self, context: &mut Context, log_entry: JobLogEntry) {
         let (rank, epoch, now) = (self.rank, self.epoch, context.now);
         let ending = match &log_entry {
-            JobLogEntry::Crashed { crash, .. } if !crash.is_from_outside && !context.job.is_unverified() => {
-                context.job.ending_by(rank, crash)
-            }
+            JobLogEntry::Crashed { crash, .. } if !context.job.is_unverified() => context.job.ending_by(rank, crash),
             _ => None,
         };
-        let since = self.failing.map_or(now, |(since, _)| since);
-        match ending.filter(|_| context.job.launcher_state == LauncherState::Heard && now < since + FAILING_TIME) {
-            Some(_) if self.failing.is_some_and(|(_, told)| now < told + FAILING_RETRY) => {}
+        match ending {
+            Some(_) if self.failing.is_some_and(|told| now < told + FAILING_RETRY) => {}
             Some(ending) => {
-                self.failing = Some((since, now));
+                self.failing = Some(now);
                 context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
             }
             None => context.propose(log_entry),

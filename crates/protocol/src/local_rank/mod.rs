@@ -98,8 +98,8 @@ pub(crate) struct LocalRank {
     rank: Rank,
     pub epoch: Epoch,
     life: Life,
-    /// When the launcher was first and last told that the job ends by this process's crash.
-    failing: Option<(Millis, Millis)>,
+    /// When the launcher was last told that the job ends by this process's crash.
+    failing: Option<Millis>,
     pub caught_up: bool,
     /// Its process serves no message out of turn, since some rank of the job may still be replaying.
     keeps_to_turn: bool,
@@ -212,7 +212,17 @@ impl LocalRank {
 
     /// Whether this process has done all that any survivor has seen the rank do.
     pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
-        self.epoch == Epoch(0) || self.failing.is_some() || self.caught_up && streams.is_abreast(host, self.rank)
+        self.epoch == Epoch(0) || self.caught_up && streams.is_abreast(host, self.rank)
+    }
+
+    /// Whether it has crashed for the last time, and waits for the launcher to end the job.
+    pub fn is_failing(&self) -> bool {
+        self.failing.is_some()
+    }
+
+    /// Whether it has ended in a way that ends the job.
+    pub fn has_failed(&self) -> bool {
+        self.is_failing() || matches!(self.life, Life::Exited { aborted: true })
     }
 
     pub fn is_saving(&self) -> bool {
@@ -407,6 +417,7 @@ impl LocalRank {
                 if is_stable && (context.job.spec.protect == Protect::None || around.gate.has_passed(*barrier)) {
                     self.report_crash(context, log_entry.clone());
                 }
+                self.caught_up |= self.is_failing() && around.call.all_caught_up;
                 return;
             }
             Life::Exited { aborted: false } => around.streams.check_complete(around.host, rank),
