@@ -41,6 +41,20 @@ impl Confinement {
         }
     }
 
+    /// Fails if a job's children would be refused here what other machines let them do, and so give other results.
+    pub fn check_grants(&self, installation: &Installation, grants: Grants) -> Result<(), String> {
+        if self.takes_grants {
+            return Ok(());
+        }
+        let policy = self.policy(installation, grants.clone()).map_err(|error| error.to_string())?;
+        match grants.0.iter().find(|(path, access)| policy.access(path) < *access) {
+            Some((path, _)) => {
+                Err(format!("its agent has --slots 0, and so does not open {} to a job", path.display()))
+            }
+            None => Ok(()),
+        }
+    }
+
     /// The policy of a job for which the pool claims these `grants`.
     pub fn policy(&self, installation: &Installation, mut grants: Grants) -> io::Result<Policy> {
         if !self.takes_grants {

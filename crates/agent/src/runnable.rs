@@ -214,6 +214,7 @@ impl Runnable {
 
     fn check(&self) -> Result<Arc<Checked>, String> {
         let own = self.while_fetching(|| self.stock.fetch_program(self.submitter, &self.has_ended))?;
+        self.confinement.check_grants(&self.installation, own.all_grants())?;
         self.confinement.spare_searches(&own.private_paths);
         let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
         needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;

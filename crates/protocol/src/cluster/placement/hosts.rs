@@ -118,7 +118,9 @@ impl Job {
     pub(in crate::cluster) fn why_unplaced(&self, members: &Members) -> String {
         let waiting = self.posts.unplaced().filter(|(_, post)| post.place == Place::Waiting);
         let ranks = name_ranks(&Vec::from_iter(waiting.map(|(rank, _)| rank)));
-        let unfit = self.unfit.iter().find(|(id, _)| members.live.get(id).is_some_and(|member| !member.draining));
+        let unfit = self.unfit.iter().filter(|(id, _)| members.live.get(id).is_some_and(|member| !member.draining));
+        // One without slots was not meant to run them.
+        let unfit = unfit.min_by_key(|(id, _)| members.live[id].spec.slots == 0);
         let unfit = unfit.map(|(id, reason)| format!("{} is passed over: {reason}", members.name(*id)));
         match (members.live.iter().any(|(id, member)| self.can_host(*id, member)), unfit) {
             (true, None) => format!("no machine has the memory for {ranks}; add one"),
