@@ -226,7 +226,7 @@ impl Coordination {
         self.read_seat_log(machine, now);
         let complaints = [&self.complaint, &self.awaiting].into_iter().filter(|it| !it.is_empty());
         let complaint = complaints.cloned().reduce(|one, other| format!("{one}; {other}"));
-        Survey { complaint, ..self.coordinator_lifecycle.survey(machine, known, now) }
+        Survey { complaint, stored: self.history.stored(), ..self.coordinator_lifecycle.survey(machine, known, now) }
     }
 
     fn read_seat_log(&mut self, machine: &Machine, now: Millis) {

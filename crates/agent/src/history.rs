@@ -9,7 +9,7 @@ use holdfast_protocol::{LogSnapshot, Machine, Millis, View};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use crate::data_dir::{pack_records, unpack_records};
 
@@ -48,6 +48,8 @@ pub(crate) struct History {
     next_write: Millis,
     /// The file's end is torn, or its contents void, so it must be replaced.
     spoilt: Arc<AtomicBool>,
+    /// The view that the disk has.
+    synced: Arc<AtomicU64>,
 }
 
 impl History {
@@ -62,9 +64,17 @@ impl History {
             }
         }
         let spoilt = Arc::new(AtomicBool::new(true));
-        let flag = spoilt.clone();
-        let disk_writer = DiskWriter::new(folder, move |synced| _ = flag.fetch_or(synced.result.is_err(), Relaxed));
-        History { disk_writer, written: machine.cluster_history().length(), begun: 0, next_write: 0, spoilt }
+        let (flag, synced) = (spoilt.clone(), Arc::new(AtomicU64::new(0)));
+        let view = synced.clone();
+        let disk_writer = DiskWriter::new(folder, move |synced| match synced.result {
+            Ok(()) => view.store(synced.ticket, Relaxed),
+            Err(_) => flag.store(true, Relaxed),
+        });
+        History { disk_writer, written: machine.cluster_history().length(), begun: 0, next_write: 0, spoilt, synced }
+    }
+
+    pub fn stored(&self) -> View {
+        self.synced.load(Relaxed)
     }
 
     /// Has the next [`History::store`] replace the file at once.
@@ -75,10 +85,15 @@ impl History {
 
     pub fn store(&mut self, machine: &Machine, now: Millis) {
         let view = machine.pool().view;
-        if view <= self.written || now < self.next_write {
+        if view <= self.written {
             return;
         }
         let (from, log_entries) = machine.excerpt(self.written);
+        // A machine that has left may be switched off at once, and must not be awaited after a blackout.
+        let mut unwritten = log_entries.iter().skip(self.written.saturating_sub(from) as usize);
+        if now < self.next_write && !unwritten.any(|it| matches!(it, LogEntry::Left(_))) {
+            return;
+        }
         let is_long = view > self.begun + machine.log_entries_kept() as View;
         if self.spoilt.swap(false, Relaxed) || from > self.written || is_long {
             self.disk_writer.write_atomically(FILE, pack_records(&[Entry::LogSnapshot(machine.log_snapshot())]));
@@ -88,7 +103,7 @@ impl History {
                 log_entries[(self.written - from) as usize..].iter().cloned().map(Entry::LogEntry).collect();
             self.disk_writer.append(FILE, pack_records(&new));
         }
-        self.disk_writer.sync(0);
+        self.disk_writer.sync(view);
         (self.written, self.next_write) = (view, now + WRITE_EVERY);
     }
 }

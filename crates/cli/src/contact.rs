@@ -62,6 +62,8 @@ pub struct Contact {
     pub secret: Vec<u8>,
 }
 
+const STORED_WITHIN: Duration = Duration::from_secs(10);
+
 /// A pool, as one of its agents knows it.
 pub struct Sight {
     contact: Contact,
@@ -282,6 +284,18 @@ impl Sight {
         Ok(true)
     }
 
+    /// Waits some seconds at most until each seat that answers has this `view` on its disk. One that restarts with less would await
+    /// the seats that have left since.
+    pub fn await_seats_disks(&self, view: View) {
+        let (members, deadline) = (&self.pool.members, Instant::now() + STORED_WITHIN);
+        for address in members.seats.iter().map(|seat| &members.live[seat].spec.address) {
+            let is_behind = || survey(address, &self.contact.secret, view, TIMEOUT).is_ok_and(|it| it.stored < view);
+            while Instant::now() < deadline && is_behind() {
+                std::thread::sleep(LOOK_AGAIN);
+            }
+        }
+    }
+
     /// Proposes `log_entry` until the pool shows its `effect`.
     pub fn enact(&mut self, log_entry: LogEntry, mut effect: impl FnMut(&Pool) -> bool) -> Result<()> {
         let proposal = Request::Propose(log_entry);
@@ -322,6 +336,7 @@ mod tests {
                 serving: true,
                 has_joined: true,
                 seats: Vec::new(),
+                stored: 0,
                 complaint: None,
             }
         };

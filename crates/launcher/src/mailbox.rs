@@ -16,7 +16,7 @@ pub(crate) enum Mail {
     /// The printer waits for room, after this error.
     NoRoom(Lane, String),
     CannotPrint(io::Error),
-    Survey(Survey),
+    Survey(Box<Survey>),
     /// The next generation is wanted for the archive.
     ArchiveDue,
     /// The number of a set that is now in the archive.

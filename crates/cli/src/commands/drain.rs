@@ -62,6 +62,7 @@ impl Drain {
                 }
                 start_draining(&mut sight, &[machine])?;
             }
+            sight.await_seats_disks(sight.pool.members.departed_in(machine).unwrap_or_default());
             let how = if was_lost(&sight, machine) { "was lost while it drained" } else { "has left the pool" };
             say(format!("{name} {how}"));
         }

@@ -180,7 +180,7 @@ impl Session {
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
         let (for_scout, for_files) = (remote.clone(), remote.clone());
         let scout = Scout::new(settings.addresses.clone(), &settings.secret, move |_, answer| {
-            answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(survey)));
+            answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(Box::new(survey))));
         });
         let mut files = FileService::new(settings.policy, move || for_files.wake());
         files.set_keeper(settings.keeper);

@@ -248,6 +248,7 @@ impl CoordinatorLifecycle {
             has_joined: machine.standing() == Standing::Member,
             serving: self.serving,
             seats: seat_disks(machine),
+            stored: 0,
             complaint: None,
         }
     }

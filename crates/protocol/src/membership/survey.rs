@@ -32,6 +32,8 @@ pub struct Survey {
     pub serving: bool,
     /// The disks of the machines that hold the seats, as far as it knows.
     pub seats: Vec<DiskId>,
+    /// How many log entries it would know after a power cut.
+    pub stored: View,
     /// What last went wrong with its seat or its search for the pool.
     pub complaint: Option<String>,
 }
@@ -86,6 +88,7 @@ mod tests {
                 serving,
                 has_joined: true,
                 seats: Vec::new(),
+                stored: 0,
                 complaint: None,
             },
         )
