@@ -288,6 +288,7 @@ impl Job {
             is_computing: !computing.is_empty(),
             is_backlogged: self.backlog_of(&computing) >= BACKLOG,
             awaited_transfer: self.awaited_transfer(),
+            is_spawning: self.spawning > 0,
             awaits_files: self.has_rank_awaiting_files(),
             stopped: self.processes.iter().find(|(_, it)| !self.frozen && it.is_stopped()).map(|(rank, _)| *rank),
         }

@@ -7,7 +7,7 @@
 //! allows no more, the job says that it is paused. A rank that computes, and has little to read, may be waiting in its own
 //! way; it only makes the doubling slower.
 
-use crate::cluster::{COPIES, JobLogEntry, Protect};
+use crate::cluster::{COPIES, JobLogEntry, Protect, Stall};
 use crate::io::event::RankEvent;
 use crate::io::frame::Call;
 use crate::io::host::{COMPUTING_AFTER, JobHost, LogLimits, Space};
@@ -57,7 +57,8 @@ pub(crate) struct Quota {
     pub is_backlogged: bool,
     pub awaited_transfer: Option<u64>,
     pub stopped: Option<Rank>,
-    pub awaits_files: bool,
+    /// What a rank waits for before it can start.
+    pub start: Option<Stall>,
     began_at: Option<Millis>,
     next_at: Millis,
     doublings: u32,
@@ -149,7 +150,8 @@ impl Quota {
         let (cores, age) =
             (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));
         self.warm = WARM_AT_FIRST + WARMED_A_MILLISECOND * u64::from(cores) * age;
-        (self.is_computing, self.stopped, self.awaits_files) = (space.is_computing, space.stopped, space.awaits_files);
+        (self.is_computing, self.stopped) = (space.is_computing, space.stopped);
+        self.start = space.awaits_files.then_some(Stall::Files).or(space.is_spawning.then_some(Stall::Spawn));
         (self.is_backlogged, self.awaited_transfer) = (space.is_backlogged, space.awaited_transfer);
         // In need, the logs take the room of the next checkpoints, and their memory a second time.
         let most = for_logs(0) + 2 * space.log_budget;

@@ -213,6 +213,8 @@ pub enum Stall {
     Files,
     /// The end of a restore or replay during which no rank advances, for no reason that any machine has reported.
     Recovery,
+    /// The creation of a rank's process.
+    Spawn,
 }
 
 /// How many of a job's ranks a machine can run, since its disk has room for copies of no more.

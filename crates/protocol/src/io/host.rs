@@ -220,6 +220,8 @@ pub struct Space {
     pub stopped: Option<Rank>,
     /// A rank cannot start until the job's description and program have come.
     pub awaits_files: bool,
+    /// A rank's process has been asked for, and does not exist yet.
+    pub is_spawning: bool,
 }
 
 /// A rank that waits shows so more often than this.

@@ -32,8 +32,8 @@ struct Waits {
     logs: (Option<u64>, Millis),
     /// Whether a rank waits for the archive, and for how long that has been so.
     archive: (bool, Millis),
-    /// Likewise for the job's description and program.
-    files: (bool, Millis),
+    /// What else a rank waits for before it can start.
+    start: (Option<Stall>, Millis),
     /// A rank that a signal has stopped, and for how long.
     stopped: (Option<Rank>, Millis),
     /// Likewise a rank whose restore has failed, and a holder at which saving has.
@@ -76,13 +76,12 @@ impl Waits {
     ) -> [Option<(Millis, Stall)>; 8] {
         let (reads, stopped, restore) = (share.reads_archive(job), share.quota.stopped, share.failing_restore());
         let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder, &job.spec));
-        let files = share.quota.awaits_files;
         let is_tree_root = job.roster.first() == Some(&me) && job.spec.protect != Protect::None;
         let (call, awaited) = share.last_call();
         let call = (is_tree_root && job.pause(members).is_none()).then_some(call);
         let unanswered = prolong(&mut self.roll_call, call, elapsed).saturating_sub(CAUSE_WITHIN);
         [
-            Some((prolong(&mut self.files, files, elapsed), Stall::Files)).filter(|_| files),
+            Some(prolong(&mut self.start, share.quota.start, elapsed)).zip(share.quota.start),
             Some((prolong(&mut self.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
             Some(prolong(&mut self.stopped, stopped, elapsed)).zip(stopped.map(Stall::Stopped)),
             Some(prolong(&mut self.restore, restore, elapsed)).zip(restore.map(Stall::Restore)),
