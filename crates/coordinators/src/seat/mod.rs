@@ -187,10 +187,10 @@ impl Keeper<'_> {
 
     async fn run(&self, mut etcd: Etcd) -> Exit {
         let exit = async {
-            let mut covered = 0;
+            let mut written = 0;
             loop {
                 // The file may not be there yet, or the disk be full already.
-                room::reserve(&self.settings.dir, &mut covered).ok();
+                room::reserve(&self.settings.dir, &mut written).ok();
                 match etcd.poll_exit() {
                     Some(exit) => return exit,
                     None => sleep(EXIT_POLL).await,

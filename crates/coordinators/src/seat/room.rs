@@ -4,19 +4,21 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{FallocateFlags, SeekFrom, fallocate, seek};
 
 const DATABASE: &str = "data/member/snap/db";
-/// Enough for the entries of a few thousand losses and pauses.
-const RESERVE_BYTES: u64 = 4 << 20;
+/// Enough for the 5,000 ordinary entries after which etcd needs a new file anyway.
+const RESERVE_BYTES: u64 = 2 << 20;
 
-/// Allocates the database of the seat in `dir`, and more beyond its end, unless it still has the length that is `covered`.
-pub(super) fn reserve(dir: &Path, covered: &mut u64) -> io::Result<()> {
-    let database = File::options().write(true).open(dir.join(DATABASE))?;
-    let length = database.metadata()?.len();
-    if length != *covered {
-        fallocate(&database, FallocateFlags::KEEP_SIZE, 0, length + RESERVE_BYTES)?;
-        *covered = length;
+/// Allocates space after what is `written` of the database of the seat in `dir`, if that has grown. The file is sparse.
+pub(super) fn reserve(dir: &Path, written: &mut u64) -> io::Result<()> {
+    let (database, mut end) = (File::options().write(true).open(dir.join(DATABASE))?, *written);
+    while let Ok(data) = seek(&database, SeekFrom::Data(end)) {
+        end = seek(&database, SeekFrom::Hole(data))?;
+    }
+    if end > *written {
+        fallocate(&database, FallocateFlags::KEEP_SIZE, 0, end + RESERVE_BYTES)?;
+        *written = end;
     }
     Ok(())
 }
