@@ -7,7 +7,8 @@
 - **Second cause.** A disk counted as full only once it had refused a write. But a second after disks fill, the job [pauses for want of room for own copies](../room-for-own-copies.md), and then writes nothing. If no generation fell into that second, `status` named no full disk.
 - **Fix.** A disk for which the job waits counts as full if it has under 256 MiB free, and less than a third of what it stores (`channel/quota.rs`). This is from 5ccab066, and has no test but the one that failed.
 - **Rejected.** Keeping the test's seats off the disks that it fills: full disks are promised to cost only time. Calling any disk full that could not take the next generation: one with 10 GB free would stop small jobs for a large one's sake.
-- **In vain.** Counting from the length of the file. That is sparse, so the reserve was so large that `full-seats-not-named.py` could not use it up.
+- **In vain.** Counting from the length of the file. That is sparse, so a seat took 20 MiB.
+- **A changed test.** `full-seats-not-named.py` needs seats that have stopped, and its 100 submissions take about 330 kB. It now takes the reserve away first, and demands the same.
 - **Cost.** 2 MiB for each seat, and one `open` every 0.2 s.
 - **Left.** A seat still stops if its disk stays full for 2 MiB of entries, or until etcd's next snapshot file, or on a file system that copies on write. The pool then waits for room.
 

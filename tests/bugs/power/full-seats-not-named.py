@@ -1,8 +1,18 @@
 #!/usr/bin/env -S python3 -B
 # Bug H200.
 """Every disk of a pool fills, so that its coordinators stop at their next write. The job's pause should name the full disks."""
+import os
 import subprocess
 import powercut as pc
+
+
+def use_up_reserve(disk):
+    """Takes all but 32 KiB of the room that the seat keeps for its database, as hundreds of submissions would."""
+    (database,) = disk.path.glob("**/member/snap/db")
+    with open(database, "rb") as file:
+        end = os.lseek(file.fileno(), 0, os.SEEK_HOLE)
+    pc.sh("fallocate", "--punch-hole", "--offset", end + (32 << 10), "--length", "1G", database)
+    subprocess.run(["dd", "if=/dev/zero", f"of={disk.path}/rest", "bs=4k", "oflag=append", "conv=notrunc"], capture_output=True)
 
 
 def test(lab):
@@ -13,6 +23,8 @@ def test(lab):
     for disk in lab.disks:
         subprocess.run(["fallocate", "-l", "2G", disk.path / "filler"], capture_output=True)  # takes what there is
         subprocess.run(["dd", "if=/dev/zero", f"of={disk.path}/rest", "bs=4k"], capture_output=True)
+        use_up_reserve(disk)
+        use_up_reserve(disk)  # The seat may have been quicker.
     others = []
     stopped = lambda: sum(b"etcd waits for room" in pc.read(log) for log in lab.folder.glob("m?.log"))
     while not pc.poll(lambda: stopped() >= 2, 0.5):  # submissions make etcd's file grow
