@@ -1,12 +1,12 @@
 # The unlanded work that followed 36260a08
 
-Commit 5ccab066 is in the history, and none of its changes is in the tree: it failed CI, and mixes fixes with features and speed work in 589 files.
+Commit 5ccab066 is in the history, and only some of its fixes are in the tree (O1, O2, S841 to S843, L840, L841, M420): it failed CI, and mixes fixes with features and speed work in 589 files.
 `git show 5ccab066:PATH` reads a file of it. Its notes describe that commit only.
 
 | It holds | In its `journal/` |
 | --- | --- |
-| Fixes that are still to be taken over: H802, O1, O2 | `commits.md`, `bugs/o1-small-packets-only.md`, `bugs/o2-drain-onto-leavers.md` |
-| The run of 16,000 ranks on 1,000 machines, whose bytes after the first loss were not compared | `largest-run.md` |
+| Fixes that are still to be taken over: H802, L842, false alarms on virtual machines, output that waits for a replay's check (W2), a newer `libstdc++` | `commits.md`, `detection.md`, `replay-checksums.md` |
+| [The run of 16,000 ranks on 1,000 machines](largest-run.md), whose bytes after the first loss were not compared | `largest-run.md` |
 | Features | `queue.md`, `releases.md`, `debugging.md`, `fleet-size.md` |
 | Speed work | `followers.md`, `leases.md`, `direct-piggybacks.md`, `collective-buffering.md`, `regrouping.md` |
 
