@@ -89,8 +89,8 @@ writer did nothing. Putting small payloads in the line that holds the end is unt
 ## Conformance
 
 The latest results are in [docs/supported-mpi.md](../docs/supported-mpi.md). The outside suites found where programs can tell
-MPICH's reading of the standard from ours, and we follow MPICH in each: how `MPI_Dims_create` breaks ties, who gets a
-zero-dimensional `MPI_Cart_sub`, freeing a key twice, and what a C++ error handler returns.
+MPICH's reading of the standard from ours, and we follow MPICH in each: how `MPI_Dims_create` breaks ties,
+freeing a key twice, and what a C++ error handler returns. A zero-dimensional `MPI_Cart_sub` [follows the standard](bugs/b5-cart-sub-gives-null.md).
 
 With the recording of blocking choices switched off on purpose, the master and worker example and
 `tests/programs/modes.c` both fail. The runtime's comparison of replayed sends stops the job before their own audits do.

@@ -80,7 +80,8 @@ def size_of(names: Iterable[str], size: int) -> str:
 def own_calls() -> Iterator[str]:
     source = subprocess.check_output(["gcc", "-E", f"-I{LIB.parent}/include", NEWER_CALLS], text=True)
     for call in re.findall(r"\bvoid (\w+)_f\(", source):
-        yield jump(spellings(f"mpi_{call}") + in_mpich_f08(f"mpi_{call}"), f"{call}_f")
+        without_descriptor = [name for name in in_mpich_f08(f"mpi_{call}") if name.endswith("_f08_")]
+        yield jump(spellings(f"mpi_{call}") + without_descriptor, f"{call}_f")
 
 
 def newer_mpich() -> Iterator[str]:
@@ -104,7 +105,7 @@ def newer_mpich() -> Iterator[str]:
         "logical1": "0x4c000147", "logical2": "0x4c000248", "logical4": "0x4c000449", "logical8": "0x4c00084a", "logical16": "0x4c00104b",
     }
     yield from (constant([f"__mpi_f08_compile_constants_MOD_mpi_{name}"], value) for name, value in values.items())
-    yield constant(["__mpi_f08_link_constants_MOD_mpi_buffer_automatic"], "0")
+    yield constant(["__mpi_f08_link_constants_MOD_mpi_buffer_automatic", "mpifcmba_"], "0")
 
 
 def open_mpi() -> Iterator[str]:

@@ -20,6 +20,10 @@ void abi_get_version_f(int *major, int *minor, int *ierror) {
 
 void info_create_env_f(int *info, int *ierror) { report(ierror, MPI_Info_create_env(0, 0, info)); }
 
+void buffer_attach_f(void *memory, int *size, int *ierror) {
+    report(ierror, MPI_Buffer_attach(memory == &mpifcmba_ ? MPI_BUFFER_AUTOMATIC : memory, *size));
+}
+
 void buffer_flush_f(int *ierror) { report(ierror, MPI_Buffer_flush()); }
 
 void request_get_status_all_f(int *count, int *requests, int *flag, void *statuses, int *ierror) {

@@ -5,6 +5,8 @@
 #include "build/newer.h"
 
 extern int MPIR_F08_MPI_BOTTOM, MPIR_F08_MPI_IN_PLACE;
+/* Programs of MPICH 4.0 have neither. */
+extern int __mpi_f08_link_constants_MOD_mpi_buffer_automatic __attribute__((weak)), mpifcmba_ __attribute__((weak));
 
 enum { RANK_MAX = 15 };
 
@@ -42,6 +44,7 @@ static inline MPI_Status *wanted(void *status) {
 __attribute__((unused, noinline)) static void *buffer(const Descriptor *array, Section *section) {
     if (array->first == &MPIR_F08_MPI_BOTTOM) return MPI_BOTTOM;
     if (array->first == &MPIR_F08_MPI_IN_PLACE) return MPI_IN_PLACE;
+    if (array->first && array->first == &__mpi_f08_link_constants_MOD_mpi_buffer_automatic) return MPI_BUFFER_AUTOMATIC;
     if (array->rank == 0 || array->element_bytes == 0) return array->first;
     /* The span is that of the structure, for a component of an array of them. The compiler may leave it zero otherwise. */
     ptrdiff_t span = array->span ? array->span : array->element_bytes, run = array->element_bytes, rank = 0;

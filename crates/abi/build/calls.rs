@@ -114,6 +114,9 @@ impl<'a> Call<'a> {
             ("int", "amode") => "Flags(&FILE_MODE)".into(),
             ("int", "array_of_integers") => return Some(format!("Contents::new({it}, a0).pointer()")),
             ("int", name) => format!("&{}", self.integers(name)?),
+            ("MPI_Offset", "disp") if is_value => return Some(format!("DISPLACEMENT.offset_to_library({it})")),
+            ("void", _) if self.name.starts_with("Buffer_attach") => return Some(format!("attached({it})")),
+            ("void", _) if self.name.starts_with("Buffer_detach") => return Some(format!("Detached({it}).0")),
             ("void", "sendbuf" | "recvbuf") => return Some(format!("buffer({it})")),
             ("void", "attribute_val") if self.name.ends_with("get_attr") || self.name == "Attr_get" => {
                 return Some(format!("Attribute::new({it}, a1).pointer()"));

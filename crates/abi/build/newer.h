@@ -1,6 +1,8 @@
 /* What the library has beyond MPICH 4.0's header. */
 #include <mpi.h>
 
+#define MPI_BUFFER_AUTOMATIC ((void *)-2)
+
 int MPI_Buffer_flush(void);
 int MPI_Request_get_status_all(int count, const MPI_Request requests[], int *flag, MPI_Status statuses[]);
 int MPI_Request_get_status_any(int count, const MPI_Request requests[], int *indx, int *flag, MPI_Status *status);

@@ -283,6 +283,24 @@ pub fn buffer(address: usize) -> usize {
     if address == IN_PLACE { usize::MAX } else { address }
 }
 
+/// `MPI_BUFFER_AUTOMATIC`, in the standard's interface and in the library.
+const AUTOMATIC: (usize, usize) = (2, usize::MAX - 1);
+
+pub fn attached(address: usize) -> usize {
+    if address == AUTOMATIC.0 { AUTOMATIC.1 } else { address }
+}
+
+/// Where the library puts the address of a buffer that it detaches, which is converted after the call.
+pub struct Detached(pub usize);
+
+impl Drop for Detached {
+    fn drop(&mut self) {
+        // SAFETY: see the crate's documentation.
+        let address = unsafe { (self.0 as *mut usize).as_mut() };
+        address.filter(|it| **it == AUTOMATIC.1).into_iter().for_each(|it| *it = AUTOMATIC.0);
+    }
+}
+
 pub fn weights(address: usize) -> usize {
     let unweighted = if *INTERFACE == Interface::Standard { 10 } else { 2 };
     let name = ["MPI_UNWEIGHTED\0", "MPI_WEIGHTS_EMPTY\0"].get(address.wrapping_sub(unweighted));

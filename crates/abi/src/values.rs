@@ -111,6 +111,10 @@ impl Integers {
         self.pairs().find(|(_, program)| **program == value).map_or(value, |(library, _)| library)
     }
 
+    pub fn offset_to_library(&self, offset: usize) -> usize {
+        i32::try_from(offset as i64).map_or(offset, |small| self.to_library(small) as usize)
+    }
+
     pub fn find(&self, value: i32) -> Option<&'static i32> {
         self.pairs().find(|(library, _)| *library == value).map(|(_, program)| program)
     }

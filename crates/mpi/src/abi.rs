@@ -18,6 +18,7 @@ pub const ROOT: i32 = -3;
 pub const ANY_TAG: i32 = -1;
 pub const UNDEFINED: i32 = -32766;
 pub const IN_PLACE: usize = usize::MAX;
+pub const BUFFER_AUTOMATIC: usize = usize::MAX - 1;
 pub const STATUS_IGNORE: usize = 1;
 
 pub const IDENT: i32 = 0;

@@ -3,6 +3,8 @@
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use holdfast_rank::call_back;
+
 use crate::error::{Error, Result};
 use crate::handles::{Handle, Object, object};
 
@@ -31,6 +33,8 @@ struct Attribute {
     key: Rc<Keyval>,
     value: usize,
     passed_as: i32,
+    /// Its delete function has been called, which no other thread may do again.
+    is_leaving: Cell<bool>,
 }
 
 impl Attribute {
@@ -39,28 +43,33 @@ impl Attribute {
         let Some(copy) = key.copy else { return Ok(None) };
         let (mut value, mut keep) = (0, 0);
         // SAFETY: the program registered these functions for this purpose.
-        let code = unsafe {
+        let code = call_back(|| unsafe {
             match key.proxies.get() {
                 Some((proxy, _)) => {
                     proxy(copy, owner, key.handle(), key.extra_state, self.passed_as, self.value, &mut value, &mut keep)
                 }
                 None => copy(owner, key.handle(), key.extra_state, self.value, &mut value, &mut keep),
             }
-        };
+        });
         Error::from_callback(code, "attribute copy function")?;
-        Ok((keep != 0).then(|| Attribute { key: key.clone(), value, passed_as: self.passed_as }))
+        Ok((keep != 0).then(|| Attribute {
+            key: key.clone(),
+            value,
+            passed_as: self.passed_as,
+            is_leaving: false.into(),
+        }))
     }
 
     fn delete(&self, owner: i32) -> Result {
         let key = &self.key;
         let Some(delete) = key.delete else { return Ok(()) };
         // SAFETY: the program registered these functions for this purpose.
-        let code = unsafe {
+        let code = call_back(|| unsafe {
             match key.proxies.get() {
                 Some((_, proxy)) => proxy(delete, owner, key.handle(), self.passed_as, self.value, key.extra_state),
                 None => delete(owner, key.handle(), self.value, key.extra_state),
             }
-        };
+        });
         Error::from_callback(code, "attribute delete function")
     }
 }
@@ -71,7 +80,7 @@ pub struct Attributes(RefCell<Vec<Rc<Attribute>>>);
 
 impl Attributes {
     fn find(&self, key: &Keyval) -> Option<Rc<Attribute>> {
-        self.0.borrow().iter().find(|attribute| attribute.key.handle() == key.handle()).cloned()
+        self.0.borrow().iter().rfind(|attribute| attribute.key.handle() == key.handle()).cloned()
     }
 
     /// C sees an integer that Fortran stored through a pointer to it.
@@ -83,29 +92,32 @@ impl Attributes {
 
     pub fn set(&self, owner: i32, key: Rc<Keyval>, value: usize, passed_as: i32) -> Result {
         self.delete(owner, &key)?;
-        self.0.borrow_mut().push(Rc::new(Attribute { key, value, passed_as }));
+        self.0.borrow_mut().push(Rc::new(Attribute { key, value, passed_as, is_leaving: false.into() }));
         Ok(())
     }
 
     pub fn delete(&self, owner: i32, key: &Keyval) -> Result {
-        let Some(attribute) = self.find(key) else { return Ok(()) };
-        attribute.delete(owner)?;
-        self.0.borrow_mut().retain(|other| !Rc::ptr_eq(other, &attribute));
-        Ok(())
+        self.delete_each(owner, |attribute| attribute.key.handle() == key.handle())
     }
 
-    /// Newest first, as the standard asks of `MPI_COMM_SELF` at the end.
     pub fn delete_all(&self, owner: i32) -> Result {
-        let newest = || self.0.borrow().last().cloned();
+        self.delete_each(owner, |_| true)
+    }
+
+    /// Newest first, as the standard asks of `MPI_COMM_SELF` at the end. More may be set while a callback runs.
+    fn delete_each(&self, owner: i32, is_meant: impl Fn(&Attribute) -> bool) -> Result {
+        let newest = || self.0.borrow().iter().rfind(|it| is_meant(it) && !it.is_leaving.get()).cloned();
         while let Some(attribute) = newest() {
-            self.delete(owner, &attribute.key)?;
+            attribute.is_leaving.set(true);
+            attribute.delete(owner).inspect_err(|_| attribute.is_leaving.set(false))?;
+            self.0.borrow_mut().retain(|other| !Rc::ptr_eq(other, &attribute));
         }
         Ok(())
     }
 
     pub fn copy_to(&self, owner: i32, duplicate: &Attributes) -> Result {
         let attributes = self.0.borrow().clone();
-        for attribute in attributes {
+        for attribute in attributes.iter().filter(|it| !it.is_leaving.get()) {
             let copy = attribute.copy(owner)?;
             duplicate.0.borrow_mut().extend(copy.map(Rc::new));
         }

@@ -32,17 +32,20 @@ pub trait Object: Sized + 'static {
     const NULL: i32;
     const CLASS: Class;
     const NOUN: &str;
+    /// Predefined handles that are refused by name.
+    const UNSUPPORTED: &[(i32, &str)] = &[];
     fn table() -> &'static Table<Self>;
     fn handle(&self) -> i32;
 }
 
 /// Implements [`Object`] for a type with a `handle: Handle<Self>` field.
 macro_rules! object {
-    ($type:ty, null: $null:expr, $class:ident, $noun:literal) => {
+    ($type:ty, null: $null:expr, $class:ident, $noun:literal $(, unsupported: $unsupported:expr)?) => {
         impl $crate::handles::Object for $type {
             const NULL: i32 = $null;
             const CLASS: $crate::error::Class = $crate::error::Class::$class;
             const NOUN: &str = $noun;
+            $(const UNSUPPORTED: &[(i32, &str)] = $unsupported;)?
             fn table() -> &'static $crate::handles::Table<Self> {
                 use $crate::handles::{Global, Table};
                 static TABLE: Global<Table<$type>> = Global::new(Table::new());
@@ -193,6 +196,9 @@ pub fn peek<T: Object, R: Copy>(handle: i32, read: fn(&T) -> R) -> Result<R> {
 fn invalid<T: Object>(handle: i32) -> Error {
     if handle == T::NULL {
         return Error::new(T::CLASS, format_args!("the {} is the null handle", T::NOUN));
+    }
+    if let Some((_, name)) = T::UNSUPPORTED.iter().find(|it| it.0 == handle) {
+        return Error::new(T::CLASS, format_args!("Holdfast does not support {name}"));
     }
     Error::new(T::CLASS, format_args!("{handle:#x} is no {}, or it was freed", T::NOUN))
 }

@@ -64,7 +64,7 @@ pub use marks::{mark_messages, marks_messages};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
 pub use snapshot::{defer_snapshots, note_jobs_library};
 pub use takeovers::{Others, expect_takeovers, note_takeover, other_threads, take_over, was_taken_over};
-pub use turns::{Call, allow_threads, among_threads, wait_among_threads, wait_for_room_among_threads};
+pub use turns::{Call, allow_threads, among_threads, call_back, wait_among_threads, wait_for_room_among_threads};
 pub use unnumbered::Clock;
 pub use unnumbered::next_message;
 pub use unnumbered::unrecorded::lag;
@@ -392,10 +392,19 @@ pub fn launched() -> Option<f64> {
 pub fn finalize() {
     if under_agent() {
         let mut runtime = enter();
-        if !std::mem::replace(&mut runtime.finalized, true) {
-            runtime.rerun.iter().for_each(|rerun| rerun.end(runtime.link.ticket.size));
-        }
+        let size = runtime.link.ticket.size;
+        runtime.finalized = true;
+        runtime.rerun.iter_mut().for_each(|rerun| rerun.end(size));
         runtime.link.note(&Note::Finalized);
+    }
+}
+
+/// The program uses MPI again after [`finalize`].
+pub fn reopen() {
+    if under_agent() {
+        let mut runtime = enter();
+        runtime.finalized = false;
+        runtime.link.note(&Note::Reopened);
     }
 }
 

@@ -29,6 +29,7 @@ pub(crate) struct Rerun {
     rank: u32,
     is_first: bool,
     has_chosen: bool,
+    has_ended: bool,
     /// How far each file has been written or read, by the kind of determinant, the clock, and a number for the
     /// thread and the place where it reads that.
     offsets: BTreeMap<(u8, i32, u64), u64>,
@@ -40,7 +41,15 @@ impl Rerun {
     pub fn from_environment(rank: u32) -> Option<Rerun> {
         let folder = PathBuf::from(std::env::var_os("HOLDFAST_READINGS")?);
         let is_first = crate::marked::stat(folder.join("complete")).is_err();
-        Some(Rerun { folder, rank, is_first, has_chosen: false, offsets: BTreeMap::new(), sent: BTreeMap::new() })
+        Some(Rerun {
+            folder,
+            rank,
+            is_first,
+            has_chosen: false,
+            has_ended: false,
+            offsets: BTreeMap::new(),
+            sent: BTreeMap::new(),
+        })
     }
 
     /// Wildcards and polls are not repeated. A file `choices` says that runs may differ because of them.
@@ -66,8 +75,11 @@ impl Rerun {
         }
     }
 
-    /// The rank, one of `size`, has finished with MPI.
-    pub fn end(&self, size: u32) {
+    /// The rank, one of `size`, has finished with MPI. Only the first time counts.
+    pub fn end(&mut self, size: u32) {
+        if std::mem::replace(&mut self.has_ended, true) {
+            return;
+        }
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
         self.create(&format!(
             "end.{}.{:x}.{:x}",

@@ -18,6 +18,7 @@ use holdfast_shm::Port;
 use rustix::thread::futex;
 
 use crate::journal::Turn;
+use crate::link::UNHURRIED;
 use crate::runtime::{self, Entered, under_agent, visit};
 use crate::{deadlock, hooks, lock_order, signals};
 
@@ -89,7 +90,7 @@ pub(crate) fn lacks_turn() -> bool {
     among_threads() && THREAD.with(|thread| thread.is_in_call.get() && !thread.has_turn.get())
 }
 
-/// Sole use of the library. Calls nest, since the library calls the program back.
+/// Sole use of the library. Calls nest.
 pub struct Call {
     is_outermost: bool,
 }
@@ -139,6 +140,34 @@ impl Drop for Call {
         if self.is_outermost {
             THREAD.with(Thread::end_call);
         }
+    }
+}
+
+/// Runs a function of the program's outside the caller's [`Call`], since it may wait for a thread that calls MPI. Other threads
+/// have turns meanwhile, as in a wait.
+#[inline]
+pub fn call_back<T>(function: impl FnOnce() -> T) -> T {
+    let _suspended = ALLOWED.load(Relaxed).then(|| THREAD.with(Thread::suspend)).flatten();
+    function()
+}
+
+/// A call that goes on when this is dropped.
+struct Suspended {
+    had_turn: bool,
+    was_unhurried: bool,
+    released: usize,
+}
+
+impl Drop for Suspended {
+    fn drop(&mut self) {
+        THREAD.with(|thread| {
+            thread.released.set(self.released);
+            thread.begin_call();
+            if self.had_turn {
+                thread.take_turn(&|| true, &|_| false);
+            }
+        });
+        UNHURRIED.store(self.was_unhurried, Relaxed);
     }
 }
 
@@ -228,6 +257,17 @@ impl Thread {
             hooks::run(|hooks| (hooks.after_blocking)(self.released.take()));
         }
         signals::deliver();
+    }
+
+    fn suspend(&self) -> Option<Suspended> {
+        self.is_in_call.get().then(|| {
+            let (had_turn, was_unhurried) = (self.has_turn.get(), UNHURRIED.swap(false, Relaxed));
+            let released = self.released.take();
+            self.end_turn();
+            self.unlock();
+            self.is_in_call.set(false);
+            Suspended { had_turn, was_unhurried, released }
+        })
     }
 
     /// Steps out of the call for deferred handlers, whose own calls then take turns as another thread's would.

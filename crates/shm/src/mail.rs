@@ -197,6 +197,8 @@ pub enum Note {
     Abort { code: i32, message: String },
     /// A replay sends to that rank from this site, from this message on. A new site has a backtrace, and the likely cause of a difference.
     CallSite { to: u32, sequence: u64, site: u32, description: Option<(String, String)> },
+    /// Takes [`Note::Finalized`] back: the program has begun a session, or called `MPI_Init` after one.
+    Reopened,
 }
 
 impl Cursor {

@@ -117,6 +117,7 @@ impl Job {
                 Note::Signals(signal) => process.own_signal = Some(signal),
                 note @ Note::CallSite { .. } => process.call_sites.handle(note),
                 Note::Finalized => process.finalized = true,
+                Note::Reopened => process.finalized = false,
                 Note::Abort { code, message } => process.abort = Some((code, message)),
             }
         }

@@ -264,7 +264,7 @@ impl Statuses {
         (self.0.address() > abi::STATUS_IGNORE).then(|| Out(self.0.0.wrapping_add(index)))
     }
 
-    /// Leaves the error field alone, which only a call that returns `MPI_ERR_IN_STATUS` may set.
+    /// Leaves the error field alone, which only a call that returns `MPI_ERR_IN_STATUS` must set.
     #[inline]
     pub fn put(self, index: usize, status: Status) {
         if let Some(slot) = self.slot(index) {

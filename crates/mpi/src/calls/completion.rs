@@ -94,7 +94,10 @@ pub fn report_each(
 #[call(Waitall)]
 fn waitall(count: i32, mut requests: Array<i32>, statuses: Statuses) -> Result {
     let requests = checked(&mut requests, count)?;
-    finish_each(requests, 0..count as usize, statuses.check(count as usize)?)
+    finish_each(requests, 0..count as usize, statuses.check(count as usize)?)?;
+    // As in MPICH, which does so in this call alone.
+    (0..count as usize).for_each(|index| statuses.put_error(index, 0));
+    Ok(())
 }
 
 #[call(Testall)]
@@ -205,7 +208,7 @@ struct Callbacks {
 impl Callbacks {
     fn code(&self, call: impl FnOnce(*mut i32) -> i32) -> i32 {
         let mut stored = 0;
-        let returned = call(&mut stored);
+        let returned = holdfast_rank::call_back(|| call(&mut stored));
         if self.fortran.get() { stored } else { returned }
     }
 }

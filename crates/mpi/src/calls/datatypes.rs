@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::slice::from_ref;
 
 use holdfast_mpi_bindings::local;
 
@@ -12,71 +13,90 @@ use crate::datatype::{Arguments, Block, Combiner, Datatype, Layout, Recipe, Type
 use crate::error::{Result, ensure, error};
 use crate::handles::{self, Global, Object};
 
-fn publish<C: Count>(layout: Rc<Layout>, recipe: Recipe, new: Out<i32>) -> Result {
+/// Picks a type's layout in memory, or in a file.
+type LayoutOf = fn(&Type) -> &Rc<Layout>;
+
+/// `build` runs for each representation, so that distances in items follow it, and those in bytes stay.
+fn publish<C: Count>(build: impl Fn(LayoutOf) -> Result<Rc<Layout>>, recipe: Recipe, new: Out<i32>) -> Result {
+    let layout = build(|it| &it.layout)?;
+    let is_narrowed = recipe.types.iter().any(|it| !Rc::ptr_eq(&it.layout, &it.external));
+    let external = if is_narrowed { build(|it| &it.external)? } else { layout.clone() };
     ensure!(layout.size <= isize::MAX as usize, Count, "the datatype would be larger than memory");
     let recipe = Recipe { is_large: size_of::<C>() == size_of::<i64>(), ..recipe };
-    new.set(handles::give(&handles::create(|handle| Datatype::new(handle, layout, recipe))))
+    new.set(handles::give(&handles::create(|handle| Datatype::new(handle, layout, recipe).with_external(external))))
 }
 
 fn widened<T: Count>(array: Array<T>, length: usize) -> Result<Vec<i64>> {
     Ok(array.read(length)?.iter().map(|&value| value.into()).collect())
 }
 
-fn in_bytes(items: i64, of: &Type) -> isize {
-    (items as isize).wrapping_mul(of.layout.extent())
+fn in_bytes(items: i64, of: &Layout) -> isize {
+    (items as isize).wrapping_mul(of.extent())
 }
 
 #[local(Type_contiguous)]
 fn contiguous<C: Count>(count: C, old: Type, new: Out<i32>) -> Result {
-    let layout = Layout::of([Block::array(0, count.count()?, &old.layout)]);
-    publish::<C>(layout, Recipe::new(Combiner::Contiguous, &[&[count.into()]], &[], &[old]), new)
+    let layout = |of: LayoutOf| Ok(Layout::of([Block::array(0, count.count()?, of(&old))]));
+    publish::<C>(layout, Recipe::new(Combiner::Contiguous, &[&[count.into()]], &[], from_ref(&old)), new)
 }
 
-fn strided(count: impl Count, length: impl Count, stride: isize, old: &Type) -> Result<Rc<Layout>> {
+fn strided(count: impl Count, length: impl Count, stride: isize, old: &Rc<Layout>) -> Result<Rc<Layout>> {
     let (count, length) = (count.count()?, length.length()?);
-    let of = Layout::of([Block::array(0, length, &old.layout)]);
+    let of = Layout::of([Block::array(0, length, old)]);
     Ok(Layout::copies((length > 0).then_some(Block { offset: 0, count, stride, of })))
 }
 
 #[local(Type_vector)]
 fn vector<C: Count>(count: C, length: C, stride: C, old: Type, new: Out<i32>) -> Result {
-    let layout = strided(count, length, in_bytes(stride.into(), &old), &old)?;
-    publish::<C>(layout, Recipe::new(Combiner::Vector, &[&[count, length, stride].map(C::into)], &[], &[old]), new)
+    let layout = |of: LayoutOf| strided(count, length, in_bytes(stride.into(), of(&old)), of(&old));
+    publish::<C>(
+        layout,
+        Recipe::new(Combiner::Vector, &[&[count, length, stride].map(C::into)], &[], from_ref(&old)),
+        new,
+    )
 }
 
 #[local(Type_create_hvector, Type_hvector)]
 fn hvector<C: Count>(count: C, length: C, stride: isize, old: Type, new: Out<i32>) -> Result {
-    let layout = strided(count, length, stride, &old)?;
-    publish::<C>(layout, Recipe::new(Combiner::Hvector, &[&[count, length].map(C::into)], &[stride], &[old]), new)
+    let layout = |of: LayoutOf| strided(count, length, stride, of(&old));
+    publish::<C>(
+        layout,
+        Recipe::new(Combiner::Hvector, &[&[count, length].map(C::into)], &[stride], from_ref(&old)),
+        new,
+    )
 }
 
-fn listed(lengths: &[i64], offsets: impl Iterator<Item = isize>, old: &Type) -> Result<Rc<Layout>> {
-    let blocks =
-        lengths.iter().cycle().zip(offsets).map(|(length, at)| Ok(Block::array(at, length.length()?, &old.layout)));
+fn listed(lengths: &[i64], offsets: impl Iterator<Item = isize>, old: &Rc<Layout>) -> Result<Rc<Layout>> {
+    let blocks = lengths.iter().cycle().zip(offsets).map(|(length, at)| Ok(Block::array(at, length.length()?, old)));
     Ok(Layout::copies(blocks.collect::<Result<Vec<_>>>()?))
 }
 
 #[local(Type_indexed)]
 fn indexed<C: Count>(count: C, lengths: Array<C>, places: Array<C>, old: Type, new: Out<i32>) -> Result {
     let (lengths, places) = (widened(lengths, count.count()?)?, widened(places, count.count()?)?);
-    let layout = listed(&lengths, places.iter().map(|&place| in_bytes(place, &old)), &old)?;
-    publish::<C>(layout, Recipe::new(Combiner::Indexed, &[&[count.into()], &lengths, &places], &[], &[old]), new)
+    let layout = |of: LayoutOf| listed(&lengths, places.iter().map(|&place| in_bytes(place, of(&old))), of(&old));
+    publish::<C>(
+        layout,
+        Recipe::new(Combiner::Indexed, &[&[count.into()], &lengths, &places], &[], from_ref(&old)),
+        new,
+    )
 }
 
 #[local(Type_create_hindexed, Type_hindexed)]
 fn hindexed<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
     let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
-    let layout = listed(&lengths, offsets.iter().copied(), &old)?;
-    publish::<C>(layout, Recipe::new(Combiner::Hindexed, &[&[count.into()], &lengths], offsets, &[old]), new)
+    let layout = |of: LayoutOf| listed(&lengths, offsets.iter().copied(), of(&old));
+    publish::<C>(layout, Recipe::new(Combiner::Hindexed, &[&[count.into()], &lengths], offsets, from_ref(&old)), new)
 }
 
 #[local(Type_create_indexed_block)]
 fn indexed_block<C: Count>(count: C, length: C, places: Array<C>, old: Type, new: Out<i32>) -> Result {
     let places = widened(places, count.count()?)?;
-    let layout = listed(&[length.into()], places.iter().map(|&place| in_bytes(place, &old)), &old)?;
+    let layout =
+        |of: LayoutOf| listed(&[length.into()], places.iter().map(|&place| in_bytes(place, of(&old))), of(&old));
     publish::<C>(
         layout,
-        Recipe::new(Combiner::IndexedBlock, &[&[count, length].map(C::into), &places], &[], &[old]),
+        Recipe::new(Combiner::IndexedBlock, &[&[count, length].map(C::into), &places], &[], from_ref(&old)),
         new,
     )
 }
@@ -84,21 +104,21 @@ fn indexed_block<C: Count>(count: C, length: C, places: Array<C>, old: Type, new
 #[local(Type_create_hindexed_block)]
 fn hindexed_block<C: Count>(count: C, length: C, offsets: Array<isize>, old: Type, new: Out<i32>) -> Result {
     let offsets = offsets.read(count.count()?)?;
-    let layout = listed(&[length.into()], offsets.iter().copied(), &old)?;
-    publish::<C>(layout, Recipe::new(Combiner::HindexedBlock, &[&[count, length].map(C::into)], offsets, &[old]), new)
+    let layout = |of: LayoutOf| listed(&[length.into()], offsets.iter().copied(), of(&old));
+    publish::<C>(
+        layout,
+        Recipe::new(Combiner::HindexedBlock, &[&[count, length].map(C::into)], offsets, from_ref(&old)),
+        new,
+    )
 }
 
-#[local(Type_create_struct, Type_struct)]
-fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types: Array<i32>, new: Out<i32>) -> Result {
-    let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
-    let types: Vec<Type> =
-        types.read(count.count()?)?.iter().map(|&handle| handles::find(handle)).collect::<Result<_>>()?;
+fn members(lengths: &[i64], offsets: &[isize], types: &[Type], of: LayoutOf) -> Result<Rc<Layout>> {
     let (mut blocks, mut lower, mut upper) = (Vec::new(), None, None);
-    for ((length, &offset), old) in lengths.iter().zip(offsets).zip(&types) {
+    for ((length, &offset), old) in lengths.iter().zip(offsets).zip(types) {
         match old.handle() {
             predefined::LOWER_BOUND => lower = Some(offset.min(lower.unwrap_or(offset))),
             predefined::UPPER_BOUND => upper = Some(offset.max(upper.unwrap_or(offset))),
-            _ => blocks.push(Block::array(offset, length.length()?, &old.layout)),
+            _ => blocks.push(Block::array(offset, length.length()?, of(old))),
         }
     }
     let mut layout = Layout::structure(&blocks);
@@ -106,13 +126,22 @@ fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types
         let (lower, upper) = (lower.unwrap_or(layout.bounds.start), upper.unwrap_or(layout.bounds.end));
         layout = layout.resized(lower, upper - lower);
     }
+    Ok(layout)
+}
+
+#[local(Type_create_struct, Type_struct)]
+fn structure<C: Count>(count: C, lengths: Array<C>, offsets: Array<isize>, types: Array<i32>, new: Out<i32>) -> Result {
+    let (lengths, offsets) = (widened(lengths, count.count()?)?, offsets.read(count.count()?)?);
+    let types: Vec<Type> =
+        types.read(count.count()?)?.iter().map(|&handle| handles::find(handle)).collect::<Result<_>>()?;
     let recipe = Recipe::new(Combiner::Struct, &[&[count.into()], &lengths], offsets, &types);
-    publish::<C>(layout, recipe, new)
+    publish::<C>(|of| members(&lengths, offsets, &types, of), recipe, new)
 }
 
 #[local(Type_create_resized)]
 fn resized<C: Count>(old: Type, lower: isize, extent: isize, new: Out<i32>) -> Result {
-    publish::<C>(old.layout.resized(lower, extent), Recipe::new(Combiner::Resized, &[], &[lower, extent], &[old]), new)
+    let layout = |of: LayoutOf| Ok(of(&old).resized(lower, extent));
+    publish::<C>(layout, Recipe::new(Combiner::Resized, &[], &[lower, extent], from_ref(&old)), new)
 }
 
 fn dimension_count(dimensions: i32) -> Result<usize> {
@@ -133,9 +162,9 @@ fn subarray<C: Count>(
     let n = dimension_count(dimensions)?;
     let (sizes, widths, starts) = (widened(sizes, n)?, widened(widths, n)?, widened(starts, n)?);
     let windows: Vec<_> = (0..n).map(|i| Stripes::window(sizes[i], widths[i], starts[i])).collect::<Result<_>>()?;
-    let layout = arrays::select(&windows, order, &old.layout)?;
+    let layout = |of: LayoutOf| arrays::select(&windows, order, of(&old));
     let integers: [&[i64]; 5] = [&[dimensions.into()], &sizes, &widths, &starts, &[order.into()]];
-    publish::<C>(layout, Recipe::new(Combiner::Subarray, &integers, &[], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Subarray, &integers, &[], from_ref(&old)), new)
 }
 
 #[local(Type_create_darray)]
@@ -161,16 +190,18 @@ fn darray<C: Count>(
         let position = i64::from(rank) / product(&processes[i + 1..]) % processes[i];
         Stripes::share(sizes[i], distributions[i] as i32, widths[i] as i32, processes[i], position)
     };
-    let layout = arrays::select(&(0..n).map(share).collect::<Result<Vec<_>>>()?, order, &old.layout)?;
+    let shares = (0..n).map(share).collect::<Result<Vec<_>>>()?;
+    let layout = |of: LayoutOf| arrays::select(&shares, order, of(&old));
     let head = [size, rank, dimensions].map(i64::from);
     let integers: [&[i64]; 6] = [&head, &sizes, &distributions, &widths, &processes, &[order.into()]];
-    publish::<C>(layout, Recipe::new(Combiner::Darray, &integers, &[], &[old]), new)
+    publish::<C>(layout, Recipe::new(Combiner::Darray, &integers, &[], from_ref(&old)), new)
 }
 
 #[local(Type_dup)]
 fn dup(old: Type, new: Out<i32>) -> Result {
-    let recipe = Recipe::new(Combiner::Dup, &[], &[], std::slice::from_ref(&old));
-    let copy = handles::create(|handle| Datatype::new(handle, old.layout.clone(), recipe));
+    let recipe = Recipe::new(Combiner::Dup, &[], &[], from_ref(&old));
+    let copy =
+        handles::create(|handle| Datatype::new(handle, old.layout.clone(), recipe).with_external(old.external.clone()));
     copy.committed.set(old.committed.get());
     new.put(Datatype::NULL);
     old.attributes.copy_to(old.handle(), &copy.attributes)?;

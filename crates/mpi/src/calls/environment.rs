@@ -53,6 +53,7 @@ fn this_thread() -> libc::pthread_t {
 /// Begins a session, or the world model.
 pub fn open(thread_level: i32) {
     static INSTALLED: Once = Once::new();
+    let is_again = INSTALLED.is_completed();
     INSTALLED.call_once(|| {
         let world = runtime::attach();
         progress::matcher().set_rank(world.rank);
@@ -70,7 +71,9 @@ pub fn open(thread_level: i32) {
     if thread_level >= abi::THREAD_SERIALIZED {
         runtime::watch_locks();
     }
-    USERS.fetch_add(1, Relaxed);
+    if USERS.fetch_add(1, Relaxed) == 0 && is_again {
+        runtime::reopen();
+    }
 }
 
 pub fn close() {
@@ -175,11 +178,27 @@ fn pcontrol(_level: i32) -> Result {
     Ok(())
 }
 
+/// A hint that is no power of two is ignored.
+fn alignment(info: &Info) -> Option<usize> {
+    let asked = str::from_utf8(info.hints.borrow().get(b"mpi_minimum_memory_alignment")?).ok()?.trim().parse();
+    asked.ok().filter(|it: &usize| it.is_power_of_two())
+}
+
 /// The memory is zeroed, since in a window other ranks may fetch bytes that the program never wrote.
 #[local(Alloc_mem)]
-pub fn alloc_mem(size: i64, _info: Nullable<Info>, base: Out<usize>) -> Result {
-    // SAFETY: it has no preconditions.
-    let memory = unsafe { libc::calloc(size.length()?.max(1), 1) };
+pub fn alloc_mem(size: i64, info: Nullable<Info>, base: Out<usize>) -> Result {
+    let (bytes, mut memory) = (size.length()?.max(1), std::ptr::null_mut());
+    let alignment = info.0.and_then(|it| alignment(&it)).filter(|it| *it > align_of::<libc::max_align_t>());
+    // SAFETY: only the bytes that were allocated are written.
+    unsafe {
+        match alignment {
+            None => memory = libc::calloc(bytes, 1),
+            Some(alignment) if libc::posix_memalign(&raw mut memory, alignment, bytes) == 0 => {
+                memory.write_bytes(0, bytes)
+            }
+            Some(_) => {}
+        }
+    }
     ensure!(!memory.is_null(), NoMemory, "{size} bytes could not be allocated");
     base.set(memory as usize)
 }

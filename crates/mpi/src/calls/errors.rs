@@ -46,7 +46,7 @@ pub fn raise(call: &str, owner: i32, error: Error) -> i32 {
         Reaction::Abort => holdfast_rank::abort(exit_code(code), &String::from_utf8_lossy(&explain(code))),
         Reaction::Return => {}
         // SAFETY: the program registered the function as an error handler for this kind of object.
-        Reaction::Call(handler, None) => unsafe { handler(handle, &mut code) },
+        Reaction::Call(handler, None) => holdfast_rank::call_back(|| unsafe { handler(handle, &mut code) }),
         Reaction::Call(handler, Some(proxy)) => {
             let kind = match errhandler.owner_kind {
                 Some(File::NULL) => 1,
@@ -54,7 +54,7 @@ pub fn raise(call: &str, owner: i32, error: Error) -> i32 {
                 _ => 0,
             };
             // SAFETY: the C++ library gave this proxy for the handlers that it registers.
-            unsafe { proxy(kind, handle, &mut code, handler) };
+            holdfast_rank::call_back(|| unsafe { proxy(kind, handle, &mut code, handler) });
             // That library would call the handler again for any code that came back.
             return 0;
         }

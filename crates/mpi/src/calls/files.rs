@@ -109,10 +109,8 @@ fn set_view(
         u64::try_from(displacement).map_err(|_| error!(Arg, "the displacement {displacement} is negative"))?
     };
     let (elementary, file_type) = (committed(elementary)?, committed(file_type)?);
-    [&elementary, &file_type]
-        .into_iter()
-        .try_for_each(|it| file::require_ascending(it, file.mode & mode::RDONLY != 0))?;
-    file.set_view(View::new(displacement, elementary, file_type, representation.bytes()?)?);
+    let is_read_only = file.mode & mode::RDONLY != 0;
+    file.set_view(View::new(displacement, elementary, file_type, representation.bytes()?, is_read_only)?);
     adopt_hints(&file, info);
     Ok(())
 }
@@ -134,7 +132,7 @@ fn get_view(
 
 #[local(File_get_type_extent, File_get_type_extent_c)]
 fn get_type_extent(file: Opened, datatype: Type, extent: Out<u64>) -> Result {
-    extent.set(file.current_view().scale(&datatype, datatype.layout.extent() as u64))
+    extent.set(file.current_view().layout_of(&datatype).extent() as u64)
 }
 
 #[call(File_set_atomicity)]

@@ -48,9 +48,9 @@ impl Outgoing {
     }
 
     fn buffered(&self) -> Result<Work> {
-        let (needed, room) = (self.data.bytes() + abi::BSEND_OVERHEAD, ATTACHED.get().map_or(0, |(_, size)| size));
+        let (needed, (buffer, room)) = (self.data.bytes() + abi::BSEND_OVERHEAD, ATTACHED.get().unwrap_or_default());
         ensure!(
-            self.header.is_none() || needed <= room,
+            self.header.is_none() || needed <= room || buffer == abi::BUFFER_AUTOMATIC,
             Buffer,
             "the send needs {needed} bytes and {room} are attached"
         );
@@ -103,7 +103,8 @@ send_mode!(synchronous: Ssend; Issend; Ssend_init);
 #[call(Buffer_attach)]
 fn buffer_attach<C: Count>(buffer: Address, size: C) -> Result {
     ensure!(ATTACHED.get().is_none(), Buffer, "a buffer is attached already");
-    ATTACHED.set(Some((buffer.contiguous()?, size.length()?)));
+    let buffer = buffer.contiguous()?;
+    ATTACHED.set(Some((buffer, if buffer == abi::BUFFER_AUTOMATIC { 0 } else { size.length()? })));
     Ok(())
 }
 

@@ -122,8 +122,6 @@ fn cart_sub(comm: Comm, keep: Array<i32>, new: Out<i32>) -> Result {
     let whole = grid(&comm)?;
     let keep: Vec<bool> = keep.read(whole.axes.len())?.iter().map(|&keep| keep != 0).collect();
     let (slice, ranks) = whole.slice(comm.rank, &keep);
-    // As in MPICH, a grid of no dimensions goes to the first rank alone.
-    let ranks = if slice.axes.is_empty() && !crate::abi::is_for_open_mpi() { vec![0] } else { ranks };
     arrange(&comm, comm.local.subset(ranks), Topology::Cartesian(slice), new)
 }
 

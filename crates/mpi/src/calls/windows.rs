@@ -76,7 +76,7 @@ fn allocate_as(
 ) -> Result {
     base.put(0);
     if checked_size(size)? > 0 {
-        alloc_mem(size as i64, Nullable(None), base)?;
+        alloc_mem(size as i64, Nullable(info.0.clone()), base)?;
     }
     publish(base.get(), size, unit, flavor, info, comm, new).inspect_err(|_| _ = free_mem(base.get()))
 }

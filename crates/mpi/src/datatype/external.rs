@@ -1,15 +1,30 @@
 //! The external32 representation: big-endian, with sizes that the standard fixes.
 
+use std::rc::Rc;
+
 use rustc_apfloat::ieee::{Quad, X87DoubleExtended};
 use rustc_apfloat::{Float, FloatConvert};
 
-use super::Element;
+use super::{Block, Element, Layout};
 
 pub fn size(element: Element) -> usize {
     match element {
         Element::Narrowed { external, .. } => external,
         _ => element.size(),
     }
+}
+
+/// The layout in a file of a predefined type.
+pub fn layout(native: &Rc<Layout>) -> Rc<Layout> {
+    if native.measure(size) == native.size {
+        return native.clone();
+    }
+    let (mut blocks, mut end) = (Vec::new(), 0);
+    native.each_element(0, &mut |_, element| {
+        blocks.push(Block::array(end, 1, &Layout::basic(Element::Plain(size(element)), 1)));
+        end += size(element) as isize;
+    });
+    Layout::of(blocks)
 }
 
 pub fn encode(element: Element, native: &[u8], external: &mut [u8]) {

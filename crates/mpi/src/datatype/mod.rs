@@ -25,6 +25,8 @@ pub type Type = Rc<Datatype>;
 pub struct Datatype {
     handle: Handle<Datatype>,
     pub layout: Rc<Layout>,
+    /// Where the bytes are in an external32 file. It is `layout` itself, unless some integers are narrower there.
+    pub external: Rc<Layout>,
     pub recipe: Recipe,
     /// What predefined operations see in one item: so many operands side by side. `None` if they do not apply.
     pub operands: Option<(Operand, usize)>,
@@ -33,7 +35,7 @@ pub struct Datatype {
     pub attributes: Attributes,
     description: OnceCell<Vec<u8>>,
 }
-object!(Datatype, null: 0x0c00_0000, Type, "datatype");
+object!(Datatype, null: 0x0c00_0000, Type, "datatype", unsupported: predefined::UNSUPPORTED);
 
 impl Datatype {
     pub fn new(handle: Handle<Datatype>, layout: Rc<Layout>, recipe: Recipe) -> Datatype {
@@ -43,7 +45,21 @@ impl Datatype {
             _ => None,
         };
         let (committed, name, attributes, description) = Default::default();
-        Datatype { handle, layout, recipe, operands, committed, name, attributes, description }
+        Datatype {
+            handle,
+            external: layout.clone(),
+            layout,
+            recipe,
+            operands,
+            committed,
+            name,
+            attributes,
+            description,
+        }
+    }
+
+    pub fn with_external(self, external: Rc<Layout>) -> Datatype {
+        Datatype { external, ..self }
     }
 
     /// Its layout, in the form that can be sent.

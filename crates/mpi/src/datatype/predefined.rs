@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use super::Scalar::{self, *};
-use super::{Block, Combiner, Datatype, Element, Family, Layout, Operand, Recipe};
+use super::{Block, Combiner, Datatype, Element, Family, Layout, Operand, Recipe, external};
 use crate::handles::{self, Handle};
 
 pub const LOWER_BOUND: i32 = 0x4c00_0010;
@@ -65,6 +65,24 @@ const BASIC: &[(i32, &str, Family, Scalar)] = &[
     (0x44, "MPI_OFFSET", Family::Integer, I64),
     (0x45, "MPI_COUNT", Family::Integer, I64),
     (0x46, "MPIX_C_FLOAT16", Family::Real, F16),
+    (0x47, "MPI_LOGICAL1", Family::Logical, I8),
+    (0x48, "MPI_LOGICAL2", Family::Logical, I16),
+    (0x49, "MPI_LOGICAL4", Family::Logical, I32),
+    (0x4a, "MPI_LOGICAL8", Family::Logical, I64),
+];
+
+/// The optional types of other MPIs' headers. Those that MPICH 5.0 lacks have their handles from `crates/abi/constants.txt`.
+pub const UNSUPPORTED: &[(i32, &str)] = &[
+    (0x4c00_0226, "MPI_REAL2"),
+    (0x4c00_042e, "MPI_COMPLEX4"),
+    (0x4c00_1032, "MPI_INTEGER16"),
+    (0x4c00_104b, "MPI_LOGICAL16"),
+    (0x4c00_024c, "MPIX_BFLOAT16"),
+    (0x4c00_10f0, "MPI_2COMPLEX"),
+    (0x4c00_20f1, "MPI_2DOUBLE_COMPLEX"),
+    (0x4c00_02f2, "MPIX_SHORT_FLOAT"),
+    (0x4c00_04f3, "MPIX_C_SHORT_FLOAT_COMPLEX"),
+    (0x4c00_04f4, "MPIX_CXX_SHORT_FLOAT_COMPLEX"),
 ];
 
 /// Value-and-index pairs whose halves are alike.
@@ -116,7 +134,8 @@ pub fn layout_of(Operand { family, scalar }: Operand) -> Rc<Layout> {
 fn named(handle: Handle<Datatype>, name: &str, layout: Rc<Layout>, operand: Operand) -> Datatype {
     let recipe = Recipe::new(Combiner::Named, &[], &[], &[]);
     let (operands, name) = (Some((operand, 1)), Vec::from(name).into());
-    Datatype { operands, name, committed: true.into(), ..Datatype::new(handle, layout, recipe) }
+    let external = external::layout(&layout);
+    Datatype { operands, name, external, committed: true.into(), ..Datatype::new(handle, layout, recipe) }
 }
 
 fn handle_of(low_byte: i32, layout: &Layout) -> i32 {

@@ -19,7 +19,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use access::{Direction, Place};
-pub use view::{View, register_representation, require_ascending};
+pub use view::{View, register_representation};
 
 use crate::abi::Status;
 use crate::collective::gather::{bundle_bytes, collect_everywhere, unbundle};
@@ -155,7 +155,7 @@ impl File {
         let (start, pointer) = exchange(&comm, if comm.rank == 0 { lead() } else { Ok((0, vec![])) })?.swap_remove(0);
         exchange(&comm, if comm.rank == 0 { Ok(0) } else { open(false) })?;
         let byte: Type = handles::find(predefined::by_name("MPI_BYTE").expect("it is predefined"))?;
-        let (view, errhandler) = (Rc::new(View::new(0, byte.clone(), byte, b"native")?), default_handler()?);
+        let (view, errhandler) = (Rc::new(View::new(0, byte.clone(), byte, b"native", false)?), default_handler()?);
         Ok(handles::create(|handle| File {
             handle,
             shared: shared::Pointer::new(&comm, start, pointer),

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use crate::datatype::{Type, external};
+use crate::datatype::{Layout, Type};
 use crate::error::{Result, ensure, error};
 use crate::handles::Global;
 
@@ -42,10 +42,10 @@ pub struct View {
     extent: u64,
 }
 
-/// Refuses a type whose data do not lie in order. They may overlap only in a file that is not written.
-pub fn require_ascending(datatype: &Type, may_overlap: bool) -> Result {
+/// Refuses a type whose data do not lie in order.
+fn require_ascending(layout: &Layout, may_overlap: bool) -> Result {
     let mut least = 0;
-    let ascends = datatype.layout.runs(0, 1, 0, &mut |offset, length| {
+    let ascends = layout.runs(0, 1, 0, &mut |offset, length| {
         offset >= std::mem::replace(&mut least, if may_overlap { offset } else { offset + length as isize })
     });
     ensure!(ascends, Io, "a type of the view has displacements that are negative, decrease or overlap");
@@ -53,23 +53,24 @@ pub fn require_ascending(datatype: &Type, may_overlap: bool) -> Result {
 }
 
 impl View {
-    /// The file type must pass [`require_ascending`].
-    pub fn new(displacement: u64, elementary: Type, file_type: Type, representation: &[u8]) -> Result<View> {
+    /// A type's data may overlap only in a file that is not written.
+    pub fn new(
+        displacement: u64,
+        elementary: Type,
+        file_type: Type,
+        representation: &[u8],
+        is_read_only: bool,
+    ) -> Result<View> {
         let known = find_representation(representation);
         let representation =
             known.ok_or_else(|| error!(Datarep, "{} is not registered", representation.escape_ascii()))?;
-        let layout = file_type.layout.clone();
-        ensure!(
-            layout.size.is_multiple_of(elementary.layout.size),
-            Type,
-            "the file type is not made of the elementary type"
-        );
-        let mut view =
-            View { displacement, elementary, file_type, representation, runs: Vec::new(), size: 0, extent: 0 };
+        let view = View { displacement, elementary, file_type, representation, runs: Vec::new(), size: 0, extent: 0 };
+        let (unit, layout) = (view.layout_of(&view.elementary), view.layout_of(&view.file_type));
+        [unit, layout].into_iter().try_for_each(|it| require_ascending(it, is_read_only))?;
+        ensure!(layout.size.is_multiple_of(unit.size), Type, "the file type is not made of the elementary type");
         let (mut runs, mut size) = (Vec::<Run>::new(), 0);
         layout.runs(0, 1, 0, &mut |offset, length| {
-            let (offset, length) =
-                (view.scale(&view.file_type, offset as u64), view.scale(&view.file_type, length as u64));
+            let (offset, length) = (offset as u64, length as u64);
             match runs.last_mut() {
                 Some(last) if last.offset + last.length == offset => last.length += length,
                 _ => runs.push(Run { offset, length, before: size }),
@@ -77,26 +78,21 @@ impl View {
             size += length;
             true
         });
-        (view.extent, view.runs, view.size) = (view.scale(&view.file_type, layout.extent().max(0) as u64), runs, size);
-        Ok(view)
+        Ok(View { extent: layout.extent().max(0) as u64, runs, size, ..view })
     }
 
     pub fn is_external(&self) -> bool {
         self.representation == "external32"
     }
 
-    /// What a distance within a datatype becomes in the file, where external32 makes some integers narrower.
-    pub fn scale(&self, datatype: &Type, bytes: u64) -> u64 {
-        let layout = &datatype.layout;
-        if !self.is_external() || layout.size == 0 {
-            return bytes;
-        }
-        (u128::from(bytes) * layout.measure(external::size) as u128 / layout.size as u128) as u64
+    /// Where a datatype's bytes are in the file.
+    pub fn layout_of<'a>(&self, datatype: &'a Type) -> &'a Layout {
+        if self.is_external() { &datatype.external } else { &datatype.layout }
     }
 
     /// The bytes of one elementary type in the file.
     pub fn unit(&self) -> u64 {
-        self.scale(&self.elementary, self.elementary.layout.size as u64).max(1)
+        self.layout_of(&self.elementary).size.max(1) as u64
     }
 
     pub fn is_empty(&self) -> bool {

@@ -103,13 +103,13 @@ impl Reduction {
                     let (left, right) = (left.part(items.clone()).base(), right.part(items.clone()).base());
                     // SAFETY: the program registered the function for arrays of the datatype that it passed.
                     // The function runs on our stack, which has room, and may copy padding from there into its result.
-                    unsafe {
+                    holdfast_rank::call_back(|| unsafe {
                         holdfast_rank::stack::clear_below(4096);
                         match proxy {
                             Some(proxy) => proxy(left, right, items.len() as i32, datatype.handle(), *function),
                             None => function(left, right, &mut (items.len() as i64), &mut datatype.handle()),
                         }
-                    }
+                    });
                 }
             }
         }
