@@ -1,6 +1,7 @@
 //! The launcher's side: takes each rank's requests in order, and holds back those that could overtake another's.
 
 mod aliases;
+mod appends;
 mod background;
 mod bpf;
 mod capture;
@@ -16,6 +17,7 @@ mod errands;
 mod grants;
 mod guards;
 mod handover;
+mod identity;
 mod input;
 mod job_directory;
 mod keeper;
@@ -32,6 +34,7 @@ mod mounts;
 mod nameless;
 mod offers;
 mod open_files;
+mod ordering;
 mod paths;
 mod rank_filter;
 mod rank_folders;
@@ -59,7 +62,7 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{self, Answer, FileId, Reply, Request};
+use crate::wire::{self, Answer, Reply, Request};
 use errands::Errands;
 pub use handover::{Commit, Doubt};
 use input::Input;
@@ -69,7 +72,7 @@ use open_files::OpenFiles;
 pub use rank_supervisor::RankSupervisor;
 pub use relay::{RELAY_ARGUMENT, relay_calls};
 pub use supervised_rank::SupervisedRank;
-pub use undo::{DryRun, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, roll_back, watch_appends};
+pub use undo::{Copies, DryRun, Plan, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT, watch_appends};
 pub use unsynced::{FileSystems, may_pass, sync_file, sync_path};
 pub use used_mounts::MOUNTS_FILE;
 pub use waiter::{COMMANDS_FOLDER, end_recorded_commands};
@@ -146,6 +149,8 @@ struct Stream {
     /// All that the rank wrote before this moment has been fed.
     flushed_at: u64,
     flush_asked_at: Option<u64>,
+    /// When its supervisor asked for all ranks' writes, until it has them.
+    children_asked_at: Option<u64>,
     /// Ranks held until this one is flushed.
     waiters: BTreeSet<u32>,
     /// A file that it was refused for reading and writing, and the notice of that. Fortran opens every input so, and then
@@ -200,6 +205,11 @@ impl FileService {
         }
     }
 
+    /// The ranks whose [`Action::Flush`] has not been answered.
+    pub fn unflushed(&self) -> BTreeSet<u32> {
+        self.streams.iter().filter(|(_, stream)| stream.flush_asked_at.is_some()).map(|(rank, _)| *rank).collect()
+    }
+
     /// Answers [`Action::Flush`].
     pub fn flushed(&mut self, rank: u32) {
         let stream = self.streams.entry(rank).or_default();
@@ -209,18 +219,10 @@ impl FileService {
         }
     }
 
-    /// Asks for all that ranks have written so far to files that they still have open, for a job that is about to be cut short.
-    pub fn flush_writers(&mut self) {
-        let writers = self.files.handles.iter().filter(|(_, opened)| opened.writable).map(|((rank, _), _)| *rank);
-        for rank in BTreeSet::from_iter(writers) {
-            self.stream(rank).flush_asked_at = Some(self.now);
-            self.actions.push_back(Action::Flush { rank });
-        }
-    }
-
-    /// The ranks whose [`Action::Flush`] has not been answered.
-    pub fn unflushed(&self) -> BTreeSet<u32> {
-        self.streams.iter().filter(|(_, stream)| stream.flush_asked_at.is_some()).map(|(rank, _)| *rank).collect()
+    /// Each rank whose requests wait for an [`Action::Flush`], with the rank that is flushed and the size of those requests.
+    pub fn awaiting_flush(&self) -> Vec<(u32, u32, u64)> {
+        let pairs = self.streams.iter().flat_map(|(owner, stream)| stream.waiters.iter().map(|rank| (*rank, *owner)));
+        pairs.map(|(rank, owner)| (rank, owner, self.streams[&rank].inbox.len() as u64)).collect()
     }
 
     /// Answers [`Action::StartScript`].
@@ -232,6 +234,7 @@ impl FileService {
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
         self.judge_commands();
+        self.files.keep_what_children_removed();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
@@ -287,7 +290,10 @@ impl FileService {
 
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
-        self.files.sync().inspect_err(|_| self.void_records())
+        let synced = self.files.sync().inspect_err(|_| self.void_records());
+        // Or nobody could unmount those disks.
+        (!self.files.unsynced.roots.is_empty() && !self.has_commands()).then(|| self.files.unsynced.roots.clear());
+        synced
     }
 
     /// Has the next sync cover what ranks' children have written, which nobody knows.
@@ -331,11 +337,11 @@ impl FileService {
             while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
             let (_, arrived_at) = arrivals[0];
             let concerned = self.files.concerned(rank, &request);
-            if self.hold_for_owners(rank, &concerned, arrived_at) {
+            if self.hold_for_owners(rank, &request, &concerned, arrived_at) {
                 self.stream(rank).held = true;
                 break;
             }
-            if self.witness.is_some() && handover::is_unrepeatable(&request) && self.turn.take() != Some(rank) {
+            if self.needs_turn(&request, &concerned) && self.turn.take() != Some(rank) {
                 self.stream(rank).held = true;
                 self.awaiting_turn.push_back(rank);
                 break;
@@ -344,7 +350,9 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if !self.blocked.is_empty() || !self.accept_offers(&request, &concerned) || !self.carry_out(rank, &request)
+            if !self.blocked.is_empty()
+                || !self.accept_offers(&request, &concerned)
+                || !self.carry_out(rank, &request, &inbox[end..])
             {
                 self.stream(rank).held = true;
                 self.blocked.push(rank);
@@ -365,39 +373,22 @@ impl FileService {
         }
     }
 
-    /// Whether a request about these files must wait for writes that other ranks made before it and that may not be here yet.
-    fn hold_for_owners(&mut self, rank: u32, concerned: &[FileId], arrived_at: u64) -> bool {
-        let mut awaited = None;
-        for owner in self.files.other_owners(rank, concerned) {
-            let stream = self.streams.entry(owner).or_default();
-            if stream.held || stream.flushed_at >= arrived_at {
-                continue;
-            }
-            if stream.flush_asked_at.is_none() {
-                stream.flush_asked_at = Some(self.now);
-                self.actions.push_back(Action::Flush { rank: owner });
-            }
-            awaited = Some(owner);
-        }
-        // Waiting on one list at a time means that a rank is never woken while it waits for something else.
-        awaited.map(|owner| self.stream(owner).waiters.insert(rank)).is_some()
-    }
-
     /// False if the disk has no room, and the request has had no effect that repeating it would not have.
-    fn carry_out(&mut self, rank: u32, request: &Request) -> bool {
+    fn carry_out(&mut self, rank: u32, request: &Request, later: &[u8]) -> bool {
         // A command whose start cannot be logged must not run, nor be in doubt: its first change would cost the log.
         let starts_command = logging::starts_command(request);
-        if starts_command && let Err(error) = self.files.log_change(rank, request) {
+        if starts_command && let Err(error) = self.files.log_change(rank, request, later) {
             return self.withhold_command(rank, error);
         }
-        if let Err(error) = self.announce(rank, request) {
+        if let Err(error) = self.announce(rank, request, later) {
             self.no_room = format!("its records of the job: {error}");
             return false;
         }
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
-        let logged = if starts_command { Ok(()) } else { self.files.log_change(rank, request) };
+        let logged =
+            if starts_command || self.is_done(rank) { Ok(()) } else { self.files.log_change(rank, request, later) };
         if let Some((refused, text)) = self.stream(rank).refused.take()
             && !matches!(*request, Request::Open { path, flags, .. } if path == refused && opens_for(flags, OFlags::RDONLY))
         {
