@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""f08-buffer-calls.py INCLUDE: prints, in C, each call of `use mpi_f08` that takes a buffer, from the `mpi.h` in that folder.
+"""f08-buffer-calls.py INCLUDE c|fortran: prints the calls of `use mpi_f08` that take a buffer, from the `mpi.h` in that folder.
 
-MPICH's own move the wrong elements of an array section (journal/bugs/b1-f08-sections.md).
+In C it defines them all, since MPICH's own move the wrong elements of an array section (journal/bugs/b1-f08-sections.md).
+In Fortran it declares the large-count file accesses, which MPICH 4.0's module lacks.
 """
 
 import re
@@ -11,6 +12,16 @@ from typing import NamedTuple
 
 # The `void *` parameters that are `TYPE(*), DIMENSION(..)` in Fortran, and whose elements the call cares about.
 BUFFER = re.compile(r"(send|recv|in|out|inout)?buf|buffer|(origin|result|compare)_addr|base")
+FILE_PARAMETERS = {
+    "fh": "type(MPI_File), intent(in)",
+    "offset": "integer(MPI_OFFSET_KIND), intent(in)",
+    "buf": "type(*), dimension(..), asynchronous",
+    "count": "integer(MPI_COUNT_KIND), intent(in)",
+    "datatype": "type(MPI_Datatype), intent(in)",
+    "status": "type(MPI_Status)",
+    "request": "type(MPI_Request), intent(out)",
+    "ierror": "integer, optional, intent(out)",
+}
 
 
 class Parameter(NamedTuple):
@@ -49,12 +60,21 @@ def definition(call: str, prototype: str) -> str:
     return f"static void {call}({declared}) {{ {body} }}\n{aliases}"
 
 
+def interfaces(call: str, prototype: str) -> str:
+    dummies = [*re.findall(r"(\w+)\s*(?:,|$)", prototype), "ierror"]
+    body = f"({', '.join(dummies)})\nimport\n" + "".join(f"{FILE_PARAMETERS[name]} :: {name}\n" for name in dummies)
+    forms = (f"interface {generic}_{call[:-2]}\nsubroutine {own}_{call}_f08ts" for generic, own in (("MPI", "MPI"), ("PMPI", "PMPIR")))
+    return "".join(f"{form}{body}end subroutine\nend interface\n" for form in forms)
+
+
 def main() -> None:
     header = subprocess.check_output(["gcc", "-E", "-P", f"-I{sys.argv[1]}", f"{sys.argv[1]}/mpi.h"], text=True)
-    print('#include "mpich-fortran.h"')
-    for call, prototype in dict(re.findall(r"\bint MPI_(?!T_|Free_mem)(\w+)\(([^)]*)\)", header)).items():
-        if any(BUFFER.fullmatch(name) for name in re.findall(r"void \* *(\w+)", prototype)):
-            print(definition(call, prototype))
+    prototypes = dict(re.findall(r"\bint MPI_(?!T_|Free_mem)(\w+)\(([^)]*)\)", header))
+    calls = [call for call, it in prototypes.items() if any(map(BUFFER.fullmatch, re.findall(r"void \* *(\w+)", it)))]
+    if sys.argv[2] == "c":
+        print('#include "mpich-fortran.h"', *(definition(call, prototypes[call]) for call in calls), sep="\n")
+    else:
+        print(*(interfaces(call, prototypes[call]) for call in calls if re.fullmatch(r"File_\w+_c", call)), sep="\n")
 
 
 main()

@@ -58,6 +58,9 @@ link libmpi_abi.so.1 lib/libmpi_abi.so
 portable "$built/mpiexec" bin/mpiexec
 link mpiexec bin/mpirun
 for name in mpicc mpicxx mpic++ mpifort mpif90 mpif77; do put scripts/commands/mpicc "bin/$name"; done
-for header in "/usr/include/$(gcc -print-multiarch)"/mpich/*; do put "$header" "include/${header##*/}"; done
+for header in "/usr/include/$(gcc -print-multiarch)"/mpich/*; do
+  name=${header##*/}
+  put "$header" "include/${name/#mpi_f08.mod/mpi_f08_stock.mod}"
+done
 
 scripts/link-bindings.py dist/lib

@@ -4,6 +4,7 @@
 They are mostly jumps, from each name that a Fortran compiler may use to the one function that does the work.
 """
 
+import gzip
 import re
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from pathlib import Path
 CRATES = Path(__file__).resolve().parent.parent / "crates"
 UNSUPPORTED, CONSTANTS = CRATES / "mpi/src/calls/unsupported.rs", CRATES / "abi/constants.txt"
 NEWER_CALLS = CRATES / "abi/mpich-fortran.c"
+F08_MODULE = CRATES / "abi/mpi_f08.f90"
 BUFFER_CALLS = Path(__file__).resolve().with_name("f08-buffer-calls.py")
 # MPICH's own bindings, under another name, so that ours come before them.
 STOCK = "libmpichfort_stock.so.12"
@@ -90,6 +92,8 @@ def newer_mpich() -> Iterator[str]:
     for name in older:
         if large := re.fullmatch(r"(\w+)_f08_large_", name):
             yield jump([f"{large[1]}_c_f08_"], name)
+    for call in ("op_create", "register_datarep", "status_set_elements_x"):
+        yield jump(in_mpich_f08(f"mpi_{call.removesuffix('_x')}_c"), f"pmpir_{call}_f08_")
     for call in WINDOWS_WITH_POINTERS:
         yield jump(spellings(f"{call}_cptr"), f"p{call}_")
     for call in unsupported():
@@ -141,10 +145,19 @@ def link(soname: str, needed: list[str], assembly: Iterable[str] = (), fortran: 
         Path(work, soname).replace(LIB / soname)
 
 
+def extend_f08_module(include: Path) -> None:
+    with tempfile.TemporaryDirectory(dir=LIB.parent) as work:
+        stock = gzip.decompress((include / "mpi_f08_stock.mod").read_bytes())
+        Path(work, "mpi_f08_stock.mod").write_bytes(gzip.compress(stock.replace(b"'mpi_f08'", b"'mpi_f08_stock'")))
+        Path(work, "file-accesses.f90").write_bytes(subprocess.check_output([BUFFER_CALLS, include, "fortran"]))
+        subprocess.run(["gfortran", "-fsyntax-only", "-I.", F08_MODULE], cwd=work, check=True)
+        Path(work, "mpi_f08.mod").replace(include / "mpi_f08.mod")
+
+
 def main() -> None:
     last = LIB / "libmpi_usempif08.so.40"
     sources = [Path(__file__), UNSUPPORTED, CONSTANTS, NEWER_CALLS, NEWER_CALLS.with_suffix(".h"), BUFFER_CALLS]
-    sources += [LIB / "libmpi.so.40", LIB / STOCK]
+    sources += [F08_MODULE, LIB / "libmpi.so.40", LIB / STOCK]
     if last.exists() and all(source.stat().st_ctime < last.stat().st_mtime for source in sources):
         return
     # It must not need the library, or every process would seem to be linked against MPI.
@@ -157,8 +170,12 @@ def main() -> None:
     link("libmpi.so.12", ["libmpich.so.12"], [private, *(it for it in own_calls() if "_cptr" in it)], more=newer)
     link("libmpicxx.so.12", ["libmpichcxx.so.12", "libmpich.so.12"])
     with tempfile.NamedTemporaryFile(suffix=".c") as calls:
-        subprocess.run([BUFFER_CALLS, LIB.parent / "include"], stdout=calls, check=True)
-        link("libmpichfort.so.12", [STOCK, "libmpich.so.12"], more=[calls.name, f"-I{NEWER_CALLS.parent}", f"-I{LIB.parent}/include"])
+        subprocess.run([BUFFER_CALLS, LIB.parent / "include", "c"], stdout=calls, check=True)
+        # MPICH's own stores through an `ierror` that the call does not have.
+        sync_reg = function(spellings("mpi_f_sync_reg"), "ret")
+        buffer_calls = [calls.name, f"-I{NEWER_CALLS.parent}", f"-I{LIB.parent}/include"]
+        link("libmpichfort.so.12", [STOCK, "libmpich.so.12"], [sync_reg], more=buffer_calls)
+    extend_f08_module(LIB.parent / "include")
     link("libmpifort.so.12", ["libmpichfort.so.12", STOCK, "libmpich.so.12"], newer_mpich(), module("mpi_constants", ["session"]), newer)
     link("libmpi_cxx.so.40", ["libmpi.so.40"])
     status = "type mpi_status; integer(8) words(3); end type"

@@ -1,5 +1,7 @@
 /* The Fortran calls that MPICH has gained since 4.0, or that 4.0.2 gets wrong. Those with buffers are generated.
  * scripts/link-bindings.py gives each NAME_f the names that compilers use. */
+#include <string.h>
+
 #include "mpich-fortran.h"
 
 #pragma GCC visibility push(hidden)
@@ -22,6 +24,17 @@ void info_create_env_f(int *info, int *ierror) { report(ierror, MPI_Info_create_
 
 void buffer_attach_f(void *memory, int *size, int *ierror) {
     report(ierror, MPI_Buffer_attach(memory == &mpifcmba_ ? MPI_BUFFER_AUTOMATIC : memory, *size));
+}
+
+/* In 4.0.2, `use mpi` counts the sets from 1. Fortran's length leaves no room for a null byte. */
+void session_get_nth_pset_f(int *session, int *info, int *n, int *length, char *name, int *ierror, size_t room) {
+    char text[MPI_MAX_PSET_NAME_LEN + 1] = {0};
+    int size = sizeof text, code = MPI_Session_get_nth_pset(*session, *info, *n, &size, text), needed = strlen(text);
+    if (code == MPI_SUCCESS) {
+        for (int at = 0; *length > 0 && at < (int)room; at++) name[at] = at < needed && at < *length ? text[at] : ' ';
+        *length = needed;
+    }
+    report(ierror, code);
 }
 
 void buffer_flush_f(int *ierror) { report(ierror, MPI_Buffer_flush()); }

@@ -18,5 +18,4 @@
 | Link MPICH's static bindings with ours, into one library | Tried. Debian's archive is not position-independent. |
 | Copy in and out, in the bindings | Not built. Every way to start or complete a request or an epoch would need a hook, and copying back would undo a second receive into the same section. |
 
-**Left.** gfortran 12 copies `cells%id` to a temporary before it calls a procedure that is not `BIND(C)`, even if the dummy argument is `ASYNCHRONOUS`
-(seen with `-fdump-tree-original`). The library never learns the array's address, so a non-blocking receive into it is lost, as on MPICH.
+**Left.** [B18](b18-f08-component-is-copied.md).

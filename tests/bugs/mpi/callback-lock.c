@@ -34,6 +34,7 @@ static void *work(void *own) {
     for (int round = 0; !enough; round++) {
         MPI_Request requests[2];
         int sum;
+        for (int line = 0; line < 1 + round % 5; line++) note(), usleep(100);
         alive += 2;
         MPI_Comm_set_attr(MPI_COMM_WORLD, key, 0);
         MPI_Comm_set_attr(comm, key, 0);

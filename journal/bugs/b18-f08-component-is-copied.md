@@ -1,0 +1,9 @@
+# B18: a non-blocking receive into `cells%id` is lost
+
+- **Found by** varying the trigger of [B1](b1-f08-sections.md).
+- **How it shows.** With `use mpi_f08`, the array keeps its old values after `MPI_Wait`, with code 0. MPICH 4.0.2 does the same.
+- **Cause.** gfortran copies a component of an array of structures to a temporary before it calls a procedure that is not `BIND(C)`, even if the dummy argument is
+  `ASYNCHRONOUS` (`-fdump-tree-original` of version 12; version 15 gives the same result). The library never learns the array's address.
+- **Open.** So no library can mend a binary. For our `mpifort`, a module with `BIND(C)` interfaces for the non-blocking calls may; that was not tried.
+  A pointer to the component is passed without a copy.
+- **Test.** `tests/bugs/mpi/f08-component.py`, expected to fail.
