@@ -8,7 +8,7 @@ extern int MPIR_F08_MPI_BOTTOM, MPIR_F08_MPI_IN_PLACE;
 /* Programs of MPICH 4.0 have neither. */
 extern int __mpi_f08_link_constants_MOD_mpi_buffer_automatic __attribute__((weak)), mpifcmba_ __attribute__((weak));
 
-enum { RANK_MAX = 15 };
+enum { RANK_MAX = 15, TYPE_DERIVED = 5, TYPE_UNLIMITED = 10 };
 
 /* What gfortran passes for `TYPE(*), DIMENSION(..)`. MPICH's interfaces are not BIND(C). */
 typedef struct {
@@ -24,7 +24,7 @@ typedef struct {
 /* As in crates/mpi/src/datatype/section.rs. */
 typedef struct {
     void *first;
-    ptrdiff_t run, rank;
+    ptrdiff_t run, whole_element, rank;
     struct { ptrdiff_t extent, stride; } dimensions[RANK_MAX];
 } Section;
 #define SECTION_TAG ((uintptr_t)0x5ec7 << 48)
@@ -47,7 +47,10 @@ __attribute__((unused, noinline)) static void *buffer(const Descriptor *array, S
     if (array->first && array->first == &__mpi_f08_link_constants_MOD_mpi_buffer_automatic) return MPI_BUFFER_AUTOMATIC;
     if (array->rank == 0 || array->element_bytes == 0) return array->first;
     /* The span is that of the structure, for a component of an array of them. The compiler may leave it zero otherwise. */
-    ptrdiff_t span = array->span ? array->span : array->element_bytes, run = array->element_bytes, rank = 0;
+    ptrdiff_t span = array->span ? array->span : array->element_bytes, rank = 0;
+    /* Of a polymorphic array, it alone has the size of the dynamic type. */
+    ptrdiff_t run = array->type == TYPE_UNLIMITED ? span : array->element_bytes;
+    ptrdiff_t whole_element = array->type == TYPE_DERIVED && span > run ? span : 0;
     for (int at = 0; at < array->rank; at++) {
         ptrdiff_t extent = array->dimensions[at].upper - array->dimensions[at].lower + 1;
         ptrdiff_t stride = array->dimensions[at].stride * span;
@@ -58,7 +61,7 @@ __attribute__((unused, noinline)) static void *buffer(const Descriptor *array, S
             run *= extent;
             continue;
         }
-        if (rank == 0) *section = (Section){.first = array->first, .run = run};
+        if (rank == 0) *section = (Section){.first = array->first, .run = run, .whole_element = whole_element};
         section->dimensions[rank].extent = extent;
         section->dimensions[rank].stride = stride;
         section->rank = ++rank;

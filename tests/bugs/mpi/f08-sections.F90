@@ -193,6 +193,7 @@ program sections
   call MPI_Win_create(exposed, 8000_MPI_ADDRESS_KIND, 4, MPI_INFO_NULL, world, window)
   call MPI_File_open(MPI_COMM_SELF, 'data-' // achar(97 + me), MPI_MODE_CREATE + MPI_MODE_RDWR, MPI_INFO_NULL, file)
   call as_they_are_written()
+  call polymorphic()
   do round = 1, rounds
     do kind = 1, kinds
       ! Long vectors take other algorithms.
@@ -305,6 +306,32 @@ contains
     call require(all(letters == ['klmno', '.....', 'abcde']), 'strings')
     SHIFT(names(:)(2:3), letters(:)(4:5), 6, MPI_CHARACTER)
     call require(all(letters == ['klmbc', '...gh', 'abclm']), 'substrings')
+  end subroutine
+
+  subroutine polymorphic()
+    type base
+      integer :: i
+    end type
+    type, extends(base) :: wider
+      type(base) :: part
+    end type
+    type(wider), target :: whole(4)
+    type(base), pointer :: parts(:)
+    class(base), allocatable :: extended(:)
+    class(*), allocatable :: anything(:)
+    integer :: i, flat(8)
+    allocate (anything, source=[(i, i = 1, 8)])
+    SHIFT(anything, flat, 8, MPI_INTEGER)
+    call require(all(flat == [(i, i = 1, 8)]), 'class(*)')
+    SHIFT(anything(::2), flat, 4, MPI_INTEGER)
+    call require(all(flat(:4) == [1, 3, 5, 7]), 'a section of class(*)')
+    whole = [(wider(i, base(-i)), i = 1, 4)]
+    allocate (extended, source=whole)
+    SHIFT(extended, flat, 4, MPI_2INTEGER)
+    call require(all(flat == [(i, -i, i = 1, 4)]), 'an extended type')
+    parts => whole%part
+    SHIFT(parts, flat, 4, MPI_INTEGER)
+    call require(all(flat(:4) == [(parts(i)%i, i = 1, 4)]), 'a pointer to a structure within a structure')
   end subroutine
 
   subroutine refusals()

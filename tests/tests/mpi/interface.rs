@@ -108,8 +108,8 @@ fn symbols(library: &Path, which: &str) -> BTreeSet<String> {
 fn every_symbol_that_a_program_or_binding_may_need_exists() {
     let lib = Path::new(&shipped("holdfast")).parent().expect("dist/bin").with_file_name("lib");
     let stock = output(Command::new("gcc").arg("-print-file-name=libmpich.so.12"));
-    let bindings =
-        ["libmpichfort_stock.so.12", "libmpichcxx.so.12"].map(|name| symbols(&lib.join(name), "--undefined-only"));
+    let bindings = ["libmpichfort.so.12", "libmpichfort_stock.so.12", "libmpichcxx.so.12"]
+        .map(|name| symbols(&lib.join(name), "--undefined-only"));
     let mut needed = symbols(Path::new(stock.trim()), "--defined-only");
     needed.extend(symbols(&in_repository("build/other-mpis/mpich/lib/libmpi.so.12"), "--defined-only"));
     needed.retain(|name| {
@@ -117,7 +117,9 @@ fn every_symbol_that_a_program_or_binding_may_need_exists() {
             || bindings.iter().any(|binding| binding.contains(name))
     });
     assert!(needed.len() > 1000);
-    let ours = symbols(&lib.join("libmpich.so.12"), "--defined-only");
+    let mut ours = symbols(&lib.join("libmpich.so.12"), "--defined-only");
+    let in_bindings = symbols(&lib.join("libmpichfort_stock.so.12"), "--defined-only");
+    ours.extend(in_bindings.into_iter().filter(|name| name.starts_with("MPIR_F08_")));
     assert_eq!(needed.difference(&ours).collect::<Vec<_>>(), [""; 0]);
 }
 

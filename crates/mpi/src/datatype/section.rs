@@ -19,6 +19,8 @@ struct Dimension {
 pub struct Section {
     first: isize,
     run: usize,
+    /// What the run is if the array is polymorphic, or 0 if it cannot be.
+    whole_element: usize,
     rank: usize,
     dimensions: [Dimension; 15],
 }
@@ -29,6 +31,16 @@ impl Section {
     pub fn passed_as(buffer: usize) -> Option<*const Section> {
         const TAG: usize = 0x5ec7 << 48;
         (buffer >> 48 == TAG >> 48).then_some((buffer ^ TAG) as *const Section)
+    }
+
+    /// gfortran describes a `class(t)` array of an extended type as it does a pointer to a component of type `t`.
+    /// Only the extent of the datatype tells them apart.
+    pub fn for_items_of(self, extent: isize) -> Section {
+        if extent > 0 && extent as usize == self.whole_element {
+            Section { run: self.whole_element, ..self }
+        } else {
+            self
+        }
     }
 
     pub fn bytes(&self) -> usize {
