@@ -14,9 +14,9 @@ pub const LOADER: core::ops::Range<u64> = 0x2aaa_aaaa_b000..0x2aaa_aaae_0000;
 
 /// The calls that only look at a name, each with the argument that has its path. A folder's descriptor may come before.
 #[rustfmt::skip]
-pub const LOOKS: [(i64, usize); 9] = [
+pub const LOOKS: [(i64, usize); 10] = [
     (SYS_stat, 0), (SYS_lstat, 0), (SYS_access, 0), (SYS_readlink, 0), (SYS_newfstatat, 1), (SYS_statx, 1),
-    (SYS_faccessat, 1), (SYS_faccessat2, 1), (SYS_readlinkat, 1),
+    (SYS_faccessat, 1), (SYS_faccessat2, 1), (SYS_readlinkat, 1), (SYS_chdir, 0),
 ];
 
 /// The calls that send a signal, each with the argument that has its number.

@@ -90,6 +90,12 @@ pub fn mkdir(path: impl Arg, mode: Mode) -> Result<()> {
     path.into_with_c_str(|path| unsafe { call!(libc::SYS_mkdir, path.as_ptr(), mode.bits()) }.map(drop))
 }
 
+/// Enters a folder.
+pub fn chdir(path: impl Arg) -> Result<()> {
+    // SAFETY: the kernel only reads the path.
+    path.into_with_c_str(|path| unsafe { call!(libc::SYS_chdir, path.as_ptr()) }.map(drop))
+}
+
 /// Removes a name.
 pub fn unlink(path: impl Arg) -> Result<()> {
     // SAFETY: the kernel only reads the path.

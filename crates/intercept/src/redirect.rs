@@ -145,7 +145,7 @@ fn on_names() -> Table {
         (&[c"symlink"], same!(SYS_symlink)),
         (&[c"symlinkat"], same!(SYS_symlinkat)),
         (&[c"chmod"], same!(SYS_chmod)),
-        (&[c"fchmodat"], same!(SYS_fchmodat)),
+        (&[c"fchmodat"], replacement!(|fd, path, mode, flags| set_mode_at(fd, path, mode, flags as c_int))),
         (&[c"chown"], same!(SYS_chown)),
         (&[c"lchown"], same!(SYS_lchown)),
         (&[c"fchownat"], same!(SYS_fchownat)),
@@ -209,6 +209,24 @@ const NEWER: [&CStr; 10] = [
 ];
 
 static IS_INSTALLED: AtomicBool = AtomicBool::new(false);
+
+/// libc's `fchmodat`, which has flags that the system call lacks.
+///
+/// # Safety
+/// As for that function.
+unsafe fn set_mode_at(folder: usize, path: usize, mode: usize, flags: libc::c_int) -> rustix::io::Result<usize> {
+    // SAFETY: the caller says so, and the status consists of integers.
+    unsafe {
+        if flags & libc::AT_SYMLINK_NOFOLLOW != 0 {
+            let mut status = std::mem::zeroed::<libc::stat>();
+            call(libc::SYS_newfstatat, [folder, path, &raw mut status as usize, libc::AT_SYMLINK_NOFOLLOW as usize])?;
+            if status.st_mode & libc::S_IFMT == libc::S_IFLNK {
+                return Err(rustix::io::Errno::OPNOTSUPP);
+            }
+        }
+        call(libc::SYS_fchmodat, [folder, path, mode])
+    }
+}
 
 /// Whether this call is redirected only to be retried, even if the process is just attaching.
 #[inline]

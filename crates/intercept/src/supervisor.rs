@@ -1,6 +1,6 @@
 //! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
 
-use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, RESTORED, START, VERIFY};
+use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, RESTORED, START, VERIFY};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
 use rustix::fs::{Mode, OFlags};
@@ -42,10 +42,20 @@ pub(crate) fn mark_for(number: c_long) -> usize {
 }
 
 pub(crate) fn request(request: u32, value: u64) -> Result<usize> {
-    // SAFETY: the kernel knows no request, and the supervisor writes only to the room that `READS` offers.
+    // SAFETY: the kernel knows no request, and the supervisor writes only to the room that is offered for a list.
     rustix::io::retry_on_intr(|| unsafe {
         kernel::call(libc::SYS_seccomp, [request as usize, value as usize, 0, 0, 0, 0])
     })
+}
+
+/// Asks for the entries of one of the supervisor's lists, until it has no more. Other threads get them too until `take` returns.
+pub(crate) fn take_entries(list: u32, mut take: impl FnMut(Vec<&[u8]>)) {
+    let mut room = vec![0u8; 2 * READS_BYTES];
+    while let Ok(length @ 1..) = request(list, room.as_mut_ptr() as u64) {
+        room.copy_within(READS_BYTES.., 0);
+        room[length] = 0;
+        take(room[..length].split(|byte| *byte == 0).collect());
+    }
 }
 
 /// Opens a file without the mark, so that the supervisor has it logged and synced as a child's. No write to it will be seen.

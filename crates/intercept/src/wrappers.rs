@@ -85,7 +85,7 @@ fn hand_to_launcher() -> ! {
                     holdfast_rank::abort(1, &format!("rank {rank} cannot make a copy of its program: {error}"))
                 });
             }
-            rustix::process::chdir(&setting.folder[..]).ok();
+            holdfast_rank::marked::chdir(&setting.folder[..]).ok();
             // For the files that the program makes before it joins.
             setting.masks.map(|(mask, _)| rustix::process::umask(rustix::fs::Mode::from_bits_truncate(mask)));
             holdfast_rank::prepare_exec(frame(&setting));

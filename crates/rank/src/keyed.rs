@@ -82,6 +82,14 @@ pub fn earlier_record(key: u64) -> Option<Vec<u8>> {
     ahead.as_mut()?.remove(&key).or(passed.remove(&key))
 }
 
+/// Takes all that earlier processes of this rank have left under these `keys`, which are above those of [`earlier_record`].
+pub fn take_records(keys: std::ops::Range<u64>) -> Vec<Vec<u8>> {
+    let mut runtime = visit();
+    let Keyed { passed, ahead, .. } = runtime.seek_keyed();
+    let all = ahead.iter_mut().chain([passed]).flat_map(|it| it.extract_if(keys.clone(), |_, _| true));
+    all.map(|(_, bytes)| bytes).collect()
+}
+
 /// What an earlier process of this rank has left under this key, which is above those of [`earlier_record`], or else what
 /// `live` gives. That is recorded even amid a replay, where the caller is then further than it was. Any thread may call this.
 pub fn keyed_outcome(key: u64, live: impl FnOnce() -> Option<Vec<u8>>) -> Option<Vec<u8>> {

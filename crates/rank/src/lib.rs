@@ -58,7 +58,7 @@ pub use hooks::{
     note_told_alone, set_hooks, watch_replayed_sends, watch_sends,
 };
 pub use installed::{Attributes, Look, Use, as_first_seen, has_other_attributes, note_installed};
-pub use keyed::{earlier_record, keyed_outcome, leave_record};
+pub use keyed::{earlier_record, keyed_outcome, leave_record, take_records};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};

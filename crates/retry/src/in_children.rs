@@ -16,7 +16,7 @@ static OWN_PATH: AtomicPtr<c_char> = AtomicPtr::new(core::ptr::null_mut());
 
 type Wrapper = unsafe extern "C" fn(usize, usize, usize, usize, usize) -> usize;
 
-const WRAPPERS: [(&CStr, Wrapper); 14] = {
+const WRAPPERS: [(&CStr, Wrapper); 15] = {
     use libc::*;
     [
         (c"open", wrapper::<SYS_open>),
@@ -28,6 +28,7 @@ const WRAPPERS: [(&CStr, Wrapper); 14] = {
         (c"access", wrapper::<SYS_access>),
         (c"readlink", wrapper::<SYS_readlink>),
         (c"readlinkat", wrapper::<SYS_readlinkat>),
+        (c"chdir", wrapper::<SYS_chdir>),
         (c"lseek", wrapper::<SYS_lseek>),
         (c"pread", wrapper::<SYS_pread64>),
         (c"pwrite", wrapper::<SYS_pwrite64>),

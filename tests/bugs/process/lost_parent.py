@@ -17,6 +17,7 @@ def disturbed(folder, case, env=None):
     (hold := fresh(folder, case) / "hold").touch()
     job = Job(hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", sys.executable, HERE / "starts_children.py", case, env=env)
     job.until("it holds", (job.cwd / "holding").exists)
+    job.mark_replay()
     job.kill_rank(0)
     hold.unlink()
     return outcome(job), job.stderr

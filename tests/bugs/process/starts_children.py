@@ -120,7 +120,7 @@ def other_channels():
 
 
 def pipes_end_in_either_order():
-    child = Popen(["sh", "-c", "if test -e holding; then exec >&-; else exec 2>&-; fi; sleep 0.2"], stdout=PIPE, stderr=PIPE)
+    child = Popen(["sh", "-c", "if test -e __pycache__/replay; then exec >&-; else exec 2>&-; fi; sleep 0.2"], stdout=PIPE, stderr=PIPE)
     with selectors.EpollSelector() as pipes:
         for pipe in (child.stdout, child.stderr):
             pipes.register(pipe, selectors.EVENT_READ)
@@ -252,7 +252,7 @@ def children_of_threads():
     """In a replay the other child ends first."""
     def convert(name, when):
         with open(name, "w") as file:
-            return subprocess.run(f"test -e holding {when} sleep 1; echo {name}", shell=True, stdout=file).returncode
+            return subprocess.run(f"test -e __pycache__/replay {when} sleep 1; echo {name}", shell=True, stdout=file).returncode
     with ThreadPoolExecutor(2) as pool:
         yield list(pool.map(convert, ["ran", "log"], ["&&", "||"]))
 
@@ -260,7 +260,7 @@ def children_of_threads():
 def log_of_threads_children():
     """Likewise, but they share a file."""
     def convert(name, when):
-        return subprocess.run(f"test -e holding {when} sleep 1; echo {name}", shell=True, stdout=log).returncode
+        return subprocess.run(f"test -e __pycache__/replay {when} sleep 1; echo {name}", shell=True, stdout=log).returncode
     with open("log", "w") as log, ThreadPoolExecutor(2) as pool:
         yield list(pool.map(convert, "ab", ["&&", "||"]))
 
@@ -281,7 +281,7 @@ def log_in_turns():
 def renumbered():
     """Another thread has more descriptors at first than in a replay."""
     def open_more():
-        return [os.pipe() for _ in range(2 * subprocess.run(["test", "-e", "holding"]).returncode)]
+        return [os.pipe() for _ in range(2 * subprocess.run(["test", "-e", "__pycache__/replay"]).returncode)]
     write("first", "1"), write("second", "22")
     with ThreadPoolExecutor(1) as pool:
         more = pool.submit(open_more).result()
@@ -302,7 +302,7 @@ def same_timed_command():
 
 def in_either_order():
     """For a thread without MPI, whose children run again."""
-    return "ab" if subprocess.run(["test", "-e", "holding"]).returncode else "ba"
+    return "ab" if subprocess.run(["test", "-e", "__pycache__/replay"]).returncode else "ba"
 
 
 def commands_beside_server():

@@ -20,7 +20,7 @@ int main(int argc, char **argv) {
 #pragma omp parallel for schedule(static) num_threads(2)
     for (int thread = 0; thread < 2; thread++)
         /* The child of a thread without MPI runs again. */
-        if (thread == 1) is_replay = ask("test -e holding && echo 1 || echo 0");
+        if (thread == 1) is_replay = ask("test -e __pycache__/replay && echo 1 || echo 0");
     for (int way = 0; way < 2; way++) {
 #pragma omp parallel for schedule(static) num_threads(2) reduction(+ : sum)
         for (int i = 0; i < 6; i++) {

@@ -11,6 +11,7 @@ def test(folder):
     (hold := fresh(folder, "run") / "hold").touch()
     job = Job(hold.parent, "-n", 1, "--machines", 3, "--checkpoint-every", "600s", program)
     job.until("it holds", (job.cwd / "holding").exists)
+    job.mark_replay()
     job.kill_rank(0)
     hold.unlink()
     found = job.wait(), job.stdout

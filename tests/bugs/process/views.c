@@ -126,6 +126,75 @@ static void outsider_reads(void) {
     }
 }
 
+/* A mapped file is emptied, and then gets its size back. */
+static void mapping_is_emptied(void) {
+    if (rank == 0) put(0x7777);
+    barrier();
+    volatile int *mapped = rank ? NULL : mmap(0, sizeof(int), PROT_READ, MAP_SHARED, open("state", O_RDONLY), 0);
+    barrier();
+    if (rank == by("other")) {
+        MUST(by("truncate") ? !truncate("state", 0) : !close(creat("state", 0644)));
+        MUST(pwrite(create("state"), "", 1, by("other") ? 0 : 3) == 1);
+    }
+    barrier();
+    stale += mapped && *mapped;
+}
+
+static int grow(int step) { return put(step) || truncate("state", 10 * step); }
+
+static void rank_seeks_childs_file(void) {
+    for (int step = 1, file = -1; rank == 0 && step <= STEPS; step++) {
+        size_of("state");
+        start(step, step, grow), ask(), collect();
+        stale += (step % 2 ? size_of("state") : lseek(file, 0, SEEK_END)) != 10 * step;
+        if (file < 0) file = open("state", O_RDONLY);
+    }
+}
+
+static void appends_are_whole(void) {
+    static char large[3 << 20];
+    int file = open("log", O_RDWR | O_CREAT | O_APPEND, 0644);
+    memset(large, rank + 1, sizeof large);
+    barrier();
+    for (int step = 0; step < STEPS; step++) MUST(write(file, large, sizeof large) == sizeof large);
+    barrier();
+    for (off_t at = 0; pread(file, large, sizeof large, at) > 0; at += sizeof large) stale += !!memcmp(large, large + 1, sizeof large - 1);
+}
+
+/* Both ranks write, and then look whether they were first. At most one was. */
+static void one_is_first(void) {
+    for (int step = 0; step < STEPS; step++) {
+        char name[] = {'a' + step, 0}, own = rank + 1, found[2] = "";
+        int file = open(name, O_RDWR | O_CREAT | (by("append") ? O_APPEND : 0), 0644);
+        barrier();
+        lseek(file, 0, SEEK_END), usleep(50000);
+        MUST(pwrite(file, &own, 1, rank) == 1 && pread(file, found, 2, 0) > 0);
+        int firsts = by("append") ? found[0] == own : !found[!rank];
+        MPI_Allreduce(MPI_IN_PLACE, &firsts, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
+        stale += firsts > 1;
+    }
+}
+
+static void polls(void) {
+    int file = rank ? -1 : create("state"), tries = 0;
+    MUST(rank || !ftruncate(file, 8));
+    barrier();
+    if (rank) usleep(200000), put(0x0101);
+    for (char found[2] = ""; rank == 0 && !found[0] && !(stale = ++tries > 2000); usleep(5000)) {
+        MUST(pread(file, found, 1, 0) == 1);
+        MUST((by("heartbeat") ? pwrite(file, "x", 1, 7) : pread(file, found + 1, 1, 1)) == 1);
+    }
+}
+
+/* Each of these calls must fail. */
+static void refused(void) {
+    put(0);
+    if (rank) return;
+    if (by("slash")) stale = !link("state", "a/") + !symlink("state", "b/") + (create("c/") >= 0) + !rename("state", "d/");
+    else MUST(!symlink("state", "link") && !symlink("gone", "dangling") && !faccessat(AT_FDCWD, "dangling", F_OK, AT_SYMLINK_NOFOLLOW));
+    if (by("link")) stale = !fchmodat(AT_FDCWD, "link", 0777, AT_SYMLINK_NOFOLLOW);
+}
+
 int main(int argc, char **argv) {
     MPI_Init(&argc, &argv);
     MPI_Comm_rank(MPI_COMM_WORLD, &rank);
@@ -134,6 +203,12 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "child-reads-rank")) child_reads(0);
     else if (!strcmp(argv[1], "child-reads-other")) child_reads(1);
     else if (!strcmp(argv[1], "rank-reads-others-child")) rank_reads_others_child();
+    else if (!strcmp(argv[1], "mapping-is-emptied")) mapping_is_emptied();
+    else if (!strcmp(argv[1], "rank-seeks-childs-file")) rank_seeks_childs_file();
+    else if (!strcmp(argv[1], "appends-are-whole")) appends_are_whole();
+    else if (!strcmp(argv[1], "one-is-first")) one_is_first();
+    else if (!strcmp(argv[1], "polls")) polls();
+    else if (!strcmp(argv[1], "refused")) refused();
     else MUST(!strcmp(argv[1], "outsider-reads")), outsider_reads();
     MPI_Allreduce(MPI_IN_PLACE, &stale, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);
     if (rank == 0) printf("%d stale\n", stale);

@@ -15,10 +15,14 @@ const CACHE_MAX: u64 = 8 << 20;
 /// Of a file that it has never read, a rank keeps only the start of what it writes: enough for a scratch file.
 const UNREAD_KEPT: u64 = 256 << 10;
 const WRITE_MAX: usize = 1 << 20;
+/// An append goes whole, or another rank's could come between its pieces. Linux writes no more than this at once.
+const APPEND_MAX: usize = 0x7fff_f000;
 /// A rank waits for the launcher after writing this much, so that a slow disk there cannot fill memory here.
 const UNANSWERED_MAX: usize = 32 << 20;
 /// A rank that asks for a file's status, or reads at its end or at one place, this often without writing is polling.
 const REPEATS_MAX: u32 = 3;
+/// One that goes back in a file this often may be polling several places, or writing between its polls.
+const RETURNS_MAX: u32 = 32;
 
 pub(super) struct Opened {
     id: FileId,
@@ -51,9 +55,16 @@ pub(super) struct Cached {
     /// The rank has changed it since its last view, so the times in `status` are old.
     is_touched: bool,
     repeats: u32,
+    returns: u32,
     last_read_at: Option<u64>,
     /// Where the last fetch ended, and how much it asked for.
     last_fetch: (u64, u64),
+}
+
+impl Cached {
+    fn is_polled(&self) -> bool {
+        self.repeats > REPEATS_MAX || self.returns > RETURNS_MAX
+    }
 }
 
 impl<L: Link> Client<L> {
@@ -197,6 +208,7 @@ impl<L: Link> Client<L> {
     /// Likewise, but the times may be from before the rank's own changes.
     pub fn status(&mut self, handle: Handle) -> Result<Status> {
         self.cached(handle).repeats += 1;
+        self.cached(handle).returns += 1;
         if !self.is_fresh(handle) {
             self.refresh(handle)?;
         }
@@ -213,6 +225,7 @@ impl<L: Link> Client<L> {
             return Err(Errno::ISDIR);
         }
         cached.ever_read = true;
+        cached.returns += u32::from(cached.last_read_at >= Some(offset));
         let is_repeat = cached.last_read_at.replace(offset) == Some(offset) || offset >= cached.status.size;
         cached.repeats += u32::from(is_repeat);
         if !self.is_fresh(handle) {
@@ -252,7 +265,7 @@ impl<L: Link> Client<L> {
             return Ok(end);
         }
         let mut position = self.handles[&handle].position;
-        for bytes in bytes.chunks(WRITE_MAX) {
+        for bytes in bytes.chunks(if at.is_some() { WRITE_MAX } else { APPEND_MAX }) {
             let request = match at {
                 None if self.handles[&handle].is_beside_children => Request::SharedAppend { handle, position, bytes },
                 _ => Request::Write { handle, offset: at.and(Some(offset)), bytes },
@@ -260,7 +273,12 @@ impl<L: Link> Client<L> {
             position = position.map(|at| at + bytes.len() as u64);
             let cached = self.change(handle, &request);
             let keep_below = if cached.ever_read { u64::MAX } else { UNREAD_KEPT };
-            cached.pages.write(offset, bytes, cached.status.size, keep_below);
+            match bytes.len() {
+                ..=WRITE_MAX => cached.pages.write(offset, bytes, cached.status.size, keep_below),
+                _ => cached.pages.clear(),
+            }
+            // Only the launcher knows where an append has landed.
+            cached.viewed_at = at.and(cached.viewed_at);
             offset += bytes.len() as u64;
             cached.status.size = cached.status.size.max(offset);
             self.limit_caches();
@@ -312,11 +330,13 @@ impl<L: Link> Client<L> {
     fn is_fresh(&mut self, handle: Handle) -> bool {
         !self.has_children
             && Some(self.link.heard()) == self.cached(handle).viewed_at
-            && self.cached(handle).repeats <= REPEATS_MAX
+            && !self.cached(handle).is_polled()
     }
 
     fn change(&mut self, handle: Handle, request: &Request) -> &mut Cached {
         self.exchange(request).ok();
+        // Of two ranks that each write and then look, one must find the other's write.
+        self.files.values_mut().filter(|it| it.has_other_writer).for_each(|it| it.viewed_at = None);
         let cached = self.cached(handle);
         (cached.unsettled, cached.repeats, cached.is_touched) = (cached.shared.then_some(handle), 0, true);
         cached
@@ -352,7 +372,7 @@ impl<L: Link> Client<L> {
     fn accept(&mut self, handle: Handle, offset: u64, view: View) {
         let heard = self.link.heard();
         let is_changed = view.changed || view.status.size != self.cached(handle).status.size;
-        if is_changed || view.is_doubtful && self.cached(handle).repeats > REPEATS_MAX {
+        if is_changed || view.is_doubtful && self.cached(handle).is_polled() {
             self.doubt_caches();
         }
         if is_changed || view.is_doubtful {
@@ -365,7 +385,7 @@ impl<L: Link> Client<L> {
         (cached.shared, cached.has_other_writer) = (view.shared, view.has_other_writer);
         cached.viewed_at = Some(heard);
         cached.unsettled = None;
-        cached.repeats = 0;
+        (cached.repeats, cached.returns) = (0, 0);
     }
 
     fn limit_caches(&mut self) {

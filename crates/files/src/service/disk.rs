@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{self, Access, AtFlags, CWD, Mode, OFlags, RenameFlags, Stat, Timespec, Timestamps};
 use rustix::io::{Errno, ReadWriteFlags, Result};
 
-use super::paths::{Paths, Use, errno};
+use super::paths::{Paths, Use, errno, names_folder};
 use super::unsynced::is_outage;
 use crate::wire::{Answer, Entry, FileId, Request, Space, Status, Target, Timestamp};
 
@@ -52,8 +52,14 @@ pub(super) fn carry_out(paths: &mut Paths, request: &Request) -> Result<Answer> 
         }
         Request::Rename { from, to, flags } => {
             let from = paths.admit(named(from)?, false, Use::Replace)?;
+            if names_folder(to) && !status(from.stat()?).is_folder() {
+                return Err(Errno::NOTDIR);
+            }
             let to = paths.admit(named(to)?, false, Use::Replace)?;
             fs::renameat_with(&from.folder, from.name(), &to.folder, to.name(), RenameFlags::from_bits_retain(flags))?
+        }
+        Request::Link { to: path, .. } | Request::Symlink { path, .. } if names_folder(path) => {
+            return paths.admit(path, false, Use::Inspect)?.stat().and(Err(Errno::EXIST));
         }
         Request::Link { from, to, flags } => {
             // The new name would be writable, so the old one must be.
@@ -91,6 +97,23 @@ fn following(follow: bool) -> AtFlags {
 pub(super) fn timestamps(accessed: Timestamp, modified: Timestamp) -> Timestamps {
     let timespec = |(tv_sec, tv_nsec)| Timespec { tv_sec, tv_nsec };
     Timestamps { last_access: timespec(accessed), last_modification: timespec(modified) }
+}
+
+/// Has a network file system forget what it has cached of each name on the way, which another computer may have changed.
+pub(super) fn revalidate(path: &[u8]) {
+    let ask = |name: &[u8]| fs::statx(CWD, name, AtFlags::STATX_FORCE_SYNC, fs::StatxFlags::BASIC_STATS);
+    let ends = (1..=path.len()).filter(|end| path.get(*end).is_none_or(|byte| *byte == b'/'));
+    for name in ends.map(|end| &path[..end]) {
+        // A name that is cached as missing is sought again before it is made. No link to a folder can be.
+        if ask(name).or_else(|_| fs::link("/", name).or(Ok(())).and_then(|()| ask(name))).is_err() {
+            return;
+        }
+    }
+}
+
+/// Likewise for an open file.
+pub(super) fn revalidate_open(file: &File) {
+    fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC, fs::StatxFlags::BASIC_STATS).ok();
 }
 
 pub(super) fn status_at(path: &[u8], follow: bool) -> Result<Status> {

@@ -13,8 +13,8 @@ use rustix::io::{Errno, Result};
 use rustix::net::{self, RecvFlags, SendFlags};
 
 use super::making::Maker;
-use super::supervisor::{NOTIFICATION, socket_pair};
-use crate::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK, GUARD_MARK_BITS};
+use super::supervisor::socket_pair;
+use crate::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, GUARD_MARK, GUARD_MARK_BITS, Question};
 
 /// How often it looks whether a guard still has a process.
 pub(super) const LOOK: Duration = Duration::from_millis(100);
@@ -36,7 +36,7 @@ struct Guard {
     /// None once it has ended. Its processes' calls then fail, as they would without a listener.
     socket: Option<OwnedFd>,
     /// It has been sent the first.
-    waiting: VecDeque<seccomp_notif>,
+    waiting: VecDeque<Question>,
     /// A search can miss a process that starts during it, so one does not show that there is none.
     was_missed: bool,
 }
@@ -44,16 +44,16 @@ struct Guard {
 impl Guard {
     /// Sends it the first call that waits.
     fn ask(&mut self, maker: &Maker) {
-        self.waiting.retain(|call| maker.is_waiting(call));
-        while let Some(&call) = self.waiting.front() {
+        self.waiting.retain(|it| maker.is_waiting(&it.call));
+        while let Some(&question) = self.waiting.front() {
             // SAFETY: it consists of integers, without padding.
-            let bytes = unsafe { std::mem::transmute::<seccomp_notif, [u8; NOTIFICATION]>(call) };
+            let bytes = unsafe { std::mem::transmute::<Question, [u8; size_of::<Question>()]>(question) };
             let flags = SendFlags::NOSIGNAL | SendFlags::DONTWAIT;
             if self.socket.as_ref().is_some_and(|socket| net::send(socket, &bytes, flags).is_ok()) {
                 return;
             }
             self.socket = None;
-            maker.respond(&call, Some(Err(Errno::NOSYS)));
+            maker.respond(&question.call, Some(Err(Errno::NOSYS)));
             self.waiting.pop_front();
         }
     }
@@ -62,7 +62,7 @@ impl Guard {
     fn hear(&mut self, maker: &Maker) -> Option<Allowed> {
         let (mut verdict, mut allowed) = ([0], None);
         let length = self.socket.as_ref().map(|socket| net::recv(socket, &mut verdict, RecvFlags::DONTWAIT));
-        match (length, verdict, self.waiting.front().copied()) {
+        match (length, verdict, self.waiting.front().map(|it| it.call)) {
             (Some(Ok((1, _))), [ALLOW], Some(call)) => allowed = Some((call, None)),
             (Some(Ok((1, _))), [DISCARD], Some(call)) => allowed = Some((call, Some(OFlags::empty()))),
             (Some(Ok((1, _))), [DISCARD_UNTIL_EXEC], Some(call)) => allowed = Some((call, Some(OFlags::CLOEXEC))),
@@ -99,14 +99,14 @@ impl Guards {
     }
 
     /// False if the caller has no guard. This never waits for one, which may itself be waiting for a call of the rank's.
-    pub fn pass_on(&mut self, call: &seccomp_notif, maker: &Maker) -> bool {
+    pub fn pass_on(&mut self, question @ Question { call, .. }: &Question, maker: &Maker) -> bool {
         let mark = (!self.by_mark.is_empty()).then(|| mark_of(call.pid)).flatten();
         let Some(guard) = mark.and_then(|mark| self.by_mark.get_mut(&mark)) else { return false };
         if guard.waiting.len() == WAITING_MAX {
             maker.respond(call, Some(Err(Errno::NOMEM)));
             return true;
         }
-        guard.waiting.push_back(*call);
+        guard.waiting.push_back(*question);
         if guard.waiting.len() == 1 {
             guard.ask(maker);
         }

@@ -43,6 +43,7 @@ mod reopening;
 mod repeated_writes;
 mod script;
 mod second_writers;
+mod sights;
 mod supervised_rank;
 mod supervisor;
 mod system_calls;
@@ -333,6 +334,7 @@ impl FileService {
             let arrivals = &mut self.stream(rank).arrivals;
             while arrivals.pop_front_if(|(arrival_end, _)| *arrival_end < end).is_some() {}
             let (_, arrived_at) = arrivals[0];
+            self.files.revalidate(&request);
             let concerned = self.files.concerned(rank, &request);
             if self.hold_for_owners(rank, &request, &concerned, arrived_at) {
                 self.stream(rank).held = true;

@@ -177,6 +177,9 @@ impl Paths {
     pub fn open(&mut self, path: &[u8], flags: OFlags, mode: Mode) -> Result<(OwnedFd, bool)> {
         let follow = !flags.contains(OFlags::NOFOLLOW) && !flags.contains(OFlags::CREATE | OFlags::EXCL);
         let place = self.locate(path, follow)?;
+        if names_folder(path) && flags.contains(OFlags::CREATE) {
+            return Err(Errno::ISDIR);
+        }
         let kind = place.stat().map(|stat| FileType::from_raw_mode(stat.st_mode));
         let changes = flags.intersects(OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC)
             || flags.contains(OFlags::CREATE) && kind.is_err();

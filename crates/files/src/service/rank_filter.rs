@@ -72,6 +72,11 @@ fn allow_static_reads() -> Steps {
         .concat()
 }
 
+/// Whether a first run's look from there would not have been picked.
+pub(super) fn is_static(call: &seccomp_notif) -> bool {
+    call.data.instruction_pointer >> 32 == 0
+}
+
 /// The agent waits for that one, and would for good if the relay died meanwhile. It is known by the agent's own libc.
 fn allow_first_exec() -> Steps {
     let entry = libc::execve as *const () as u64;

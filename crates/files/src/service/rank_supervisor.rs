@@ -5,6 +5,8 @@
 
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
 
+mod looks;
+
 use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd, RawFd};
@@ -13,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use holdfast_image_format::supervision::{LOADER, SIGNALS};
+use holdfast_image_format::supervision::SIGNALS;
 use holdfast_sandbox::{Access, Policy};
 use libc::{c_long, seccomp_notif};
 use rustix::event::PollFlags;
@@ -30,9 +32,10 @@ use super::lent_positions::Positioned;
 use super::making::Maker;
 use super::raw_calls::{self, RawCalls};
 use super::repeated_writes::RepeatedWrites;
+use super::sights::{ModuleSearches, may_be_jobs};
 use super::supervised_rank::SupervisedRank;
 use super::supervisor::{NOTIFICATION, check, close_range, install, receive, send, socket_pair};
-use super::system_calls::{Change, name_read_by};
+use super::system_calls::Change;
 use super::unsynced::FileSystems;
 use super::{rank_filter, relay};
 use crate::wire::supervisor::*;
@@ -73,6 +76,8 @@ impl RankSupervisor {
                     episode: Episode::default(),
                     writers: ChildWriters::default(),
                     reads: ChildReads::default(),
+                    sights: ChildReads::default(),
+                    searches: ModuleSearches::default(),
                     repeated: RepeatedWrites::default(),
                     raw_calls,
                     rank,
@@ -108,6 +113,10 @@ pub(super) fn keep_only(number: RawFd) -> io::Result<OwnedFd> {
     Ok(unsafe { OwnedFd::from_raw_fd(number) })
 }
 
+fn is_exec(call: &seccomp_notif) -> bool {
+    matches!(rank_filter::as_native(call), Some((libc::SYS_execve, _)))
+}
+
 fn is_thread_of(process: u32, thread: u32) -> bool {
     process == thread || Path::new(&format!("/proc/{process}/task/{thread}")).exists()
 }
@@ -140,6 +149,8 @@ struct Server<Rank> {
     episode: Episode,
     writers: ChildWriters,
     reads: ChildReads,
+    sights: ChildReads,
+    searches: ModuleSearches,
     repeated: RepeatedWrites,
     /// None in the rank's first process.
     raw_calls: Option<RawCalls>,
@@ -186,7 +197,6 @@ impl<Rank: SupervisedRank> Server<Rank> {
             self.reads.leave_to(&self.relay, None);
         }
         match rank_filter::as_native(&call) {
-            Some((libc::SYS_execve, _)) => return self.maker.respond(&call, None),
             Some((libc::SYS_rt_sigaction, [_, action, ..])) => {
                 self.as_raw(&call).is_none().then(|| rank_filter::make_restarting(call.pid, action));
                 return self.maker.respond(&call, None);
@@ -215,8 +225,10 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
             _ => {}
         }
-        if !self.guards.pass_on(&call, &self.maker) {
-            if is_noted && self.episode.withheld.is_empty() && self.as_raw(&call).is_none() {
+        let question = self.note_sight(call);
+        if !self.guards.pass_on(&question, &self.maker) {
+            let is_routine = is_noted && !is_exec(&call) && may_be_jobs(self.rank.directory().as_os_str().as_bytes());
+            if is_routine && self.episode.withheld.is_empty() && self.as_raw(&call).is_none() {
                 self.reads.leave_to(&self.relay, Some(call.pid));
             }
             self.serve_file_call(&call);
@@ -273,6 +285,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
                 return self.maker.hand_over(call, &self.repeated.checksums(self.rank.directory())?, OFlags::CLOEXEC);
             }
             READS => return self.reads.tell(call, &self.maker, value),
+            SIGHTS => return self.sights.tell(call, &self.maker, value),
             JOIN => return self.guards.add(call, &self.maker),
             RESTORED => self.after_restore(call, Duration::from_nanos(value)),
             MOVED => self.raw_calls.iter_mut().for_each(|it| it.is_moved = true),
@@ -350,6 +363,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
     }
 
     fn serve_file_call(&mut self, call: &seccomp_notif) {
+        if is_exec(call) {
+            return self.maker.respond(call, None);
+        }
         let judged = match Change::of(call) {
             Ok(Some(change)) => self.before_change(call, change),
             Ok(None) => self.before_read(call),
@@ -393,33 +409,6 @@ impl<Rank: SupervisedRank> Server<Rank> {
     /// If the call is the rank's own, and so made without libc: whether that replays.
     fn as_raw(&self, call: &seccomp_notif) -> Option<bool> {
         self.rank.process().filter(|(rank, _)| is_thread_of(*rank, call.pid)).map(|(_, is_replaying)| is_replaying)
-    }
-
-    /// The rank notes by itself what it reads through libc, and what the loader maps for it.
-    fn note_read(&mut self, call: &seccomp_notif) -> bool {
-        let is_known = || LOADER.contains(&call.data.instruction_pointer) || raw_calls::is_runtimes(call);
-        self.rank.process().is_some() && !(self.as_raw(call).is_some() && is_known()) && self.reads.note(call)
-    }
-
-    fn before_read(&mut self, call: &seccomp_notif) -> Result<()> {
-        if !self.episode.withheld.is_empty()
-            && self.as_raw(call).is_none()
-            && let Some(Ok(status)) = name_read_by(call).map(|(name, _)| fs::stat(self.agents_name(&name)))
-        {
-            self.episode.withheld.entry(status.st_ino).and_modify(|is_sought| *is_sought = true);
-        }
-        let find = |is_replaying| {
-            let (name, opens) = name_read_by(call)?;
-            let path = self.inputs_path(&self.agents_name(&name)).filter(|path| opens || !path.is_dir())?;
-            Some((path, opens, is_replaying))
-        };
-        let found = self.as_raw(call).and_then(find);
-        let Some(((path, opens, is_replaying), raw_calls)) = found.zip(self.raw_calls.as_mut()) else { return Ok(()) };
-        if !raw_calls.may_read(&path, is_replaying) {
-            return self.refuse_raw(call, "reads", &path);
-        }
-        (opens && is_replaying && !raw_calls::is_runtimes(call)).then(|| self.add_input(path));
-        Ok(())
     }
 
     fn before_change(&mut self, call: &seccomp_notif, mut change: Change) -> Result<()> {

@@ -2,7 +2,7 @@
 //!
 //! They would fail if nobody listened, and a rank's child may outlive its agent. So the relay is a process of its own.
 //!
-//! A child's reads mostly need only be noted. Once the supervisor has said so of a thread, the relay answers them itself, which
+//! A child's reads of installed files need only be noted. Once the supervisor has said so of a thread, the relay answers them itself, which
 //! spares two wake-ups each, and sends their names along with the next call.
 
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
@@ -23,6 +23,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use super::child_reads::read_by;
 use super::guards::mark_of;
 use super::making::Maker;
+use super::sights::may_be_jobs;
 use super::supervisor::{NOTIFICATION, RECEIVE, check, close_range, receive, send, socket_pair};
 use super::system_calls::is_look;
 
@@ -116,7 +117,8 @@ fn relay_one_ranks(agent: &OwnedFd) -> io::Result<()> {
             let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
             hear_of_threads(agent, &mut unjudged);
             let is_own = has_agent && unjudged.contains(&call.pid) && is_look(&call) && reads.len() < MESSAGE_MAX / 2;
-            if let Some(read) = is_own.then(|| read_by(&call)).flatten() {
+            if let Some(read) = is_own.then(|| read_by(&call)).flatten().filter(|it| !may_be_jobs(&it[1..it.len() - 1]))
+            {
                 reads.extend(read);
                 maker.respond(&call, None);
                 continue;

@@ -3,7 +3,7 @@
 use rustix::fs::OFlags;
 
 use super::script::Cue;
-use super::{LockMode, Request};
+use super::{LockMode, Request, Target};
 
 impl Request<'_> {
     /// Whether the launcher sends no [`super::Reply`] to this.
@@ -11,6 +11,26 @@ impl Request<'_> {
         use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
         matches!(self, Write { .. } | SharedAppend { .. } | Resize { .. })
             || matches!(self, Close { .. } | Release { .. } | Report { .. } | Writer(_))
+    }
+
+    /// The paths that it looks up.
+    pub(crate) fn names(&self) -> impl Iterator<Item = &[u8]> {
+        use Request::*;
+        let names = match *self {
+            Open { path, .. }
+            | Status { path, .. }
+            | Access { path, .. }
+            | ReadLink { path }
+            | ResolveFolder { path }
+            | MakeFolder { path, .. }
+            | Remove { path, .. }
+            | Symlink { path, .. }
+            | SetMode { target: Target::Path { path, .. }, .. }
+            | SetTimes { target: Target::Path { path, .. }, .. } => [Some(path), None],
+            Rename { from, to, .. } | Link { from, to, .. } => [Some(from), Some(to)],
+            _ => [None, None],
+        };
+        names.into_iter().flatten()
     }
 
     /// The plain write that has the same effect, if this is a [`Self::SharedAppend`].

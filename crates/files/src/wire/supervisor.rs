@@ -6,7 +6,7 @@ use rustix::fs::{FileType, Mode, Stat};
 use serde::{Deserialize, Serialize};
 
 /// From a child that runs again, once it has set its [`GUARD_MARK`]. It gets a socket, which it passes to its guard. That is
-/// sent a `seccomp_notif` for each call, and answers with one byte.
+/// sent a [`Question`] for each call, and answers with one byte.
 pub const JOIN: u32 = u32::from_be_bytes(*b"join");
 /// From a restored rank. The next argument is the time of its snapshot, in nanoseconds of the Unix epoch.
 pub const RESTORED: u32 = JOIN + 1;
@@ -50,6 +50,23 @@ pub const WITHHOLD: u32 = BEGIN + 5;
 pub const WAS_SOUGHT: u32 = BEGIN + 6;
 /// From a rank that may be about to pass on a message to its children. It returns once the files have all that ranks have written.
 pub const SETTLE: u32 = BEGIN + 10;
+/// As [`READS`], for what its children have found among the job's files. An entry is a [`Sight`] in hexadecimal, and a zero.
+pub const SIGHTS: u32 = READS + 1;
+
+/// The hashes of a look at a name, and of what that finds.
+pub type Sight = [u64; 2];
+
+/// A call that a guard is to judge.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Question {
+    /// As the kernel has told it.
+    pub call: libc::seccomp_notif,
+    /// Zeros unless it looks at one of the job's names.
+    pub sight: Sight,
+    /// If no first run's look can be on record: when that name last changed, in nanoseconds of the Unix epoch. Otherwise zero.
+    pub changed_at: u64,
+}
 
 /// The launcher's file that a rank is about to lend.
 #[derive(Serialize, Deserialize)]

@@ -365,9 +365,7 @@ impl Files {
             Operation::Space(into) => return self.at_launcher(path, NameOperation::Space(into)),
             Operation::Enter => return self.at_launcher(path, NameOperation::Enter),
             Operation::Resize { size, grow_only } => {
-                self.client.resize(handle, unsigned(size)?, grow_only)?;
-                self.write_to_mappings(handle, None, &[]);
-                return Ok(0);
+                return self.resize(handle, unsigned(size)?, grow_only).map(|()| 0);
             }
             Operation::Map { access, flags, .. } if is_shared_and_writable(access, flags) => {
                 return Err(self.refuse_mapping(path));

@@ -5,7 +5,7 @@ use std::ffi::OsStr;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::sync::{LazyLock, Mutex, MutexGuard};
 
-use holdfast_files::wire::supervisor::{OPENED, READ_LINK, READS, READS_BYTES};
+use holdfast_files::wire::supervisor::{OPENED, READ_LINK, READS};
 use holdfast_rank::{Look, Use, marked, note_installed};
 
 use super::names::own_program;
@@ -66,11 +66,8 @@ pub(super) fn note_outside(path: &[u8]) {
 
 /// Notes what only the supervisor has seen.
 pub(crate) fn note_supervised() {
-    let mut lists = vec![0u8; 2 * READS_BYTES];
-    while let Ok(length @ 1..) = crate::supervisor::request(READS, lists.as_mut_ptr() as u64) {
-        lists.copy_within(READS_BYTES.., 0);
-        lists[length] = 0;
-        for (how, path) in lists[..length].split(|byte| *byte == 0).filter_map(<[u8]>::split_first) {
+    crate::supervisor::take_entries(READS, |entries| {
+        for (how, path) in entries.into_iter().filter_map(<[u8]>::split_first) {
             let is_folder = || marked::stat(path).is_ok_and(|it| it.st_mode & libc::S_IFMT == libc::S_IFDIR);
             let look = match *how {
                 OPENED if is_folder() => Look::Listing,
@@ -80,7 +77,7 @@ pub(crate) fn note_supervised() {
             };
             note(path, look, true);
         }
-    }
+    });
 }
 
 pub(crate) fn after_attach() {

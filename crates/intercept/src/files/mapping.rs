@@ -198,6 +198,11 @@ impl Files {
         self.mappings.drain(..).filter_map(|it| it.watched).for_each(|(handle, _)| self.client.close_own(handle));
     }
 
+    /// Changes the size of the file, and of its mappings.
+    pub(super) fn resize(&mut self, handle: Handle, size: u64, grow_only: bool) -> Result<()> {
+        self.client.resize(handle, size, grow_only).map(|()| self.write_to_mappings(handle, None, &[]))
+    }
+
     /// For this rank's own write. Without an offset, the file's size has changed.
     pub(super) fn write_to_mappings(&mut self, handle: Handle, offset: Option<u64>, bytes: &[u8]) {
         if self.mappings.is_empty() {
@@ -259,8 +264,12 @@ impl Files {
                 holdfast_rank::arm_after_receive();
                 continue;
             }
-            let end = self.client.status(handle).map_or(0, |it| it.size).min(range.end);
+            let end = self.client.status(handle).map(|it| it.size.clamp(range.start, range.end));
             let (changes, has_writer) = self.client.others_at(handle);
+            if let (Ok(end), true) = (end, changes != seen) {
+                holdfast_rank::marked::ftruncate(&*copy, end - range.start).ok();
+            }
+            let end = end.unwrap_or(0);
             for offset in (range.start..end).step_by(PIECE as usize).filter(|_| changes != seen) {
                 let mut piece = vec![0; PIECE.min(end - offset) as usize];
                 let length = self.client.read(handle, offset, &mut piece).unwrap_or(0);

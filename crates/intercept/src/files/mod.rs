@@ -341,6 +341,7 @@ fn before_publishing() {
     crate::supervisor::before_output();
     if !is_entered() {
         children::compare_if_due();
+        children::record_sights();
         holdfast_rank::await_demanded_checkpoint();
     }
 }

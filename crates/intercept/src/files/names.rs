@@ -30,7 +30,7 @@ pub(super) enum NameOperation<'a> {
     Open { flags: c_int, mode: u32 },
     Status { follow: bool, into: StatusInto<'a> },
     Space(&'a mut libc::statfs),
-    Access(u32),
+    Access { mode: u32, follow: bool },
     ReadLink(&'a mut [u8]),
     Enter,
     Resize(i64),
@@ -60,7 +60,7 @@ impl NameOperation<'_> {
         use NameOperation::*;
         match self {
             Open { flags, .. } => flags & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) != 0,
-            Status { .. } | Space(_) | Access(_) | ReadLink(_) | Enter | Unsupported(_) => false,
+            Status { .. } | Space(_) | Access { .. } | ReadLink(_) | Enter | Unsupported(_) => false,
             _ => true,
         }
     }
@@ -108,7 +108,7 @@ impl Files {
                 }
             }
             (Place::Installed, NameOperation::ReadLink(_)) => note_look(&path, Look::Link),
-            (Place::Installed, NameOperation::Status { .. } | NameOperation::Access(_)) => {
+            (Place::Installed, NameOperation::Status { .. } | NameOperation::Access { .. }) => {
                 note_look(&path, Look::Status)
             }
             (Place::Changing, NameOperation::Open { flags, .. }) => {
@@ -143,7 +143,7 @@ impl Files {
                 ));
             }
             (_, NameOperation::Enter) => {
-                rustix::process::chdir(&path[..])?;
+                holdfast_rank::marked::chdir(&path[..])?;
                 self.set_working_folder(self.places.respell(rustix::process::getcwd([])?.into_bytes()));
                 return Ok(Verdict::Done(0));
             }
@@ -218,7 +218,8 @@ impl Files {
         let done = match operation {
             Open { flags, .. } if flags & libc::O_NOFOLLOW != 0 => Err(Errno::LOOP),
             Open { .. } | Resize(_) if is_named => self.on_launchers_name(&path, &at_launcher, operation),
-            Open { flags, .. } if flags & libc::O_TRUNC != 0 => (self.client.resize(handle, 0, false))
+            Open { flags, .. } if flags & libc::O_TRUNC != 0 => self
+                .resize(handle, 0, false)
                 .and_then(|()| self.install(Backing::Job { handle, path, entries: None }, flags)),
             Open { flags, .. } => self.install(Backing::Job { handle, path, entries: None }, flags),
             Resize(size) => self.operate(descriptor, Operation::Resize { size, grow_only: false }),
@@ -306,6 +307,7 @@ impl Files {
                     self.check_not_rewound(path);
                 }
                 let handle = self.client.open(path, flags as u32, if creates { mode & 0o7777 } else { 0 })?;
+                (flags & libc::O_TRUNC != 0).then(|| self.write_to_mappings(handle, None, &[]));
                 self.note_opened(given, handle, flags);
                 let backing = Backing::Job { handle, path: given.to_vec(), entries: None };
                 return self.install(backing, flags).inspect_err(|_| self.client.close(handle));
@@ -315,8 +317,7 @@ impl Files {
                 self.note_size(given, |_| Ok(status.size));
                 return Ok(into.put(status));
             }
-            Access(0) => return self.client.status_at(path, true).map(|_| 0),
-            Access(mode) => Request::Access { path, mode },
+            Access { mode, follow } => return self.check_access(path, mode, follow).map(|()| 0),
             Space(into) => {
                 let Answer::Space(space) = self.client.request(&Request::Space { path })? else { unreachable!() };
                 return Ok(structures::put_space(space, into));
@@ -326,13 +327,13 @@ impl Files {
                 let folder = self.request_bytes(&Request::ResolveFolder { path })?;
                 self.set_working_folder(folder);
                 // Libraries are loaded, and children started, from the kernel's working directory.
-                rustix::process::chdir(&self.folder[..]).ok();
+                holdfast_rank::marked::chdir(&self.folder[..]).ok();
                 return Ok(0);
             }
             Resize(size) => {
                 let size = u64::try_from(size).or(Err(Errno::INVAL))?;
                 let handle = self.client.open(path, libc::O_WRONLY as u32, 0)?;
-                let resized = self.client.resize(handle, size, false);
+                let resized = self.resize(handle, size, false);
                 self.client.close_own(handle);
                 return resized.map(|()| 0);
             }
@@ -363,6 +364,14 @@ impl Files {
             Unsupported(error) => return Err(error),
         };
         self.client.request(&request).map(|_| 0)
+    }
+
+    fn check_access(&mut self, path: &[u8], mode: u32, follow: bool) -> Result<()> {
+        match (mode, follow) {
+            (0, _) => self.client.status_at(path, follow).map(drop),
+            (_, false) if self.client.status_at(path, false)?.mode & libc::S_IFMT == libc::S_IFLNK => Ok(()),
+            _ => self.client.request(&Request::Access { path, mode }).map(drop),
+        }
     }
 
     pub(super) fn job_path(&self, name: Name) -> Result<Vec<u8>> {

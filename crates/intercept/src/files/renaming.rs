@@ -60,10 +60,20 @@ impl Files {
         self.is_folder_removed = path.is_err();
         let Ok(path) = path else { return false };
         if path != self.folder {
-            rustix::process::chdir(&path[..]).ok();
+            holdfast_rank::marked::chdir(&path[..]).ok();
             self.folder = path;
         }
         true
+    }
+
+    /// For a child. A restore enters the working directory by a path, which may have been another folder's by then.
+    pub(super) fn reenter_working_folder(&mut self) {
+        if let Some(handle) = self.entered
+            && let Ok(path) = self.request_bytes(&Request::Path { handle })
+            && !holdfast_rank::marked::stat(c".").is_ok_and(|it| it.st_ino == self.client.id_of(handle).inode)
+        {
+            holdfast_rank::marked::chdir(&path[..]).ok();
+        }
     }
 
     /// The path for a name that leads up from a removed working directory, through which no path leads any more.

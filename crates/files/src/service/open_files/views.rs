@@ -7,7 +7,7 @@ use rustix::io::{Errno, Result};
 
 use super::OpenFiles;
 use crate::service::disk;
-use crate::wire::{Answer, Handle, Status, Timestamp, View};
+use crate::wire::{Answer, Handle, Request, Status, Timestamp, View};
 
 /// Above the steps of files' times, where those are whole seconds and where they are not.
 const COARSE_STEP: Duration = Duration::from_secs(3);
@@ -21,6 +21,13 @@ fn is_past((seconds, nanoseconds): Timestamp) -> bool {
 }
 
 impl OpenFiles {
+    /// Children change files through their own machines' mounts.
+    pub fn revalidate(&self, request: &Request) {
+        if request.names().next().is_some() && self.has_had_children() {
+            request.names().for_each(disk::revalidate);
+        }
+    }
+
     pub(super) fn view(
         &mut self,
         rank: u32,
@@ -30,9 +37,11 @@ impl OpenFiles {
         if_changed: bool,
     ) -> Result<Answer> {
         let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
+        let has_had_children = self.has_had_children();
+        has_had_children.then(|| disk::revalidate_open(&opened.file));
         let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&opened.file)?), Some(opened)) };
         // A doubt costs a mapping a whole copy, which the rank's own writes alone must not.
-        let may_doubt = !self.files[&opened.id].is_mapped() || self.has_had_children();
+        let may_doubt = !self.files[&opened.id].is_mapped() || has_had_children;
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
         // If no rank has changed it, something outside the job has.
         usage.changes +=

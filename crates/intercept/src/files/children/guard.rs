@@ -1,9 +1,12 @@
 //! Watches a child that an earlier process of the rank has run already, and stops the job before it does lasting harm.
 //!
-//! The rank's supervisor holds each of its calls that opens or changes a name until the monitor has judged it.
+//! The rank's supervisor holds each of its calls that uses a name until the monitor has judged it.
 //! Nothing here may call libc.
 
-use holdfast_files::wire::supervisor::{ALLOW, DISCARD, DISCARD_UNTIL_EXEC, DISCARDED_MAX, GUARD_MARK, JOIN};
+use holdfast_files::wire::supervisor::{
+    ALLOW, DISCARD, DISCARD_UNTIL_EXEC, DISCARDED_MAX, GUARD_MARK, JOIN, Question, Sight,
+};
+use holdfast_rank::supervision::LOOKS;
 use libc::{c_int, c_long, pid_t};
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, Result};
@@ -41,6 +44,10 @@ pub(super) struct Guard {
     is_done: bool,
     made: BTreeSet<Vec<u8>>,
     read: BTreeSet<Vec<u8>>,
+    /// What earlier runs have found, by the looks that this one has yet to take.
+    sights: BTreeSet<Sight>,
+    /// When this run was started.
+    second_start: u64,
 }
 
 /// What is known of the time since the child's first run.
@@ -116,12 +123,15 @@ fn join_supervisor(monitor: pid_t) -> Result<usize> {
 
 /// Judges one call that the agent has passed on. False if it has hung up.
 pub(super) fn serve(guard: &mut Guard, socket: RawFd) -> bool {
-    let mut bytes = [0; size_of::<libc::seccomp_notif>()];
+    let mut bytes = [0; size_of::<Question>()];
     if borrowed(socket).and_then(|socket| rustix::io::read(socket, &mut bytes)) != Ok(bytes.len()) {
         return false;
     }
     // SAFETY: it consists of integers.
-    let call: libc::seccomp_notif = unsafe { bytes.as_ptr().cast::<libc::seccomp_notif>().read_unaligned() };
+    let question @ Question { call, .. } = unsafe { bytes.as_ptr().cast::<Question>().read_unaligned() };
+    if let Some(harm) = exclusively(|| guard.judge_look(&question)) {
+        guard.stop(&harm);
+    }
     let (number, mut verdict) = (call.data.nr.into(), ALLOW);
     if WATCHED.contains(&number)
         && let Some(harm) = exclusively(|| guard.judge(call.pid, number, call.data.args))
@@ -166,17 +176,27 @@ fn reopens_file(process: u32, path: &[u8]) -> bool {
     status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
 }
 
+fn is_changed_since(status: &Stat, time: u64) -> bool {
+    let changed = (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec);
+    FileType::from_raw_mode(status.st_mode).is_file() && changed > time
+}
+
+/// The folders on the way to it.
+fn folders_of(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
+    (1..path.len()).filter(|end| path[*end] == b'/').map(|end| &path[..end])
+}
+
 impl Guard {
-    pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool) -> Guard {
+    pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool, sights: BTreeSet<Sight>) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
         let (made, read) = Default::default();
-        Guard { rank: files.rank, process, places, first_start, standing, is_done, made, read }
+        let second_start = super::starts::nanoseconds(rustix::time::ClockId::RealtimeCoarse);
+        Guard { rank: files.rank, process, places, first_start, standing, is_done, made, read, sights, second_start }
     }
 
     /// Whether this file has changed since the child was first started.
     pub fn finds_changed(&self, status: &Stat) -> bool {
-        let changed = (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec);
-        FileType::from_raw_mode(status.st_mode).is_file() && changed > self.first_start
+        is_changed_since(status, self.first_start)
     }
 
     /// The socket that the child sends, or -1 if there is no child.
@@ -208,6 +228,34 @@ impl Guard {
         holdfast_rank::abort_from_outside(problem);
         on_placeholder(libc::SYS_kill, [self.process, libc::SIGKILL, 0]).ok();
         on_placeholder(libc::SYS_exit, [0; 3]).ok();
+    }
+
+    /// Why the call must not learn what it would, for the user.
+    fn judge_look(&mut self, &Question { call, sight: sight @ [look, _], changed_at }: &Question) -> Option<String> {
+        if look == 0 {
+            return None;
+        }
+        let differs =
+            self.sights.extract_if([look, 0]..=[look, u64::MAX], |_| true).filter(|it| *it != sight).count() > 0;
+        let (number, [a, b, ..]) = (call.data.nr.into(), call.data.args);
+        let has_folder = matches!(number, libc::SYS_openat | libc::SYS_openat2) || LOOKS.contains(&(number, 1));
+        let path = if has_folder { path_of(call.pid, a as c_int, b) } else { path_of(call.pid, libc::AT_FDCWD, a) };
+        let is_stale = differs || (self.first_start + 1..=self.second_start).contains(&changed_at);
+        let Some(path) = path else { return is_stale.then(|| "but a file that it reads has changed since".into()) };
+        // The first run may have made it after a look that has no record.
+        let is_first_runs = |it: Stat| self.finds_changed(&it) && !is_changed_since(&it, self.second_start);
+        let only_looks = LOOKS.iter().any(|it| it.0 == number);
+        let is_stale = is_stale || only_looks && holdfast_rank::marked::stat(&path).is_ok_and(is_first_runs);
+        (is_stale && !self.is_free(call.pid, &path))
+            .then(|| format!("but {}, which it reads, has changed since", shown(&path)))
+    }
+
+    /// Whether the name is not the job's, or is this run's own.
+    fn is_free(&self, process: u32, path: &[u8]) -> bool {
+        self.places.of(path) != Place::Job
+            || is_bytecode(path)
+            || joining::is_unguarded(process, path)
+            || folders_of(path).chain([path]).any(|it| self.made.contains(it))
     }
 
     /// The harm that the call would do, for the user.
@@ -266,17 +314,11 @@ impl Guard {
     }
 
     fn allows(&mut self, process: u32, path: &[u8], how: Use) -> bool {
-        let folders = (1..path.len()).filter(|end| path[*end] == b'/').map(|end| &path[..end]);
-        let parent = folders.clone().next_back().unwrap_or(b"/");
+        let parent = folders_of(path).next_back().unwrap_or(b"/");
         if how != Use::Read && reopens_file(process, path) {
             return joining::is_unguarded(process, path);
         }
-        if self.places.of(path) != Place::Job
-            || is_bytecode(path)
-            || joining::is_unguarded(process, path)
-            || how == Use::Replace && joining::is_written_again(path)
-            || folders.chain([path]).any(|it| self.made.contains(it))
-        {
+        if self.is_free(process, path) || how == Use::Replace && joining::is_written_again(path) {
             return true;
         }
         let status = holdfast_rank::marked::stat(path).ok();

@@ -19,6 +19,7 @@ mod offers;
 mod others_writes;
 mod refusals;
 mod second_run;
+mod sights;
 mod starts;
 mod telling;
 mod transcript;
@@ -59,6 +60,7 @@ pub(super) use offers::Offers;
 pub(super) use others_writes::before_notice;
 pub(crate) use others_writes::expect_offers;
 pub(crate) use refusals::{before_seek, note_result};
+pub(super) use sights::record_sights;
 pub(crate) use unwatched::before_snapshot;
 pub(super) use writes::{Closed, before_call, before_process};
 
@@ -73,6 +75,7 @@ struct Children {
     all: Vec<Child>,
     backlogs: backlog::Backlogs,
     loans: loans::Loans,
+    sights: sights::Sights,
     decoys: Vec<Decoy>,
     unwatched: Vec<unwatched::Unwatched>,
     /// The reason to stop the job that one of those has left.
@@ -115,7 +118,7 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
     IS_AWAITING.store(IS_TRANSCRIBING.load(Relaxed) || children.all.iter().any(|it| it.pid.is_some()), Relaxed);
     HAS_UNENDED.store(!children.unended.is_empty(), Relaxed);
     writes::HAS_UNFINISHED.store(children.all.iter().any(|it| !it.unfinished.is_empty()), Relaxed);
-    let reasons = [&writes::HAS_UNFINISHED, &checksums::ARE_AWAITED, &others_writes::MAY_BE_AHEAD];
+    let reasons = [&HAS_UNENDED, &writes::HAS_UNFINISHED, &checksums::ARE_AWAITED, &others_writes::MAY_BE_AHEAD];
     holdfast_rank::watch_sends(reasons.iter().any(|it| it.load(Relaxed)));
     drop(guard);
     mask(libc::SIG_SETMASK, signals);
@@ -125,6 +128,7 @@ fn with_children<T>(act: impl FnOnce(&mut Children) -> T) -> T {
 /// Runs before each message while children may have written something.
 pub(crate) fn before_send() {
     compare_if_due();
+    record_sights();
     writes::offer_writes();
     others_writes::before_send();
 }
@@ -457,10 +461,13 @@ fn end_transcript_if_last() {
     }
 }
 
-/// Records that the children have done all that they would, if that is so. The files must be entered, so that no other
+/// Records what the children have found, and that they have done all that they would, if that is so. The files must be entered, so that no other
 /// thread starts one, and `/proc` is the kernel's.
 fn note_end() {
-    if HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !starts::is_under_way() && !has_real_children() {
+    let is_last =
+        HAS_UNENDED.load(Relaxed) && !IS_TRANSCRIBING.load(Relaxed) && !starts::is_under_way() && !has_real_children();
+    HAS_UNENDED.load(Relaxed).then(sights::record);
+    if is_last {
         let ended = with_children(|children| take(&mut children.unended));
         if Tree::own_orphan().is_none() {
             loans::close_all(true);

@@ -90,7 +90,9 @@ pub(super) fn announce(
         may_live: ended.is_none() && !*is_gone,
         ..Default::default()
     };
+    let sights = super::sights::before_start((!is_unsure).then_some(key), first.is_some() || is_unsure);
     files.lend_outputs(is_input, runs, || first.is_some().then(first_run));
+    files.reenter_working_folder();
     files.before_process();
     files.client.set_has_children(true);
     super::telling::note_start(first.is_some() || is_unsure);
@@ -110,7 +112,7 @@ pub(super) fn announce(
     };
     let first_start = first.map(|(time, ..)| time).or(is_unsure.then_some(now));
     IS_UNDER_WAY.store(false, Relaxed);
-    (first_start.map(|time| Guard::new(files, time, standing, is_done)), transcript)
+    (first_start.map(|time| Guard::new(files, time, standing, is_done, sights)), transcript)
 }
 
 /// Whether anything besides the rank and these `monitors` lives in its tree.

@@ -1,0 +1,7 @@
+#!/usr/bin/env -S python3 -B
+# Bug V2. Expected to fail.
+"""What a rank has written before a barrier must be there when another adds a line to an open log after it."""
+from harness import main
+from views import none_stale
+
+main(lambda folder: none_stale(folder, {"outsider-reads": "line"}))
