@@ -3,7 +3,7 @@
 - **Found by** independent testing of the job's files, and of a scientist's everyday use.
 - **How it showed.** A rank looked at a file while its child ran, waited for the child, and got the old answer. A Python `Pool` summed 0 for 10.
 - **Cause.** Caches were doubted only at messages and requests. A child also speaks by its end, by pipes and by signals.
-- **Fix.** Names are [not cached](v4-removed-folder-still-seen.md). From a child's start, every call on an open file asks the launcher, until one finds that the rank has no descendant left; that finding is a determinant. Shared mappings are refreshed when a child is collected, and after a transcribed read of its pipe.
+- **Fix.** Names are [not cached](v4-removed-folder-still-seen.md). From a child's start, every call on an open file asks the launcher, until one finds that the rank has no descendant left; that finding is a determinant. Shared mappings of changed files are refreshed when a child is collected, and after a transcribed read of its pipe.
 - **Test.** `tests/bugs/process/rank-misses-what-its-child-wrote.py`.
 - **Cost.** A determinant and a wait for each read while a child lives.
 - **Not taken.** Doubting caches at `waitpid` and at reads of pipes misses signals and shared memory.

@@ -118,6 +118,10 @@ impl SupervisedRank for Supervised {
         self.with_process_slot(|process_slot| process_slot.has_raw_inputs.store(has_some, SeqCst));
     }
 
+    fn set_has_sights(&self, has_some: bool) {
+        self.with_process_slot(|process_slot| process_slot.has_sights.store(has_some, SeqCst));
+    }
+
     fn stop_job(&self, reason: String) {
         // The call that has failed must not return to the rank.
         let (killed, wait) = channel();

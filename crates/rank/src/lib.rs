@@ -308,6 +308,12 @@ pub fn events() -> Option<u64> {
     try_enter().map(|mut runtime| runtime.journal.index + runtime.unnumbered_readings() + heard())
 }
 
+/// As [`holdfast_shm::ProcessSlot::has_sights`]. In doubt it is true.
+pub fn has_sights() -> bool {
+    runtime::visit_if_free()
+        .is_none_or(|it| it.link.process_slot().has_sights.load(std::sync::atomic::Ordering::SeqCst))
+}
+
 /// As [`holdfast_shm::ProcessSlot::has_raw_inputs`]. None once it can have no more. In doubt it is true.
 pub fn has_raw_inputs() -> Option<bool> {
     // The thread that is inside may be restoring the process, and have yet to map the arena.

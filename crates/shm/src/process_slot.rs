@@ -46,6 +46,8 @@ pub struct ProcessSlot {
     pub keeps_to_turn: AtomicBool,
     /// Its replay has opened files without libc, which its supervisor must verify before any output.
     pub has_raw_inputs: AtomicBool,
+    /// Its children have looked at the job's files, which it must record before any output.
+    pub has_sights: AtomicBool,
     /// Its own nice value while the agent lets it run ahead, and otherwise [`ProcessSlot::NO_NICENESS`].
     own_niceness: AtomicI32,
     /// For a checkpoint of it.
@@ -65,6 +67,7 @@ impl ProcessSlot {
         self.waits.reset();
         self.is_polling.store(false, SeqCst);
         self.has_raw_inputs.store(false, SeqCst);
+        self.has_sights.store(false, SeqCst);
         self.demands.reset();
         self.set_own_niceness(None);
         self.is_replaying.store(replays, SeqCst);

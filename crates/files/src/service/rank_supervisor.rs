@@ -285,7 +285,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
                 return self.maker.hand_over(call, &self.repeated.checksums(self.rank.directory())?, OFlags::CLOEXEC);
             }
             READS => return self.reads.tell(call, &self.maker, value),
-            SIGHTS => return self.sights.tell(call, &self.maker, value),
+            SIGHTS => {
+                return self.sights.tell(call, &self.maker, value).inspect(|it| self.rank.set_has_sights(*it > 0));
+            }
             JOIN => return self.guards.add(call, &self.maker),
             RESTORED => self.after_restore(call, Duration::from_nanos(value)),
             MOVED => self.raw_calls.iter_mut().for_each(|it| it.is_moved = true),

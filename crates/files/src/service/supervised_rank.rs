@@ -29,6 +29,8 @@ pub trait SupervisedRank: Send + 'static {
     fn demand_checkpoint(&self);
     /// Whether the rank must ask before any output.
     fn set_has_raw_inputs(&self, has_some: bool);
+    /// Likewise, for what its children have found among the job's files.
+    fn set_has_sights(&self, has_some: bool);
     /// Ends the job. The `reason` goes on from "rank 3 ".
     fn stop_job(&self, reason: String);
 }

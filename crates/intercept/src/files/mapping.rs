@@ -56,6 +56,7 @@ fn before_unmapping(gone: Range<usize>) {
 /// A shared mapping whose file may change.
 pub(super) struct Followed {
     id: FileId,
+    path: Vec<u8>,
     range: Range<u64>,
     copy: OwnedFd,
     /// Unless it takes only the rank's own writes, a handle to watch it by, and the count of changes that the copy has.
@@ -157,8 +158,8 @@ impl Files {
             && self.mappings.iter().filter(|it| it.is_polled).count() < POLLED_MAX
             && self.client.status(handle).is_ok_and(|it| it.mode & 0o222 != 0);
         let copy = rustix::io::fcntl_dupfd_cloexec(copy, COPIES_FROM).ok()?;
-        let path = (has_writer || expects_writers).then(|| self.launchers_name(path));
-        let mut watched = path.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32 | MAPPED, 0).ok());
+        let name = (has_writer || expects_writers).then(|| self.launchers_name(path));
+        let mut watched = name.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32 | MAPPED, 0).ok());
         // The name may be another file's by now.
         watched.take_if(|it| self.client.id_of(*it) != id).into_iter().for_each(|other| self.client.close_own(other));
         // A file that has no name at all gets no new writer.
@@ -171,7 +172,7 @@ impl Files {
         watched.inspect(|_| holdfast_rank::arm_after_receive());
         let is_due = !expects_writers || self.client.others_at(handle) != (changes, false);
         let watched = watched.map(|handle| (handle, changes));
-        Some(Followed { id, range, copy, watched, is_polled, is_due, looks: 0, waits: 0 })
+        Some(Followed { id, path: path.into(), range, copy, watched, is_polled, is_due, looks: 0, waits: 0 })
     }
 
     /// That is recorded, since any thread may have unmapped them.
@@ -226,6 +227,11 @@ impl Files {
                 .ok();
             }
         }
+    }
+
+    /// Whether this machine has any with such a status.
+    pub(super) fn has_mapped_file(&self, is_wanted: impl Fn(&rustix::fs::Stat) -> bool) -> bool {
+        self.mappings.iter().any(|it| holdfast_rank::marked::stat(&it.path[..]).is_ok_and(|it| is_wanted(&it)))
     }
 
     pub(super) fn refresh_after_message(&mut self) {

@@ -29,6 +29,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             let opens = !self.searches.is_search(call.pid, &name, opens) && opens;
             question.sight = sights::sight(&name, path, opens);
             self.sights.extend(format!("{:016x}{:016x}\0", question.sight[0], question.sight[1]).as_bytes());
+            self.rank.set_has_sights(true);
             if rank_filter::is_static(&call) && (opens || !path.is_dir()) {
                 question.changed_at = sights::last_change(path, directory).as_nanos() as u64;
             }

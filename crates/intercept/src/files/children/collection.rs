@@ -45,8 +45,8 @@ pub(super) fn collect(pid: pid_t) {
     }
     close_ended();
     decoy::check();
-    end_transcript_if_last();
     super::telling::after_hearing();
+    end_transcript_if_last();
 }
 
 impl Child {

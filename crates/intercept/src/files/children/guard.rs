@@ -176,7 +176,7 @@ fn reopens_file(process: u32, path: &[u8]) -> bool {
     status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
 }
 
-fn is_changed_since(status: &Stat, time: u64) -> bool {
+pub(super) fn is_changed_since(status: &Stat, time: u64) -> bool {
     let changed = (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec);
     FileType::from_raw_mode(status.st_mode).is_file() && changed > time
 }

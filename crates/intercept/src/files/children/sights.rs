@@ -34,7 +34,9 @@ pub(in crate::files) fn record_sights() {
 }
 
 pub(super) fn record() {
-    crate::supervisor::take_entries(SIGHTS, record_entries);
+    if holdfast_rank::has_sights() {
+        crate::supervisor::take_entries(SIGHTS, record_entries);
+    }
 }
 
 fn record_entries(entries: Vec<&[u8]>) {

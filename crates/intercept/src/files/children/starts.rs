@@ -95,7 +95,7 @@ pub(super) fn announce(
     files.reenter_working_folder();
     files.before_process();
     files.client.set_has_children(true);
-    super::telling::note_start(first.is_some() || is_unsure);
+    super::telling::note_start(now, first.is_some() || is_unsure);
     // A record is stable before the next request leaves.
     files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
     if runs {

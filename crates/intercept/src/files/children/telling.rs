@@ -5,15 +5,20 @@
 
 use holdfast_files::wire::supervisor::SETTLE;
 use libc::{c_int, c_long, c_void};
+use rustix::time::ClockId;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use super::guard::is_changed_since;
+use super::starts::nanoseconds;
 use crate::files::order::enter_out_of_turn;
-use crate::files::{enter, is_entered, is_ours};
+use crate::files::{Entered, enter, is_entered, is_ours};
 use crate::kernel::interpose;
 
 const NO_CHILD: u64 = u64::MAX;
 /// The files have all that was written before so many of the rank's messages.
 static SETTLED_AT: AtomicU64 = AtomicU64::new(NO_CHILD);
+/// The rank's mappings have what children wrote up to this time.
+static LOOKED_AT: AtomicU64 = AtomicU64::new(0);
 /// An earlier process may have started the last child too.
 static IS_REPEATED: AtomicBool = AtomicBool::new(false);
 
@@ -32,7 +37,10 @@ interpose! {
 }
 
 /// The start itself waits for all writes.
-pub(super) fn note_start(is_repeated: bool) {
+pub(super) fn note_start(now: u64, is_repeated: bool) {
+    if !super::HAS_UNENDED.load(Relaxed) {
+        LOOKED_AT.store(now, Relaxed);
+    }
     IS_REPEATED.store(is_repeated, Relaxed);
     SETTLED_AT.store(holdfast_rank::heard(), Relaxed);
 }
@@ -60,12 +68,16 @@ fn before_telling() {
     }
 }
 
-/// A child may have said that it has written a file which the rank has mapped.
+/// A child may have said that it has written a file which the rank has mapped. Only then is the launcher asked: any request
+/// bars a second run from writing, and timing decides how often a pipe is read.
 pub(super) fn after_hearing() {
-    if holdfast_rank::recording()
-        && enter_out_of_turn().is_some_and(|files| !files.mappings.is_empty())
-        && let Some(mut files) = enter()
-    {
+    let has_mappings = |files: &Entered| holdfast_rank::recording() && !files.mappings.is_empty();
+    let Some(files) = enter_out_of_turn().filter(has_mappings) else { return };
+    let looked_at = LOOKED_AT.fetch_max(nanoseconds(ClockId::RealtimeCoarse) - 1, Relaxed);
+    let is_changed = files.has_mapped_file(|status| is_changed_since(status, looked_at));
+    drop(files);
+    let is_changed = super::observe(libc::SYS_mmap, 0, || (Ok(is_changed.into()), Vec::new())).0 == Ok(1);
+    if let Some(mut files) = is_changed.then(enter).flatten() {
         files.client.doubt_caches();
         files.refresh_mappings(true, true);
     }
