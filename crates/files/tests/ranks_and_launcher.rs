@@ -335,3 +335,17 @@ fn a_change_of_a_name_is_seen_at_the_next_look() {
     std::fs::remove_dir(job.folder.path().join("pending")).unwrap();
     assert_eq!(job.ranks[0].status_at(&path, true), Err(Errno::NOENT));
 }
+
+/// Bugs V2 and V22.
+#[test]
+fn a_new_name_waits_for_another_ranks_writes_only_after_a_message() {
+    let mut job = Job::new();
+    job.open(0, "first", OFlags::WRONLY);
+    let log = job.open(1, "log", OFlags::WRONLY);
+    job.ranks[1].write(log, Some(0), b"step").unwrap();
+    job.open(0, "second", OFlags::WRONLY);
+    assert_eq!(std::fs::read(job.folder.path().join("log")).unwrap(), b"");
+    job.message(1, 0);
+    job.open(0, "third", OFlags::WRONLY);
+    assert_eq!(std::fs::read(job.folder.path().join("log")).unwrap(), b"step");
+}

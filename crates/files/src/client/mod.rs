@@ -49,6 +49,8 @@ pub struct Client<L> {
     unanswered: usize,
     /// The count of messages heard at the last [`Request::Settle`].
     settled_at: u64,
+    /// Likewise at the last [`Request::AfterOthers`], unless a file may have told the rank anything since.
+    ordered_at: Option<u64>,
     replies: u64,
     has_children: bool,
     bursts: Bursts,
@@ -64,6 +66,7 @@ impl<L: Link> Client<L> {
             handles_made: 0,
             unanswered: 0,
             settled_at: 0,
+            ordered_at: None,
             replies: 0,
             has_children: false,
             bursts: Bursts::new(),
@@ -124,6 +127,12 @@ impl<L: Link> Client<L> {
 
     fn exchange(&mut self, request: &Request) -> Result<Answer> {
         self.release(false);
+        if request.may_announce()
+            && let heard = self.link.heard()
+            && self.ordered_at.replace(heard) != Some(heard)
+        {
+            self.link.send(&wire::frame(&Request::AfterOthers));
+        }
         self.link.send(&wire::frame(request));
         if request.is_one_way() {
             return Ok(Answer::Done);
@@ -138,6 +147,12 @@ impl<L: Link> Client<L> {
         if is_marked {
             self.link.mark_messages();
         }
+        let may_tell = match &reply {
+            Ok(Answer::View(view)) => view.shared && view.status.size > 0 || !view.bytes.is_empty(),
+            Ok(Answer::Status(status)) => !status.is_folder() && status.size > 0,
+            _ => false,
+        };
+        self.ordered_at.take_if(|_| may_tell || self.has_children);
         reply.map_err(Errno::from_raw_os_error)
     }
 }

@@ -305,7 +305,7 @@ impl OpenFiles {
                 self.close(rank, handle);
                 Ok(Answer::Done)
             }
-            Request::Settle | Request::BeforeChild => Ok(Answer::Done),
+            Request::Settle | Request::BeforeChild | Request::AfterOthers => Ok(Answer::Done),
             Request::Claim { name } => self.claims.claim(rank, name).map(|()| Answer::Done),
             Request::Writer(ref fact) => Ok(self.note_writer_fact(rank, fact)),
             Request::Unfollowed { handle, copied } => self.add_unfollowed((rank, handle), copied),

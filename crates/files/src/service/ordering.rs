@@ -14,9 +14,9 @@ impl FileService {
         concerned: &[FileId],
         arrived_at: u64,
     ) -> bool {
-        let owners = match request.may_announce() {
-            true => self.files.other_owners(rank, self.files.files.keys()),
-            false => self.files.other_owners(rank, concerned),
+        let owners = match request {
+            Request::AfterOthers => self.files.other_owners(rank, self.files.files.keys()),
+            _ => self.files.other_owners(rank, concerned),
         };
         // Waiting on one list at a time means that a rank is never woken while it waits for something else.
         self.awaited_owner(owners, arrived_at).map(|owner| self.stream(owner).waiters.insert(rank)).is_some()

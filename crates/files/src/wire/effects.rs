@@ -8,9 +8,9 @@ use super::{HEADER, Handle, LockMode, Request, Target, first_frame};
 impl Request<'_> {
     /// Whether the launcher sends no [`super::Reply`] to this.
     pub fn is_one_way(&self) -> bool {
-        use Request::{Close, Release, Report, Resize, SharedAppend, Write, Writer};
+        use Request::{AfterOthers, Close, Release, Report, Resize, SharedAppend, Write, Writer};
         matches!(self, Write { .. } | SharedAppend { .. } | Resize { .. })
-            || matches!(self, Close { .. } | Release { .. } | Report { .. } | Writer(_))
+            || matches!(self, Close { .. } | Release { .. } | Report { .. } | Writer(_) | AfterOthers)
     }
 
     /// The paths that it looks up.

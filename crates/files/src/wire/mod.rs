@@ -273,6 +273,8 @@ pub enum Request<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
+    /// One-way: the next request, which the rank waits for, comes after all that other ranks have written.
+    AfterOthers,
 }
 
 /// What only the rank knows of its writes.
