@@ -13,6 +13,9 @@ def test(folder):
     for case, meaning in RIGHT:
         words = *["--tmp", meaning] * bool(meaning), "-n", 2, program, case, fresh(folder, f"{case}-{meaning}-tmp")
         found[case, meaning] = outcome(Job(fresh(folder, f"{case}-{meaning}"), *words))
+        left = [it.name for it in words[-1].iterdir()]
+        if meaning and left != ["draft"] * (meaning == "shared"):
+            return False, f"{case} with --tmp {meaning} left {left}"
     return compare(found, RIGHT)
 
 

@@ -14,7 +14,9 @@ def test(folder):
     for case, name, scratch in RIGHT:
         job = Job(fresh(folder, f"run-{scratch}"), "-n", 3, program, case, fresh(folder, scratch), name)
         found[case, name, scratch] = outcome(job)
-    return compare(found, RIGHT)
+    scratch = fresh(fresh(folder, "declared-tmp"), "tmp.aXz0")
+    found["declared"] = outcome(Job(fresh(folder, "declared"), "--tmp", "shared", "-n", 3, program, "log", scratch, "all"))
+    return compare(found, RIGHT | {"declared": "18"})
 
 
 main(test)
