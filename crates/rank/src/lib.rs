@@ -58,7 +58,7 @@ pub use hooks::{
     note_told_alone, set_hooks, watch_replayed_sends, watch_sends,
 };
 pub use installed::{Attributes, Look, Use, as_first_seen, has_other_attributes, note_installed};
-pub use keyed::{earlier_record, keyed_outcome, leave_record};
+pub use keyed::{earlier_record, keyed_outcome, leave_record, take_records};
 pub use lock_order::{leave_lock, take_lock, watch_locks};
 pub use marks::{mark_messages, marks_messages};
 pub use runtime::{Caller, World, abort_from_outside, attach, attach_until_exec, caller, recording, under_agent};
@@ -306,6 +306,12 @@ pub fn machine_time() -> f64 {
 /// thread whose determinants are not recorded.
 pub fn events() -> Option<u64> {
     try_enter().map(|mut runtime| runtime.journal.index + runtime.unnumbered_readings() + heard())
+}
+
+/// As [`holdfast_shm::ProcessSlot::has_sights`]. In doubt it is true.
+pub fn has_sights() -> bool {
+    runtime::visit_if_free()
+        .is_none_or(|it| it.link.process_slot().has_sights.load(std::sync::atomic::Ordering::SeqCst))
 }
 
 /// As [`holdfast_shm::ProcessSlot::has_raw_inputs`]. None once it can have no more. In doubt it is true.
