@@ -9,6 +9,7 @@
   launcher ends its jobs so too. A stop by the file service takes the same way. The 250 ms now only put the question off.
 - **The one exception.** A rank that [has failed amid its replay](l431-abort-amid-replay-waits.md) may keep others from ever catching up. Then all answer
   at once, and the launcher says that output may be missing.
-- **Test.** `tests/bugs/process/failure-cuts-slow-readers-output.py`.
+- **The same mistake elsewhere.** What a script or an unfinished command had printed was dropped too. It is now printed last.
+- **Tests.** `failure-cuts-slow-readers-output.py` and `abort-drops-commands-output.py` in `tests/bugs/process`.
 - **Cost.** One round trip to each rank's machine at a job's end. A failed job waits for the replay of a rank that was lost, unless it is cancelled.
 - **Tried in vain.** At first a crashed rank never answered, since only a living process took note that all had caught up.

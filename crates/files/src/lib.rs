@@ -13,6 +13,7 @@
 pub mod client;
 mod direct;
 pub mod inherited;
+pub mod read_ahead;
 mod service;
 pub mod wire;
 

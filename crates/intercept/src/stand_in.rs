@@ -1,12 +1,14 @@
 //! The MPI program's process, when a script starts it at the launcher. None of the program runs in it: it says how it
 //! was started, serves the script's pipes to the rank, and ends as the rank does.
 
+use holdfast_files::read_ahead::read_ahead;
 use holdfast_files::wire::script::{self, Cue, Greeting, Inherited, Invocation, Origin, SOCKET_VARIABLE, Transfer};
 use holdfast_files::wire::{FileId, frame};
-use rustix::fs::{FileType, OFlags, SeekFrom};
+use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl};
 use rustix::io::{FdFlags, retry_on_intr};
 use rustix::process::{self, Resource, Signal};
 use std::io::{self, Write};
+use std::os::fd::BorrowedFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::net::{SocketAddr, UnixStream};
@@ -16,6 +18,8 @@ use crate::files::{borrowed, write_all};
 use crate::{loaded, script_tools};
 
 const READ_MAX: usize = 1 << 20;
+/// A larger input without a name is read like a pipe.
+const COPY_MAX: u64 = 16 << 20;
 
 /// Taken as the process is loaded, before it can change its folder or its descriptors.
 static GREETING: OnceLock<(SocketAddr, Greeting)> = OnceLock::new();
@@ -40,6 +44,7 @@ pub(crate) fn stand_in(late: Option<Vec<Vec<u8>>>) {
     // SAFETY: ignoring a signal has no preconditions.
     unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
     let mut greeting = Greeting { late: late.is_some(), ..greeting.clone() };
+    complete(&mut greeting.descriptors);
     greeting.invocation.environment.extend(late.into_iter().flatten().map(Into::into));
     let code = serve(&launcher, greeting).unwrap_or_else(|_| {
         // The launcher has gone, and the script must not carry on as if the program had ended.
@@ -85,6 +90,16 @@ fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
         let transfer: Transfer = match script::receive(launcher)? {
             Cue::Read { descriptor } => read(descriptor),
             Cue::Write { descriptor, bytes } => write_all(borrowed(descriptor)?, &bytes).map(|()| Vec::new()),
+            Cue::Seek { descriptor, offset, is_relative } => {
+                let to = if is_relative { SeekFrom::Current(offset) } else { SeekFrom::Start(offset as u64) };
+                holdfast_rank::marked::seek(borrowed(descriptor)?, to).map(|position| position.to_le_bytes().into())
+            }
+            Cue::ReadAhead { descriptor } => {
+                let mut bytes = Vec::new();
+                let is_whole = read_ahead(borrowed(descriptor)?, &mut bytes);
+                bytes.push(is_whole.into());
+                Ok(bytes)
+            }
             Cue::Exit { code } => {
                 // The script shares these positions, and must write on after what the rank wrote.
                 for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin)) {
@@ -135,13 +150,53 @@ fn examine(number: i32) -> Option<Inherited> {
     rustix::io::fcntl_getfd(file).ok().filter(|flags| !flags.contains(FdFlags::CLOEXEC))?;
     let status = rustix::fs::fstat(file).ok()?;
     let flags = (rustix::fs::fcntl_getfl(file).ok()? & (OFlags::ACCMODE | OFlags::APPEND)).bits();
+    let position = holdfast_rank::marked::tell(file).unwrap_or(0);
     let origin = match FileType::from_raw_mode(status.st_mode) {
         FileType::CharacterDevice if status.st_rdev == rustix::fs::makedev(1, 3) => Origin::Null,
         FileType::RegularFile | FileType::Directory if status.st_nlink > 0 => {
             let path = holdfast_rank::marked::readlink(format!("/proc/self/fd/{number}")).ok()?.into_bytes().into();
-            Origin::File { path, flags, position: holdfast_rank::marked::tell(file).ok()? }
+            Origin::File { path, flags, position }
         }
         _ => Origin::Pipe { flags },
     };
-    Some(Inherited { number, id: FileId { device: status.st_dev, inode: status.st_ino }, origin })
+    let id = FileId { device: status.st_dev, inode: status.st_ino };
+    Some(Inherited { number, id, first: number, size: status.st_size as u64, position, origin })
+}
+
+/// Does what is too dear for every process of a script: finds the duplicates, and copies the inputs that have no name.
+fn complete(descriptors: &mut [Inherited]) {
+    for index in 0..descriptors.len() {
+        let first = descriptors[..index].iter().find(|earlier| are_duplicates(earlier, &descriptors[index]));
+        descriptors[index].first = first.unwrap_or(&descriptors[index]).first;
+    }
+    for it in descriptors {
+        copy_of(it).into_iter().for_each(|copy| it.origin = copy);
+    }
+}
+
+/// None if it is another kind of file, or if the process has closed it since it was loaded.
+fn regular_file(it: &Inherited) -> Option<BorrowedFd<'static>> {
+    let (file, status) = borrowed(it.number).and_then(|file| Ok((file, rustix::fs::fstat(file)?))).ok()?;
+    (status.st_ino == it.id.inode && FileType::from_raw_mode(status.st_mode).is_file()).then_some(file)
+}
+
+/// Two opens of one file have a position each. Duplicates share their flags, of which `O_NONBLOCK` means nothing to a file.
+fn are_duplicates(one: &Inherited, other: &Inherited) -> bool {
+    let probe = || {
+        let (one, other) = regular_file(one).zip(regular_file(other))?;
+        let (flags, before) = (fcntl_getfl(one).ok()?, fcntl_getfl(other).ok()?);
+        fcntl_setfl(one, flags ^ OFlags::NONBLOCK).ok()?;
+        let after = fcntl_getfl(other);
+        fcntl_setfl(one, flags).ok()?;
+        Some(after.ok()? != before)
+    };
+    one.id == other.id && probe().unwrap_or(one.origin == other.origin)
+}
+
+fn copy_of(it: &Inherited) -> Option<Origin> {
+    let is_input = matches!(it.origin, Origin::Pipe { flags } if it.number == 0 || flags == OFlags::RDONLY.bits());
+    let file = regular_file(it).filter(|_| is_input && it.size <= COPY_MAX)?;
+    let mut contents = vec![0; it.size as usize];
+    holdfast_rank::marked::pread(file, &mut contents[..], 0).ok().filter(|length| *length as u64 == it.size)?;
+    Some(Origin::Copy { contents: contents.into(), position: it.position })
 }

@@ -2,6 +2,7 @@
 # Bug E3.
 """A command has the variables that its rank was started with."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 

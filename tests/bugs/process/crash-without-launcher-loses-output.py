@@ -2,6 +2,7 @@
 # Bug E1.
 """A rank crashes for good while the job has no launcher. The next launcher must get all that the ranks had written."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 from short_models import model

@@ -2,6 +2,7 @@
 # Bug E2.
 """However one rank ends the job, a reader that comes late must get all that another had printed before."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 from short_models import model

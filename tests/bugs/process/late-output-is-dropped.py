@@ -2,6 +2,7 @@
 # Bug E5.
 """What a script or a command has left running still prints to the job's stdout."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 

@@ -1,6 +1,6 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::{self, Write};
@@ -43,6 +43,8 @@ pub(super) struct Commands {
     waited: Mutex<Option<HashSet<Pid>>>,
     /// None if no command has left anything running when it ended.
     background: Mutex<Option<LateOutput>>,
+    /// By process, the stdout and stderr of the commands that have not ended.
+    unfinished: Mutex<BTreeMap<u32, [Arc<File>; 2]>>,
 }
 
 pub(super) struct Running {
@@ -76,8 +78,17 @@ fn preload(command: &mut Command, library: &Path) {
 
 impl Commands {
     pub fn new(policy: Policy, used_mounts: UsedMounts) -> Commands {
-        let (groups, watch, filters, background) = Default::default();
-        Commands { policy, used_mounts, groups, watch, filters, waited: Mutex::new(Some(HashSet::new())), background }
+        let (groups, watch, filters, background, unfinished) = Default::default();
+        Commands {
+            policy,
+            used_mounts,
+            groups,
+            watch,
+            filters,
+            waited: Mutex::new(Some(HashSet::new())),
+            background,
+            unfinished,
+        }
     }
 
     fn rank_folders(&self, rank: u32) -> Option<RankFolders<'_>> {
@@ -130,6 +141,7 @@ impl Commands {
             }
             Some((waiter, id))
         });
+        self.unfinished().insert(child.id(), output.clone());
         Ok(Running { child, output, capture, supervised, waiter })
     }
 
@@ -226,13 +238,14 @@ impl Commands {
 
     /// Ends its input, and waits for it.
     pub fn finish(&self, Running { child, output, capture, supervised, waiter }: Running) -> io::Result<Answer> {
-        let status = self.wait(child, waiter)?;
+        let (id, status) = (child.id(), self.wait(child, waiter)?);
         supervised.into_iter().for_each(Supervised::finish);
         // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
         if status.signal().is_some() {
             std::thread::sleep(std::time::Duration::from_secs(1));
         }
         capture.iter().for_each(|capture| capture.lock().expect("a panic aborts").copy());
+        self.unfinished().remove(&id);
         let (stdout, stderr) = (contents(&output[0])?, contents(&output[1])?);
         capture.iter().try_for_each(|capture| capture.lock().expect("a panic aborts").hold(held))?;
         for (stream, (file, told)) in output.into_iter().zip([stdout.len() as u64, stderr.len() as u64]).enumerate() {
@@ -292,7 +305,16 @@ impl Commands {
         self.background.lock().expect("a panic aborts")
     }
 
+    fn unfinished(&self) -> MutexGuard<'_, BTreeMap<u32, [Arc<File>; 2]>> {
+        self.unfinished.lock().expect("a panic aborts")
+    }
+
+    /// With what the commands that still run have printed so far.
     pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+        let unfinished = std::mem::take(&mut *self.unfinished());
+        for (stream, file) in unfinished.into_values().flat_map(|output| output.into_iter().enumerate()) {
+            self.background().get_or_insert_default().add(stream, file, 0);
+        }
         self.background().as_mut().map(LateOutput::take).unwrap_or_default()
     }
 

@@ -3,12 +3,14 @@
 use std::collections::{HashMap, VecDeque};
 use std::ffi::OsString;
 use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use holdfast_sandbox::Policy;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use super::background::Background;
@@ -41,6 +43,8 @@ pub(super) struct Errands {
     /// Likewise, where no diary names it.
     own_records: HashMap<u32, Record>,
     scripts: Waiting,
+    /// The processes of the scripts that have gone on after a crash.
+    resumed: Vec<OwnedFd>,
     commands: Arc<Commands>,
 }
 
@@ -104,6 +108,7 @@ impl Errands {
             records: HashMap::new(),
             own_records: HashMap::new(),
             scripts: Waiting::default(),
+            resumed: Vec::new(),
             commands,
         }
     }
@@ -199,7 +204,35 @@ impl Errands {
     }
 
     pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+        let waiting = std::mem::take(&mut *self.scripts.0.lock().expect("a panic aborts"));
+        for (stream, (_, bytes)) in waiting.into_values().flat_map(Script::into_late_output) {
+            self.commands.await_end_of(stream, None, &bytes).ok();
+        }
         self.commands.take_late_output()
+    }
+
+    /// Whether a script or a filter may be passing on what a rank has written.
+    pub fn has_readers(&self) -> bool {
+        !self.filters.is_empty() || !self.scripts.0.lock().expect("a panic aborts").is_empty()
+    }
+
+    pub fn has_resumed_script(&self) -> bool {
+        self.resumed
+            .iter()
+            .any(|ended| poll(&mut [PollFd::new(ended, PollFlags::IN)], Some(&Default::default())) != Ok(1))
+    }
+
+    pub fn has_script(&self, rank: u32) -> bool {
+        self.scripts.0.lock().expect("a panic aborts").contains_key(&rank)
+    }
+
+    /// Lets the script of a rank that has crashed go on. No rank hears of its output.
+    pub fn resume_script(&mut self, rank: u32, code: i32) {
+        let Some(mut script) = self.scripts.take(rank) else { return };
+        self.resumed.extend(script.resume(code));
+        for (stream, (pipe, first)) in script.into_late_output() {
+            self.commands.await_end_of(stream, pipe, &first).ok();
+        }
     }
 
     pub fn has_background(&self) -> Option<bool> {

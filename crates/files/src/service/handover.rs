@@ -449,6 +449,7 @@ impl FileService {
             Request::Run { command, .. } | Request::OpenFilter { command, .. } => {
                 return unrepeatable(&format!("running {}", String::from_utf8_lossy(command)));
             }
+            Request::Script(Cue::Seek { .. }) => return None,
             Request::Script(_) => return unrepeatable("running its script"),
             Request::Rename { from, flags, .. } if flags & rustix::fs::RenameFlags::EXCHANGE.bits() != 0 => {
                 return unrepeatable(&format!("exchanging {}", String::from_utf8_lossy(from)));

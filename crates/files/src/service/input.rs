@@ -6,6 +6,7 @@
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
 use std::sync::{Arc, Mutex};
 
@@ -15,8 +16,10 @@ use rustix::io::Errno;
 use rustix::pipe::{self, PipeFlags, SpliceFlags};
 use serde::{Deserialize, Serialize};
 
+use super::disk;
 use super::nameless::is_regular;
 use super::paths::Paths;
+use crate::read_ahead::{BYTES_MAX, read_ahead};
 use crate::wire::{Answer, Reply};
 
 const CHUNK: usize = 1 << 20;
@@ -82,18 +85,26 @@ fn poll_own() -> PollFlags {
 }
 
 /// The next bytes of this launcher's own input, if they can be had without taking them or waiting.
-fn peek_own() -> rustix::io::Result<Vec<u8>> {
-    let mut bytes = vec![0; PEEKED_MAX];
+fn peek_own(limit: usize) -> rustix::io::Result<Vec<u8>> {
+    let mut bytes = vec![0; limit];
     let length = match fs::tell(io::stdin()) {
         Ok(at) => rustix::io::pread(io::stdin(), &mut bytes, at)?,
         Err(_) => {
             let (reader, writer) = pipe::pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK)?;
-            pipe::tee(io::stdin(), &writer, PEEKED_MAX, SpliceFlags::NONBLOCK)?;
+            pipe::tee(io::stdin(), &writer, limit, SpliceFlags::NONBLOCK)?;
             rustix::io::read(reader, &mut bytes)?
         }
     };
     bytes.truncate(length);
     Ok(bytes)
+}
+
+/// What follows a file's position, unless that is too much.
+fn rest_of(file: BorrowedFd) -> Option<Vec<u8>> {
+    let at = fs::tell(file).ok()?;
+    let length =
+        Some((fs::fstat(file).ok()?.st_size as u64).saturating_sub(at)).filter(|it| *it <= BYTES_MAX as u64)?;
+    disk::read(&file.try_clone_to_owned().ok()?.into(), at, length).ok()
 }
 
 impl Input {
@@ -119,9 +130,12 @@ impl Input {
 
     /// Notes how far a script has read, and whether there is more.
     pub fn observe(&mut self) {
+        // A preview may be reading ahead, or have done so.
+        let Ok(source) = self.source.try_lock() else { return };
+        self.can_observe &= matches!(*source, Source::Own);
         let position = &mut self.position;
         if self.can_observe && position.length == 0 && matches!(position.origin, Origin::File(_) | Origin::Pipe) {
-            let bytes = peek_own().unwrap_or_default();
+            let bytes = peek_own(PEEKED_MAX).unwrap_or_default();
             position.first = (bytes.len() as u16, crc32fast::hash(&bytes));
         }
         match position.origin {
@@ -162,7 +176,16 @@ impl Input {
         move || source.lock().expect("a panic aborts").read().map(|bytes| Answer::Bytes(bytes.into()))
     }
 
-    /// Counts what that errand has read. The error is for the user, and the rank must then get no `reply`.
+    /// The errand that gives all that is left, and leaves it.
+    pub fn begin_preview(&self) -> impl FnOnce() -> io::Result<Answer> + use<> {
+        let (source, is_free) = (self.source.clone(), self.source.try_lock().is_ok());
+        move || {
+            let rest = is_free.then(|| source.lock().expect("a panic aborts").preview()).flatten();
+            Ok(Answer::Bytes(rest.ok_or(Errno::AGAIN)?.into()))
+        }
+    }
+
+    /// Counts what [`Self::begin_read`] has read. The error is for the user, and the rank must then get no `reply`.
     pub fn end_read(&mut self, reply: &Reply) -> Result<(), String> {
         let position = &mut self.position;
         match reply {
@@ -203,6 +226,37 @@ impl Source {
                 None => Source::Lacking,
             };
         }
+    }
+
+    fn preview(&mut self) -> Option<Vec<u8>> {
+        let is_open_pipe = || own_origin() == Origin::Pipe && !poll_own().contains(PollFlags::HUP);
+        // Skipping the old bytes could wait for ever.
+        if matches!(self, Source::Earlier(position, None) if !position.is_at_end && is_open_pipe()) {
+            return None;
+        }
+        self.resume();
+        let input = io::stdin();
+        let mut bytes = match self {
+            Source::Own => Vec::new(),
+            Source::Begun(first) => first.clone(),
+            Source::File(file) => return rest_of(file.as_fd()),
+            Source::Exhausted => return Some(Vec::new()),
+            Source::Lacking | Source::Earlier(..) => return None,
+        };
+        let rest = match own_origin() {
+            Origin::Nothing | Origin::Terminal => Some(Vec::new()),
+            Origin::File(_) => Some(rest_of(input.as_fd())?),
+            Origin::Pipe if is_open_pipe() => None,
+            Origin::Pipe => peek_own(CHUNK).ok().filter(|it| rustix::io::ioctl_fionread(&input) == Ok(it.len() as u64)),
+        };
+        if let Some(rest) = rest {
+            return Some([bytes, rest].concat());
+        }
+        let is_whole = read_ahead(input.as_fd(), &mut bytes);
+        if !bytes.is_empty() {
+            *self = Source::Begun(bytes.clone());
+        }
+        is_whole.then_some(bytes)
     }
 
     fn read(&mut self) -> io::Result<Vec<u8>> {

@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 use super::background::is_held;
 use super::{FileService, disk};
+use crate::wire::Request;
+use crate::wire::script::Cue;
 
 #[derive(Default)]
 pub(super) struct LateOutput {
@@ -38,6 +40,30 @@ impl LateOutput {
 }
 
 impl FileService {
+    /// Runs what follows the program in the script of a rank that has crashed with this `code`.
+    /// False if there is no such script.
+    pub fn resume_script(&mut self, rank: u32, code: i32) -> bool {
+        let has_script = self.errands.has_script(rank);
+        if has_script {
+            self.files.log_change(rank, &Request::Script(Cue::Exit { code })).ok();
+            self.files.unsynced.is_anywhere = true;
+            self.errands.resume_script(rank, code);
+        }
+        has_script
+    }
+
+    /// Whether such a script still runs.
+    pub fn has_resumed_script(&mut self) -> bool {
+        let runs = self.errands.has_resumed_script();
+        self.files.unsynced.is_anywhere |= runs;
+        runs
+    }
+
+    /// Whether a script or a command may be passing on what a rank has written.
+    pub fn has_readers(&self) -> bool {
+        self.errands.has_readers()
+    }
+
     /// The stdout and stderr of what commands and scripts have left running, for when the job has ended.
     pub fn take_late_output(&mut self) -> [Vec<u8>; 2] {
         self.errands.take_late_output()

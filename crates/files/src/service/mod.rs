@@ -41,6 +41,7 @@ mod relay;
 mod reopening;
 mod repeated_writes;
 mod script;
+mod script_processes;
 mod second_writers;
 mod supervised_rank;
 mod supervisor;
@@ -406,10 +407,7 @@ impl FileService {
         match *request {
             Request::Report { text } => self.notice(rank, text),
             Request::PollInput => self.reply(rank, &self.input.poll()),
-            Request::Input => {
-                self.hold_for_errand(rank, request);
-                self.errands.start(rank, self.input.begin_read());
-            }
+            Request::Input | Request::PreviewInput => self.serve_input(rank, request),
             // The commit syncs it before the reply leaves. Another thread's `fsync` could take an error away from that.
             Request::Persist { .. } if self.files.syncs => self.reply(rank, &Ok(Answer::Done)),
             Request::Sync => match self.sync() {
@@ -447,6 +445,14 @@ impl FileService {
             }
         }
         true
+    }
+
+    fn serve_input(&mut self, rank: u32, request: &Request) {
+        self.hold_for_errand(rank, request);
+        match request {
+            Request::Input => self.errands.start(rank, self.input.begin_read()),
+            _ => self.errands.start(rank, self.input.begin_preview()),
+        }
     }
 
     /// Says what the kernel cannot keep from the job's commands, before the first.

@@ -1,5 +1,6 @@
 //! One rank's wrapper script, as it runs at the launcher. Its calls block, so they are errands.
 
+use std::cell::LazyCell;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
@@ -13,8 +14,10 @@ use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
 use rustix::process::{self, Pid, PidfdFlags};
+use serde_bytes::ByteBuf;
 
 use super::commands::Commands;
+use super::script_processes::ScriptProcesses;
 use super::{disk, supervisor};
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
 use crate::wire::{FileId, frame};
@@ -84,6 +87,12 @@ impl Script {
         self.output.into_iter().enumerate().filter(|(_, (pipe, bytes))| pipe.is_some() || !bytes.is_empty())
     }
 
+    /// Tells it of the program's end, and does not wait. Gives what is readable once the script has ended.
+    pub fn resume(&mut self, code: i32) -> io::Result<OwnedFd> {
+        self.stand_in.take().ok_or(Errno::SRCH)?.write_all(&frame(&Cue::Exit { code }))?;
+        self.pidfd.try_clone()
+    }
+
     pub fn follow(&mut self, cue: &Cue) -> io::Result<Progress> {
         let stand_in = self.stand_in.take().ok_or(Errno::SRCH)?;
         (&stand_in).write_all(&frame(cue))?;
@@ -110,22 +119,23 @@ impl Script {
         };
         drop(listener);
         let Greeting { invocation, folder, descriptors, late } = script::receive(&stand_in)?;
-        let descriptors = origins(&descriptors, streams);
+        let others = LazyCell::new(|| ScriptProcesses::beside(pid, Pid::from_child(&self.child)));
+        let descriptors = origins(&descriptors, streams, |file| others.may_write(file));
         let masks =
             disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
+        let is_needed = descriptors.iter().any(|(_, it)| matches!(it, Origin::Pipe { .. } | Origin::SharedFile { .. }));
         let has_pipes = descriptors.iter().any(|(_, origin)| matches!(origin, Origin::Pipe { .. }));
-        let awaited = has_pipes || pid != Pid::from_child(&self.child);
+        let is_replaced = pid == Pid::from_child(&self.child);
+        let awaited = is_needed || !is_replaced;
         self.stand_in = Some(stand_in);
         if !awaited {
             // The script has become the program, so nothing of it is left to wait.
             self.stand_in.take().expect("just put").write_all(&frame(&Cue::Exit { code: 0 }))?;
             self.await_end()?;
         }
+        let ends_so = |(text, name): (String, &ByteBuf)| ends_with_program(&text, &String::from_utf8_lossy(name));
         let is_last = awaited
-            && self
-                .text()
-                .zip(invocation.arguments.first())
-                .is_some_and(|(text, name)| ends_with_program(&text, &String::from_utf8_lossy(name)));
+            && (is_replaced && !has_pipes || self.text().zip(invocation.arguments.first()).is_some_and(ends_so));
         Ok(Reached::Program(
             Box::new(invocation),
             Setting { folder, descriptors, awaited, is_last, late, is_kept: false, masks },
@@ -199,19 +209,26 @@ fn id_at_launcher(descriptor: i32) -> Option<FileId> {
 }
 
 /// What each descriptor is to the rank, given what the script had as its standard `streams`.
-fn origins(found: &[Inherited], streams: &[Option<FileId>]) -> Vec<(i32, Origin)> {
-    let origin = |it: &Inherited| {
-        let stream = streams.iter().position(|stream| *stream == Some(it.id)).map(|index| index as i32);
-        let first = found.iter().find(|other| (other.id, &other.origin) == (it.id, &it.origin)).unwrap_or(it);
-        match stream {
-            _ if it.origin == Origin::Null => Origin::Null,
-            Some(stream) if stream != 0 || it.number == 0 => Origin::Standard(stream),
-            _ if first.number < it.number && stream.is_none() => Origin::Duplicate(first.number),
-            _ => it.origin.clone(),
-        }
-    };
+fn origins(found: &[Inherited], streams: &[Option<FileId>], is_shared: impl Fn(FileId) -> bool) -> Vec<(i32, Origin)> {
     // Whatever leaked from the user's shell into the launcher is none of the program's business.
     let is_meant = |it: &&Inherited| it.number < 3 || id_at_launcher(it.number) != Some(it.id);
+    let origin = |it: &Inherited| {
+        let stream = streams.iter().position(|stream| *stream == Some(it.id)).map(|index| index as i32);
+        let first = found.iter().filter(is_meant).find(|other| other.first == it.first).unwrap_or(it);
+        match (stream, &it.origin) {
+            (_, Origin::Null) => Origin::Null,
+            (Some(stream), _) if stream != 0 || it.number == 0 => Origin::Standard(stream),
+            (None, _) if first.number < it.number => Origin::Duplicate(first.number),
+            (_, &Origin::File { ref path, flags, position })
+                if flags as i32 & libc::O_ACCMODE != libc::O_RDONLY
+                    && flags as i32 & libc::O_APPEND == 0
+                    && is_shared(it.id) =>
+            {
+                Origin::SharedFile { path: path.clone(), flags, position, is_at_end: position >= it.size }
+            }
+            (_, origin) => origin.clone(),
+        }
+    };
     found.iter().filter(is_meant).map(|it| (it.number, origin(it))).collect()
 }
 

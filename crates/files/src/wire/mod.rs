@@ -1,11 +1,14 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
 mod effects;
+mod framing;
 pub mod script;
 pub mod supervisor;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+
+pub use framing::{HEADER, first_frame, frame};
 
 /// A rank's own number for something that it has open. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -275,6 +278,8 @@ pub enum Request<'a> {
         #[serde(with = "serde_bytes")]
         bytes: &'a [u8],
     },
+    /// Answered by all that [`Request::Input`] has yet to give, which stays. Fails if that is too much, or its end has not come.
+    PreviewInput,
 }
 
 /// What only the rank knows of its writes.
@@ -479,21 +484,4 @@ pub struct Space {
     pub blocks_available: u64,
     pub files: u64,
     pub files_free: u64,
-}
-
-/// Bytes in a frame's length.
-pub const HEADER: usize = 4;
-
-/// Encodes one frame.
-pub fn frame(value: &impl Serialize) -> Vec<u8> {
-    let mut bytes = postcard::to_extend(value, vec![0; HEADER]).expect("a vector has room for any value");
-    let length = u32::try_from(bytes.len() - HEADER).expect("frames are under 4 GiB");
-    bytes[..HEADER].copy_from_slice(&length.to_le_bytes());
-    bytes
-}
-
-/// The body of the frame at the start of `bytes`, if all of it is there.
-pub fn first_frame(bytes: &[u8]) -> Option<&[u8]> {
-    let (header, rest) = bytes.split_first_chunk::<HEADER>()?;
-    rest.get(..u32::from_le_bytes(*header) as usize)
 }

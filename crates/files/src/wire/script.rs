@@ -27,6 +27,16 @@ pub enum Cue {
     Exit {
         code: i32,
     },
+    /// Moves the position of an [`Origin::SharedFile`], and gives the new one in eight bytes.
+    Seek {
+        descriptor: i32,
+        offset: i64,
+        is_relative: bool,
+    },
+    /// What [`crate::read_ahead`] gives of a pipe, and then a byte that says whether that is all.
+    ReadAhead {
+        descriptor: i32,
+    },
 }
 
 /// The stand-in's answer to a read or a write.
@@ -105,6 +115,18 @@ pub enum Origin {
     },
     /// A duplicate of this lower descriptor.
     Duplicate(i32),
+    /// A file that other processes of the script may write meanwhile, at the same position.
+    SharedFile {
+        path: ByteBuf,
+        flags: u32,
+        position: u64,
+        is_at_end: bool,
+    },
+    /// An input without a name, such as a long here-document.
+    Copy {
+        contents: ByteBuf,
+        position: u64,
+    },
 }
 
 /// The first thing that a stand-in says.
@@ -123,6 +145,10 @@ pub struct Greeting {
 pub struct Inherited {
     pub number: i32,
     pub id: FileId,
+    /// The lowest of its duplicates, which may be itself.
+    pub first: i32,
+    pub size: u64,
+    pub position: u64,
     pub origin: Origin,
 }
 

@@ -1,6 +1,8 @@
 //! The descriptors that are ours rather than the kernel's, and the calls on them.
 
 mod rebinding;
+pub(super) mod shared_position;
+pub(super) mod streams;
 
 use holdfast_files::wire::script::Cue;
 use holdfast_files::wire::{Answer, Entry, Handle, Request, Target, Timestamp};
@@ -51,6 +53,8 @@ pub(super) struct Description {
     pub loan: Option<u64>,
     /// It cannot be lent since it has no name, and yet another rank has it open.
     pub is_shared_without_name: bool,
+    pub shared_position: Option<shared_position::SharedPosition>,
+    rest: streams::Rest,
 }
 
 impl Description {
@@ -69,6 +73,8 @@ impl Description {
                 is_written: is_new,
                 loan: None,
                 is_shared_without_name: false,
+                shared_position: None,
+                rest: Default::default(),
             }
             .into(),
         )
@@ -97,6 +103,8 @@ pub(super) enum Backing {
     Pipe(c_int, VecDeque<u8>),
     /// The input of a command at the launcher.
     Filter(u64),
+    /// A script's input without a name.
+    Copy(Rc<[u8]>),
 }
 
 pub(super) enum Operation<'a> {
@@ -168,15 +176,6 @@ fn unsigned(offset: i64) -> Result<u64> {
 }
 
 impl Files {
-    /// Makes standard input the job's, unless it has been redirected. It begins with what has been read `ahead`.
-    pub(super) fn take_over_input(&mut self, ahead: Vec<u8>) {
-        if !is_ours(0)
-            && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == rustix::fs::makedev(1, 3))
-        {
-            self.bind(0, Description::new(Backing::Input(ahead.into()), libc::O_RDONLY)).ok();
-        }
-    }
-
     /// Gives `backing` a descriptor.
     pub(super) fn install(&mut self, backing: Backing, flags: c_int) -> Result<usize> {
         let close_on_exec = OFlags::from_bits_retain(flags as u32) & OFlags::CLOEXEC;
@@ -235,20 +234,9 @@ impl Files {
 
     pub(super) fn is_at_launcher(&self, descriptor: c_int) -> bool {
         let description = self.descriptors.get(&descriptor);
-        description.is_some_and(|it| !matches!(it.borrow().backing, Backing::Changing { .. } | Backing::Random))
-    }
-
-    /// Whether this is standard input, and a read of it would wait.
-    pub(super) fn would_wait(&mut self, descriptor: c_int) -> bool {
-        let is_empty = |it: &Rc<RefCell<Description>>| matches!(&it.borrow().backing, Backing::Input(waiting) if waiting.is_empty());
-        self.descriptors.get(&descriptor).is_some_and(is_empty) && self.client.request(&Request::PollInput).is_err()
-    }
-
-    pub(super) fn is_blocking_input(&self, descriptor: c_int) -> bool {
-        let is_empty = |it: &Description| matches!(&it.backing, Backing::Input(waiting) if waiting.is_empty());
-        self.descriptors
-            .get(&descriptor)
-            .is_some_and(|it| is_empty(&it.borrow()) && it.borrow().flags & libc::O_NONBLOCK == 0)
+        description.is_some_and(|it| {
+            !matches!(it.borrow().backing, Backing::Changing { .. } | Backing::Random | Backing::Copy(_))
+        })
     }
 
     pub(super) fn path_of(&self, descriptor: c_int) -> Option<Vec<u8>> {
@@ -299,6 +287,9 @@ impl Files {
     }
 
     pub(super) fn operate_on(&mut self, description: &mut Description, operation: Operation) -> Result<usize> {
+        if let Some(shared) = description.shared_position.take() {
+            return self.operate_beside_script(description, shared, operation);
+        }
         if self.lent.is_empty() && description.loan.is_none() {
             return self.operate_alone(description, operation);
         }
@@ -313,6 +304,9 @@ impl Files {
                 for piece in into {
                     let count = self.read(&mut description.backing, start + total as u64, piece)?;
                     total += count;
+                    if count == 0 && !piece.is_empty() && matches!(description.rest, streams::Rest::Unknown) {
+                        description.rest = streams::Rest::Known(0, Vec::new());
+                    }
                     if count < piece.len() {
                         break;
                     }
@@ -349,9 +343,12 @@ impl Files {
                     structures::put_entries(entries.as_deref().unwrap_or_default(), position, into)
                 }
                 (Backing::Job { handle, path, .. }, operation) => self.operate_on_job_file(*handle, path, operation),
-                (_, Operation::Status(into)) => {
-                    let mode = libc::S_IFCHR | 0o444;
-                    Ok(into.put(holdfast_files::wire::Status { mode, links: 1, ..Default::default() }))
+                (backing, Operation::Status(into)) => {
+                    let (mode, size) = match backing {
+                        Backing::Copy(contents) => (libc::S_IFREG | 0o400, contents.len() as u64),
+                        _ => (libc::S_IFCHR | 0o444, 0),
+                    };
+                    Ok(into.put(holdfast_files::wire::Status { mode, size, links: 1, ..Default::default() }))
                 }
                 _ => Err(Errno::INVAL),
             },
@@ -441,6 +438,9 @@ impl Files {
                 }
                 contents.get(offset as usize..).unwrap_or_default().read(into).or(Err(Errno::IO))
             }
+            Backing::Copy(contents) => {
+                contents.get(offset as usize..).unwrap_or_default().read(into).or(Err(Errno::IO))
+            }
             Backing::Filter(_) => Err(Errno::BADF),
             Backing::Random => {
                 random::fill(into);
@@ -471,6 +471,7 @@ impl Files {
     fn seek(&mut self, description: &mut Description, offset: i64, from: c_int) -> Result<usize> {
         let mut size = || match description.backing {
             Backing::Job { handle, .. } => self.client.status(handle).map(|status| status.size),
+            Backing::Copy(ref contents) => Ok(contents.len() as u64),
             _ => Ok(0),
         };
         let position = match from {

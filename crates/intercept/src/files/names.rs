@@ -124,7 +124,7 @@ impl Files {
                 return self.through_descriptor(descriptor, operation);
             }
             (Place::Descriptor(descriptor), NameOperation::Open { flags, .. }) if is_ours(descriptor) => {
-                return self.duplicate(descriptor, 0, flags & libc::O_CLOEXEC != 0).map(Verdict::Done);
+                return self.open_descriptor(descriptor, flags).map(Verdict::Done);
             }
             (Place::Machine, operation) if places::is_shared_memory(&path) => self.note_shared_memory(&path, operation),
             (Place::Machine, NameOperation::ReadLink(into)) if identity::is_own_program(&path) => {
@@ -197,7 +197,7 @@ impl Files {
 
     /// A standard stream does not count: whoever opens `/dev/stdout` means to write on where that stands.
     fn is_open_job_file(&self, descriptor: c_int) -> bool {
-        descriptor > 2 && self.handle_of(descriptor).is_some()
+        !matches!(descriptor, 1 | 2) && self.handle_of(descriptor).is_some()
     }
 
     /// Whether a call on this name may ask the launcher.

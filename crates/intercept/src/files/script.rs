@@ -7,6 +7,7 @@ use rustix::io::{Errno, Result};
 use std::os::fd::{AsRawFd, OwnedFd};
 
 use super::Files;
+use super::descriptors::shared_position::SharedPosition;
 use super::descriptors::{Backing, Operation, borrowed, on_placeholder};
 use super::names::{NameOperation, shown};
 
@@ -60,10 +61,19 @@ impl Files {
             }
             Origin::Duplicate(original) => return self.alias(original, number),
             Origin::Pipe { flags } => self.install(Backing::Pipe(number, Default::default()), flags as c_int)? as c_int,
-            Origin::File { ref path, flags, position } => {
+            Origin::Copy { ref contents, position } => {
+                let opened = self.install(Backing::Copy(contents[..].into()), libc::O_RDONLY)? as c_int;
+                self.descriptors[&opened].borrow_mut().position = Some(position);
+                opened
+            }
+            Origin::File { ref path, flags, position } | Origin::SharedFile { ref path, flags, position, .. } => {
                 let opened = self.at_launcher(path, NameOperation::Open { flags: flags as c_int, mode: 0 })? as c_int;
                 self.handle_of(opened).inspect(|handle| self.client.mark_inherited(*handle));
                 self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
+                if let Origin::SharedFile { is_at_end, .. } = *origin {
+                    let shared = SharedPosition { descriptor: number, is_at_end };
+                    self.descriptors[&opened].borrow_mut().shared_position = Some(shared);
+                }
                 opened
             }
         };
@@ -103,7 +113,7 @@ impl Files {
         code
     }
 
-    fn cue(&mut self, cue: Cue) -> Option<Reached> {
+    pub(super) fn cue(&mut self, cue: Cue) -> Option<Reached> {
         let progress = self.client.cue(cue).ok()?;
         for (stream, bytes) in self.script.as_ref()?.output.iter().zip([&progress.stdout, &progress.stderr]) {
             super::write_all(stream, bytes).ok();

@@ -31,11 +31,12 @@ impl Session {
         }
         let now = Instant::now();
         self.exits.settle(published, now);
-        self.exits.follow_crash(self.launcher.failing(), now);
+        self.exits.follow_crash(self.launcher.failing().map(|(_, ending)| ending), now);
         let served = self.files.is_idle() && self.shortage.requests.is_empty();
+        let served = served && !(self.exits.is_aborted() && self.files.has_readers());
         if let Some(ending) = self.exits.ending(size, served, now).filter(|_| self.launcher.ending().is_none())
             && self.has_last_output(now)
-            && (self.exits.is_aborted() || !self.files.awaits_background())
+            && !self.awaits_commands(now)
         {
             let ending = self.files.broken_lock().filter(|_| ending.code == 0).map_or(ending, |name| {
                 Ending::failure(format!(
@@ -91,6 +92,17 @@ impl Session {
             ));
         }
         false
+    }
+
+    /// Whether the end waits for what commands have left running, or for the rest of the script of a rank that has crashed.
+    fn awaits_commands(&mut self, now: Instant) -> bool {
+        if let Some((rank, ending)) = self.launcher.failing()
+            && self.files.resume_script(rank.0, ending.code)
+        {
+            // The rank could not go on even if it got another try.
+            self.exits.fail(ending.clone(), now);
+        }
+        if self.exits.is_aborted() { self.files.has_resumed_script() } else { self.files.awaits_background() }
     }
 
     /// A rank that has ended amid its replay may keep others from catching up.

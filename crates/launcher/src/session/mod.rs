@@ -265,6 +265,7 @@ impl Session {
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
         }
+        let late_output = self.files.take_late_output();
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
         } else {
@@ -272,7 +273,7 @@ impl Session {
         }
         self.files.conclude().into_iter().for_each(|notice| self.chronicle.warn(notice));
         self.chronicle.follow(&mut self.launcher);
-        for (printer, late) in [&mut self.stdout, &mut self.stderr].into_iter().zip(self.files.take_late_output()) {
+        for (printer, late) in [&mut self.stdout, &mut self.stderr].into_iter().zip(late_output) {
             if matches!(parting, Parting::Ended(_)) {
                 printer.end_with(&late);
             }

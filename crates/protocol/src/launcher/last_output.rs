@@ -41,9 +41,9 @@ impl Launcher {
 
     /// How a crash ends the job, once the driver has published the [`Self::last_output`]. If the crashed process's machine is
     /// lost before that, the rank gets another try.
-    pub fn failing(&self) -> Option<&Ending> {
+    pub fn failing(&self) -> Option<(Rank, &Ending)> {
         let (rank, epoch, ending) = self.failing.as_ref()?;
-        (self.job()?.1.locate(*rank)?.0 == *epoch).then_some(ending)
+        (self.job()?.1.locate(*rank)?.0 == *epoch).then_some((*rank, ending))
     }
 }
 

@@ -2,6 +2,7 @@
 
 pub(crate) mod admission;
 pub(crate) mod copies;
+mod last_crash;
 pub(crate) mod migration;
 pub(crate) mod restore;
 pub(crate) mod save;
@@ -15,7 +16,7 @@ use crate::channel::Streams;
 use crate::cluster::{Crash, JobLogEntry, Origin, Protect, ReplayFailure};
 use crate::determinants::gate::Gate;
 use crate::io::event::{Activity, Progress, RankEvent};
-use crate::io::frame::{Call, JobFrame, Reply, RoundReply};
+use crate::io::frame::{Call, Reply, RoundReply};
 use crate::io::host::JobHost;
 use crate::marks::mark;
 use crate::membership::context::Context;
@@ -30,8 +31,6 @@ use save::Packed;
 
 const SNAPSHOT_RETRY: Millis = 1_000;
 const REPLAY_RETRY: Millis = 200;
-/// How often the launcher is told of a crash that ends the job.
-const FAILING_RETRY: Millis = 100;
 
 /// The parts of a machine that its ranks share.
 pub(crate) struct ShardContext<'a> {
@@ -214,16 +213,6 @@ impl LocalRank {
     /// Whether this process has done all that any survivor has seen the rank do.
     pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
         self.epoch == Epoch(0) || self.caught_up && streams.is_abreast(host, self.rank)
-    }
-
-    /// Whether it has crashed for the last time, and waits for the launcher to end the job.
-    pub fn is_failing(&self) -> bool {
-        self.failing.is_some()
-    }
-
-    /// Whether it has ended in a way that ends the job.
-    pub fn has_failed(&self) -> bool {
-        self.is_failing() || matches!(self.life, Life::Exited { aborted: true })
     }
 
     pub fn is_saving(&self) -> bool {
@@ -409,24 +398,6 @@ impl LocalRank {
             sent,
             received: draft.snapshot.received.clone(),
             journal: draft.snapshot.journal,
-        }
-    }
-
-    /// The log entry of the program's last crash would end the job at once, while what ranks have written is still on its way.
-    /// So it is the launcher that ends it, however long that is away.
-    fn report_crash(&mut self, context: &mut Context, log_entry: JobLogEntry) {
-        let (rank, epoch, now) = (self.rank, self.epoch, context.now);
-        let ending = match &log_entry {
-            JobLogEntry::Crashed { crash, .. } if !context.job.is_unverified() => context.job.ending_by(rank, crash),
-            _ => None,
-        };
-        match ending {
-            Some(_) if self.failing.is_some_and(|told| now < told + FAILING_RETRY) => {}
-            Some(ending) => {
-                self.failing = Some(now);
-                context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
-            }
-            None => context.propose(log_entry),
         }
     }
 

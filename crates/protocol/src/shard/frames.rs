@@ -65,15 +65,10 @@ impl JobShard {
             JobFrame::Answer { number, reply } => self.roll_call.handle_answer(from, number, &reply),
             JobFrame::Hurry(urgency) => self.roll_call.hurry(context, urgency),
             JobFrame::Sound { rank, epoch, serial } => {
-                let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch);
-                if local_rank.is_some_and(|it| it.is_failing() || it.is_abreast(&self.streams, host)) {
-                    let end = self.urge(host, Stream::file_requests(rank));
-                    context.send(from, JobFrame::Sounded { rank, epoch, serial, end });
-                }
+                self.urge_files(host, (rank, epoch), serial).into_iter().for_each(|it| context.send(from, it))
             }
             JobFrame::QueryOutput { rank, epoch, layout, at_once } => {
-                let ends = self.urge_output(host, (rank, epoch), layout, at_once);
-                ends.into_iter().for_each(|ends| context.send(from, JobFrame::OutputEnds(ends)));
+                self.urge_output(host, (rank, epoch), layout, at_once).into_iter().for_each(|it| context.send(from, it))
             }
             JobFrame::ChildAnswer { rank, epoch, serial } => {
                 _ = self.children.handle_answer(rank, epoch, serial).then(|| host.answer_child(rank))
@@ -83,14 +78,25 @@ impl JobShard {
         }
     }
 
-    /// Hurries out all that a rank has written for the launcher, and says how much that is. None while it catches up.
+    /// Hurries out all that a rank has written to the file service, and says how much that is. None while it catches up.
+    fn urge_files(&mut self, host: &mut dyn JobHost, (rank, epoch): (Rank, Epoch), serial: u64) -> Option<JobFrame> {
+        let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch)?;
+        (local_rank.is_failing() || local_rank.is_abreast(&self.streams, host)).then(|| JobFrame::Sounded {
+            rank,
+            epoch,
+            serial,
+            end: self.urge(host, Stream::file_requests(rank)),
+        })
+    }
+
+    /// Likewise for all its output.
     fn urge_output(
         &mut self,
         host: &mut dyn JobHost,
         (rank, epoch): (Rank, Epoch),
         layout: View,
         at_once: bool,
-    ) -> Option<OutputEnds> {
+    ) -> Option<JobFrame> {
         let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch)?;
         host.collect_output(rank);
         let is_behind = !local_rank.is_abreast(&self.streams, host);
@@ -99,7 +105,7 @@ impl JobShard {
             return None;
         }
         let ends = Lane::OUTPUT.map(|lane| self.urge(host, Stream::to_launcher(rank, lane)));
-        Some(OutputEnds { rank, layout, ends, is_behind })
+        Some(JobFrame::OutputEnds(OutputEnds { rank, layout, ends, is_behind }))
     }
 
     /// Before bytes are delivered: tells the ranks if anything has changed that goes ahead of their own bytes, or in the

@@ -5,16 +5,19 @@
 
 use rustix::fs::{MemfdFlags, Timespec, Timestamps};
 use rustix::io::Result;
+use std::ffi::CStr;
 use std::os::fd::OwnedFd;
 
 use super::inheritance::set_aside;
 use super::with_children;
+use crate::files::descriptors::streams::STREAM_COPY;
 
 /// Zeros that take no memory. Any read or mapping of them sets their time of access.
 pub(super) struct Decoy {
     pub file: OwnedFd,
-    /// The true file, for the user.
+    /// The true file and what to do about it, for the user.
     description: String,
+    advice: &'static str,
 }
 
 pub(super) fn clear_times(file: &OwnedFd) -> Result<()> {
@@ -23,19 +26,30 @@ pub(super) fn clear_times(file: &OwnedFd) -> Result<()> {
 }
 
 impl Decoy {
-    pub fn new(size: u64, description: String) -> Result<Decoy> {
-        let file = set_aside(rustix::fs::memfd_create(c"decoy", MemfdFlags::CLOEXEC)?)?;
+    pub fn new(size: u64, file: String) -> Result<Decoy> {
+        Decoy::named(c"decoy", size, format!("open file {file}"), "give the child a pipe, or use system()")
+    }
+
+    pub fn for_stream() -> Result<Decoy> {
+        let description = "standard input or pipe, which had over 16 MiB or had not ended when the first child started";
+        let advice = "let the child open a file, or give it or the job /dev/null as input";
+        Decoy::named(STREAM_COPY, 1, description.into(), advice)
+    }
+
+    fn named(name: &CStr, size: u64, description: String, advice: &'static str) -> Result<Decoy> {
+        let file = set_aside(rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC)?)?;
         holdfast_rank::marked::ftruncate(&file, size)?;
         clear_times(&file)?;
-        Ok(Decoy { file, description })
+        Ok(Decoy { file, description, advice })
     }
 
     /// The reason to stop the job, if a child has used it.
     pub fn problem(&self) -> Option<String> {
         let status = rustix::fs::fstat(&self.file).ok().filter(|it| it.st_atime != 0 || it.st_mtime != 0)?;
         let verb = if status.st_mtime == 0 { "read" } else { "written" };
-        let advice = "The job is stopped, since its answer could be wrong; give the child a pipe, or use system()";
-        Some(format!("a child process has {verb} its rank's open file {}. {advice}", self.description))
+        let Decoy { description, advice, .. } = self;
+        let consequence = "The job is stopped, since its answer could be wrong";
+        Some(format!("a child process has {verb} its rank's {description}. {consequence}; {advice}"))
     }
 }
 

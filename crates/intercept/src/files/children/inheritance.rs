@@ -6,6 +6,7 @@ use rustix::fs::{FileType, MemfdFlags, Mode, OFlags, SealFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use rustix::pipe::{PipeFlags, pipe_with};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::CStr;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::rc::Rc;
 use std::sync::atomic::{AtomicI32, AtomicPtr, Ordering::*};
@@ -16,7 +17,8 @@ use super::guard::{self, Guard};
 use super::monitor::{self, Monitor, Output};
 use super::updates::Update;
 use super::{Child, Way, refusals};
-use crate::files::descriptors::{is_ours, on_placeholder};
+use crate::files::descriptors::streams::STREAM_COPY;
+use crate::files::descriptors::{Backing, is_ours, on_placeholder};
 use crate::files::names::shown;
 use crate::files::places::Places;
 use crate::files::{Files, borrowed, write_all};
@@ -42,6 +44,8 @@ pub(super) enum Input {
     Copied(Vec<u8>),
     /// The size of such a one, and the limit that it is above.
     TooLarge(u64, u64),
+    /// The rest of the job's standard input or of a script's pipe, if that is known.
+    Stream(Option<Vec<u8>>),
 }
 
 /// What the program has open.
@@ -90,6 +94,9 @@ pub(in crate::files) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
 /// bytes left to read, since writes through a pipe need no shared file system.
 pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> {
     let input = |files: &mut Files, number| {
+        if let Some(input) = stream_at(files, number) {
+            return Some((number, input));
+        }
         let (flags, position) = files
             .descriptors
             .get(&number)
@@ -107,6 +114,20 @@ pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> 
     // The requests must repeat, and where threads open pipes, timing decides the numbers.
     numbers.sort_by_key(|number| files.handle_of(*number));
     numbers.into_iter().filter_map(|number| input(files, number)).collect()
+}
+
+/// None also for one at its end, which the placeholder stands for well enough.
+fn stream_at(files: &mut Files, number: RawFd) -> Option<Input> {
+    let shared = files.descriptors.get(&number)?.clone();
+    let description = &mut *shared.borrow_mut();
+    match &description.backing {
+        Backing::Copy(contents) => Some(Input::Copied(contents.to_vec())),
+        Backing::Input(_) | Backing::Pipe(..) if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {
+            let rest = files.rest_of(description);
+            rest.as_ref().is_none_or(|it| !it.is_empty()).then_some(Input::Stream(rest))
+        }
+        _ => None,
+    }
 }
 
 fn input_of(files: &mut Files, handle: Handle, name: Vec<u8>, limit: u64) -> Input {
@@ -147,8 +168,9 @@ impl Inventory {
             match with_input.get(&first) {
                 _ if numbers[0] != first => {}
                 Some(input) => {
+                    let is_stream = matches!(input, Input::Stream(_));
                     let mut file = open_input(input, guard);
-                    if description.flags & libc::O_ACCMODE == libc::O_RDWR {
+                    if description.flags & libc::O_ACCMODE == libc::O_RDWR || matches!(input, Input::Stream(Some(_))) {
                         let mut update = Update::new(shared, files.path_of(first).unwrap_or_default());
                         file = file.and_then(|readable| update.open(input, readable));
                         all.updates.push(update);
@@ -157,7 +179,8 @@ impl Inventory {
                         let decoy = decoy_for(input, error).ok_or(error)?;
                         set_aside(&decoy.file).inspect(|_| all.decoys.push(decoy))
                     });
-                    all.inputs.extend(at_position(file, description.position.unwrap_or(0)).map(|it| (it, numbers)));
+                    let position = description.position.filter(|_| !is_stream).unwrap_or(0);
+                    all.inputs.extend(at_position(file, position).map(|it| (it, numbers)));
                 }
                 None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
                 None if let Some(key) = description.loan => {
@@ -225,13 +248,15 @@ fn open_input(input: &Input, guard: Option<&Guard>) -> Result<OwnedFd> {
                 let status = rustix::fs::fstat(&file)?;
                 if guard.is_some_and(|guard| guard.finds_changed(&status)) { Err(Errno::STALE) } else { Ok(file) }
             }),
-        Input::Copied(contents) => sealed_copy(contents),
+        Input::Copied(contents) => sealed_copy(c"input", contents),
+        Input::Stream(rest) => sealed_copy(STREAM_COPY, rest.as_ref().ok_or(Errno::AGAIN)?),
         Input::TooLarge(..) => Err(Errno::FBIG),
     }
 }
 
 fn decoy_for(input: &Input, error: Errno) -> Option<Decoy> {
     let (size, description) = match input {
+        Input::Stream(_) => return Decoy::for_stream().ok(),
         Input::Named(path, status) if error == Errno::STALE => {
             ((*status)?.size, format!("{}, which has changed since the child's first run", shown(path)))
         }
@@ -251,8 +276,8 @@ fn at_position(file: Result<OwnedFd>, position: u64) -> Result<OwnedFd> {
 }
 
 /// Writes to it fail, since they would not reach the job's file.
-fn sealed_copy(contents: &[u8]) -> Result<OwnedFd> {
-    let file = rustix::fs::memfd_create(c"input", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
+fn sealed_copy(name: &CStr, contents: &[u8]) -> Result<OwnedFd> {
+    let file = rustix::fs::memfd_create(name, MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?;
     write_all(&file, contents)?;
     rustix::fs::fcntl_add_seals(&file, SealFlags::WRITE | SealFlags::GROW | SealFlags::SHRINK)?;
     Ok(file)

@@ -265,7 +265,9 @@ impl Files {
     /// None if the child must have a pipe instead. The first process to find that out has then `opened` the file.
     fn lend(&mut self, shared: &Rc<RefCell<Description>>, opened: &mut Option<OwnedFd>) -> Option<(u64, Loan)> {
         let description = &mut *shared.borrow_mut();
-        let (handle, flags) = (description.handle()?, description.flags);
+        // Only the rank can take turns with its script at a position.
+        let (handle, flags) =
+            (description.handle().filter(|_| description.shared_position.is_none())?, description.flags);
         let may_be_input = flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR && !description.is_written;
         let path = self.request_bytes(&Request::Path { handle }).ok();
         let is_logged = path.is_some() && !may_be_input;

@@ -1,4 +1,4 @@
-//! The job files that a child may both read and write through its rank's descriptors.
+//! The job files that a child may both read and write through its rank's descriptors, and the streams that it may read.
 //!
 //! It gets its machine's file, as if it had opened that itself. Where that is not the launcher's it gets a copy, and a write
 //! to that stops the job, since its rank may not look at its status.
@@ -52,7 +52,8 @@ fn checksum(file: &OwnedFd) -> Result<u64> {
 
 impl Update {
     pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
-        let start = description.borrow().position.unwrap_or(0);
+        // The copy of a stream has only what is left.
+        let start = description.borrow().handle().and(description.borrow().position).unwrap_or(0);
         Update { description: Rc::downgrade(description), path, start, file: None, copy: None }
     }
 
@@ -68,6 +69,7 @@ impl Update {
                 file.ok().filter(is_launchers).map_or_else(|| self.copy_file(&readable), Ok)
             }
             Input::Copied(contents) => self.copy_of(contents),
+            Input::Stream(_) => return set_aside(&readable).inspect(|it| self.file = Some((readable, version(it)))),
             _ => return Ok(readable),
         };
         let (own, childs) = opened.and_then(|file| Ok((set_aside(&file)?, file)))?;
@@ -145,7 +147,9 @@ impl Update {
         let Some(mut files) = (is_starter || end != self.start).then(enter).flatten() else { return };
         files.client.doubt_caches();
         let Some(description) = self.description.upgrade().filter(|_| end != self.start) else { return };
-        if description.borrow().position == Some(self.start) {
+        if description.borrow().handle().is_none() {
+            files.skip(&mut description.borrow_mut(), end.min(COPY_MAX));
+        } else if description.borrow().position == Some(self.start) {
             description.borrow_mut().position = Some(end);
         } else if self.is_written() {
             drop(files);

@@ -114,7 +114,7 @@ impl State {
                 }
                 file
             }
-            Backing::Input(_) | Backing::Pipe(..) | Backing::Filter(_) => return Ok(()),
+            Backing::Input(_) | Backing::Pipe(..) | Backing::Filter(_) | Backing::Copy(_) => return Ok(()),
         };
         holdfast_rank::marked::seek(&file, SeekFrom::Start(position)).ok();
         files.descriptors.iter().filter(|(_, it)| Rc::ptr_eq(it, shared)).try_for_each(|(it, _)| put_at(&file, *it))

@@ -1,0 +1,112 @@
+//! Inputs that can be read only once: the job's standard input, and a script's pipes.
+//!
+//! A child cannot ask the launcher. So it gets a copy of all that is left, and the rank then passes over what the child has read.
+
+use holdfast_files::wire::Request;
+use holdfast_files::wire::script::{Cue, Reached};
+use libc::c_int;
+use rustix::fs::{Mode, OFlags};
+use std::cell::RefCell;
+use std::ffi::CStr;
+use std::os::fd::AsRawFd;
+use std::rc::Rc;
+
+use super::{Backing, Description, Operation, borrowed, is_ours, on_placeholder};
+use crate::files::Files;
+
+/// The name of such a copy, and of a decoy for one.
+pub(in crate::files) const STREAM_COPY: &CStr = c"holdfast-stream";
+
+/// What is known of the bytes that a stream has yet to give.
+#[derive(Default)]
+pub(in crate::files) enum Rest {
+    #[default]
+    Unasked,
+    /// They were too many, or their end had not come.
+    Unknown,
+    /// All from this position on.
+    Known(u64, Vec<u8>),
+}
+
+impl Files {
+    /// Makes standard input the job's, unless it has been redirected. It begins with what has been read `ahead`.
+    pub(in crate::files) fn take_over_input(&mut self, ahead: Vec<u8>) {
+        // A wrapper has taken this process for any child.
+        let is_copy =
+            |link: &[u8]| link.strip_prefix(b"/memfd:").is_some_and(|it| it.starts_with(STREAM_COPY.to_bytes()));
+        if holdfast_rank::marked::readlink(c"/proc/self/fd/0").is_ok_and(|link| is_copy(link.as_bytes()))
+            && let Ok(null) = holdfast_rank::open(c"/dev/null", OFlags::CLOEXEC, Mode::empty())
+        {
+            self.forget(0..=0);
+            on_placeholder(libc::SYS_dup3, [null.as_raw_fd(), 0, 0]).ok();
+        }
+        if !is_ours(0)
+            && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == rustix::fs::makedev(1, 3))
+        {
+            self.bind(0, Description::new(Backing::Input(ahead.into()), libc::O_RDONLY)).ok();
+        }
+    }
+
+    /// Whether this is standard input, and a read of it would wait.
+    pub(in crate::files) fn would_wait(&mut self, descriptor: c_int) -> bool {
+        let is_empty = |it: &Rc<RefCell<Description>>| matches!(&it.borrow().backing, Backing::Input(waiting) if waiting.is_empty());
+        self.descriptors.get(&descriptor).is_some_and(is_empty) && self.client.request(&Request::PollInput).is_err()
+    }
+
+    pub(in crate::files) fn is_blocking_input(&self, descriptor: c_int) -> bool {
+        let is_empty = |it: &Description| matches!(&it.backing, Backing::Input(waiting) if waiting.is_empty());
+        self.descriptors
+            .get(&descriptor)
+            .is_some_and(|it| is_empty(&it.borrow()) && it.borrow().flags & libc::O_NONBLOCK == 0)
+    }
+
+    /// Opens `/dev/stdin` or the like. A stream has only one position.
+    pub(in crate::files) fn open_descriptor(&mut self, descriptor: c_int, flags: c_int) -> rustix::io::Result<usize> {
+        let description = self.descriptors.get(&descriptor).cloned();
+        match description.as_ref().map(|it| it.borrow()).as_deref() {
+            Some(Description { backing: Backing::Copy(contents), .. }) => {
+                self.install(Backing::Copy(contents.clone()), flags)
+            }
+            _ => self.duplicate(descriptor, 0, flags & libc::O_CLOEXEC != 0),
+        }
+    }
+
+    /// All that a stream has yet to give, if that is known. The launcher is asked only once.
+    pub(in crate::files) fn rest_of(&mut self, description: &mut Description) -> Option<Vec<u8>> {
+        let position = description.position?;
+        if let Rest::Unasked = description.rest {
+            description.rest =
+                self.preview(&mut description.backing).map_or(Rest::Unknown, |it| Rest::Known(position, it));
+        }
+        let Rest::Known(start, bytes) = &description.rest else { return None };
+        Some(bytes.get((position - start) as usize..).unwrap_or_default().to_vec())
+    }
+
+    fn preview(&mut self, backing: &mut Backing) -> Option<Vec<u8>> {
+        match backing {
+            Backing::Input(waiting) => {
+                Some(waiting.iter().copied().chain(self.request_bytes(&Request::PreviewInput).ok()?).collect())
+            }
+            Backing::Pipe(descriptor, waiting) => {
+                let Reached::Transferred(Ok(bytes)) = self.cue(Cue::ReadAhead { descriptor: *descriptor })? else {
+                    return None;
+                };
+                let (is_whole, bytes) = bytes.split_last()?;
+                waiting.extend(bytes);
+                (*is_whole != 0).then(|| waiting.iter().copied().collect())
+            }
+            _ => None,
+        }
+    }
+
+    /// Passes over what a child has read of its copy.
+    pub(in crate::files) fn skip(&mut self, description: &mut Description, length: u64) {
+        let mut buffer = vec![0; length as usize];
+        while !buffer.is_empty()
+            && let Ok(count @ 1..) =
+                self.operate_alone(description, Operation::Read { into: vec![&mut buffer], at: None })
+        {
+            buffer.truncate(buffer.len() - count);
+        }
+    }
+}

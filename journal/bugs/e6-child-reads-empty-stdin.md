@@ -1,0 +1,13 @@
+# E6: a child read nothing from the job's stdin
+
+- **Found by** independent testing of files and commands.
+- **How it showed.** `popen("sort -n", "r")` on rank 0 gave a sum of 0 for 5,050, with code 0. A script's pipe did the same.
+- **Cause.** The child inherited the kernel's placeholder, `/dev/null`.
+- **Fix.** Before its first child the rank asks for all that is left of the input. Each child gets a copy, and when the rank collects it, it passes over
+  what the child has read. If the input has over 16 MiB or does not end within a second, the child gets a decoy, and the job stops if it reads that.
+  The launcher takes nothing from a file or a closed pipe for this, so a shell loop around it keeps its input.
+- **Test.** `tests/bugs/process/child-reads-empty-stdin.py`.
+- **Cost.** One request before the first child, which takes a second if stdin is a pipe that stays open; and a copy for each child.
+- **Rejected.** Fetching on demand would serve any input. But the rank is blocked in `read` or `wait` then, and requests at such moments would not replay.
+- **Still open.** MPICH runs the programs that are now stopped. A terminal is empty for a child, and `system()` has no input.
+  Children that run at once each get all of the input, and the rank gets it again if a handler of `SIGCHLD` collects the child.
