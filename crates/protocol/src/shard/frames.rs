@@ -65,10 +65,12 @@ impl JobShard {
             JobFrame::Answer { number, reply } => self.roll_call.handle_answer(from, number, &reply),
             JobFrame::Hurry(urgency) => self.roll_call.hurry(context, urgency),
             JobFrame::Sound { rank, epoch, serial } => {
-                self.urge_files(host, (rank, epoch), serial).into_iter().for_each(|it| context.send(from, it))
+                let end = self.urge_files(host, rank, epoch);
+                end.into_iter().for_each(|end| context.send(from, JobFrame::Sounded { rank, epoch, serial, end }));
             }
             JobFrame::QueryOutput { rank, epoch, layout, at_once } => {
-                self.urge_output(host, (rank, epoch), layout, at_once).into_iter().for_each(|it| context.send(from, it))
+                let ends = self.urge_output(host, (rank, epoch), layout, at_once);
+                ends.into_iter().for_each(|ends| context.send(from, JobFrame::OutputEnds(ends)));
             }
             JobFrame::ChildAnswer { rank, epoch, serial } => {
                 _ = self.children.handle_answer(rank, epoch, serial).then(|| host.answer_child(rank))
@@ -78,25 +80,21 @@ impl JobShard {
         }
     }
 
-    /// Hurries out all that a rank has written to the file service, and says how much that is. None while it catches up.
-    fn urge_files(&mut self, host: &mut dyn JobHost, (rank, epoch): (Rank, Epoch), serial: u64) -> Option<JobFrame> {
+    /// Hurries out a rank's file requests, and says where they end. None while it catches up.
+    fn urge_files(&mut self, host: &mut dyn JobHost, rank: Rank, epoch: Epoch) -> Option<Offset> {
         let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch)?;
-        (local_rank.is_failing() || local_rank.is_abreast(&self.streams, host)).then(|| JobFrame::Sounded {
-            rank,
-            epoch,
-            serial,
-            end: self.urge(host, Stream::file_requests(rank)),
-        })
+        let can_tell = local_rank.is_failing() || local_rank.is_abreast(&self.streams, host);
+        can_tell.then(|| self.urge(host, Stream::file_requests(rank)))
     }
 
-    /// Likewise for all its output.
+    /// Hurries out all that a rank has written for the launcher, and says how much that is. None while it catches up.
     fn urge_output(
         &mut self,
         host: &mut dyn JobHost,
         (rank, epoch): (Rank, Epoch),
         layout: View,
         at_once: bool,
-    ) -> Option<JobFrame> {
+    ) -> Option<OutputEnds> {
         let local_rank = self.local_ranks.get(&rank).filter(|local_rank| local_rank.epoch == epoch)?;
         host.collect_output(rank);
         let is_behind = !local_rank.is_abreast(&self.streams, host);
@@ -105,7 +103,7 @@ impl JobShard {
             return None;
         }
         let ends = Lane::OUTPUT.map(|lane| self.urge(host, Stream::to_launcher(rank, lane)));
-        Some(JobFrame::OutputEnds(OutputEnds { rank, layout, ends, is_behind }))
+        Some(OutputEnds { rank, layout, ends, is_behind })
     }
 
     /// Before bytes are delivered: tells the ranks if anything has changed that goes ahead of their own bytes, or in the
