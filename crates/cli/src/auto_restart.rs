@@ -37,6 +37,15 @@ pub fn count(earlier: &mut Vec<u64>, set: u64) -> Result<()> {
     Ok(())
 }
 
+/// How a launcher has left its job.
+pub struct Ended {
+    pub code: i32,
+    /// The job's archive, if it is now to be restarted from there.
+    pub restart_from: Option<Place>,
+    /// The last addresses of the pool's seats.
+    pub seats: Vec<String>,
+}
+
 /// The options of this launcher that the next one is to have too.
 pub struct AutoRestart<'a> {
     pub pool: &'a [String],
@@ -54,15 +63,17 @@ pub struct AutoRestart<'a> {
 }
 
 impl AutoRestart<'_> {
-    /// Returns the job's `code`, unless there is an `archive` to go on from.
-    pub fn follow(&self, (code, archive): (i32, Option<Place>)) -> Result<i32> {
-        let Some(archive) = archive else { return Ok(code) };
+    /// Returns the job's `code`, unless there is an archive to go on from.
+    pub fn follow(&self, Ended { code, restart_from, seats }: Ended) -> Result<i32> {
+        let Some(archive) = restart_from else { return Ok(code) };
         say(format!("a replay has failed, so the job goes back to its archive {archive}, as --auto-restart allows"));
         let mut command = Command::new(std::env::current_exe()?);
         let syncing = self.sync_files.to_possible_value().expect("none is skipped");
         command.args(["restart", "--sync-files", syncing.get_name()]).args(self.quiet.then_some("--quiet"));
         command.args(self.any_processor.then_some("--any-processor")).args(self.is_run.then_some("--as-run"));
-        command.args(self.pool.iter().map(|address| format!("--pool={address}")));
+        // The agents that the user has named may be gone. A local pool has ended.
+        let seats = seats.iter().filter(|seat| !self.pool.is_empty() && !self.pool.contains(seat));
+        command.args(self.pool.iter().chain(seats).map(|address| format!("--pool={address}")));
         command.args(self.machines.map(|count| format!("--machines={count}")));
         command.args(self.earlier.iter().map(|set| format!("--failed-from={set}")));
         for (option, path) in [("--token-file", self.token.token_file.as_deref()), ("--events", self.events)] {

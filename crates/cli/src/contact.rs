@@ -62,6 +62,21 @@ pub struct Contact {
     pub secret: Vec<u8>,
 }
 
+/// How a launcher reaches its pool, even once the agents that the user has named are gone.
+#[derive(Clone)]
+pub struct LastingContact {
+    pub named: Contact,
+    pub seats: holdfast_launcher::SeatAddresses,
+}
+
+impl LastingContact {
+    pub fn now(&self) -> Contact {
+        let mut contact = self.named.clone();
+        contact.addresses.extend(self.seats.get().into_iter().filter(|it| !self.named.addresses.contains(it)));
+        contact
+    }
+}
+
 /// A pool, as one of its agents knows it.
 pub struct Sight {
     contact: Contact,

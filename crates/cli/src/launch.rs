@@ -4,33 +4,35 @@ use std::fs::File;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use holdfast_files::CommandHooks;
 use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
-use holdfast_launcher::{Parting, RankCommand, Remote, Session, Settings, Sink, Task, UndoFolder};
+use holdfast_launcher::{Parting, RankCommand, Remote, SeatAddresses, Session, Settings, Sink, Task, UndoFolder};
 use holdfast_protocol::cluster::{Ending, JobSpec, Pool, Protect};
 use holdfast_protocol::{Lane, LogSnapshot, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
-use holdfast_wire::{Place, Program};
+use holdfast_wire::Program;
 use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGUSR2};
 use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
 use crate::archiving;
-use crate::auto_restart::is_failed_replay;
+use crate::auto_restart::{Ended, is_failed_replay};
 use crate::confinement::Confinement;
 use crate::console::{Outlet, say};
-use crate::contact::Contact;
+use crate::contact::{Contact, LastingContact};
+use crate::description::Description;
 use crate::job_folder::{FOR_SUCCESSOR, JobFolder, MAKE_WAY, MAKES_WAY_AT_ONCE};
 use crate::keeper;
 use crate::program::rank_command;
 use crate::progress::Progress;
-use crate::signal_relay::{self, PASSED_ON};
+use crate::signal_relay::{self, Addressed, PASSED_ON};
 use crate::spool::Spool;
 use crate::staging;
 
@@ -131,8 +133,8 @@ pub struct Launch {
 }
 
 impl Launch {
-    /// Returns the job's code, and its archive if it is now to be restarted from there.
-    pub fn run(self) -> Result<(i32, Option<Place>)> {
+    pub fn run(self) -> Result<Ended> {
+        let seats = SeatAddresses::default();
         let program =
             spec(&self.task, &self.log_snapshot.pool).and_then(|spec| holdfast_wire::decode::<Program>(&spec.program));
         let terms = program.and_then(|program| program.archive);
@@ -146,13 +148,13 @@ impl Launch {
             }
             _ => true,
         });
-        let (code, replay_failed) = self.run_with(channel(), true)?;
+        let (code, replay_failed) = self.run_with(channel(), seats.clone(), true)?;
         if replay_failed && is_checked_restart {
             say(
                 "if each restart stops so at once, and what differs does not matter, pass `holdfast restart --unchecked`",
             );
         }
-        Ok((code, terms.filter(|_| replay_failed).map(|terms| terms.place)))
+        Ok(Ended { code, restart_from: terms.filter(|_| replay_failed).map(|terms| terms.place), seats: seats.get() })
     }
 
     /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some. A halt ends such a trial.
@@ -160,7 +162,7 @@ impl Launch {
         let ((listener, heard), (records, to_tell)) = (channel(), channel());
         self.progress.listener = Some(listener);
         let additions = records.clone();
-        let job = std::thread::spawn(move || self.run_with((records, to_tell), false));
+        let job = std::thread::spawn(move || self.run_with((records, to_tell), SeatAddresses::default(), false));
         companion(heard, additions)?;
         job.join().expect("a panic aborts").map(|(code, _)| code)
     }
@@ -169,13 +171,16 @@ impl Launch {
     fn run_with(
         self,
         (records, heard): (Sender<Record>, Receiver<Record>),
+        seats: SeatAddresses,
         outlasts_halts: bool,
     ) -> Result<(i32, bool)> {
         let Launch { contact, log_snapshot, mut task, policy, output, mut progress } = self;
-        let rank_command = stage_task(&mut task, &policy, &log_snapshot.pool, contact.clone())?;
+        let known = stage_task(&mut task, &policy, &log_snapshot.pool, &contact)?;
         let submitter = spec(&task, &log_snapshot.pool).map(|spec| spec.submitter);
         let keeper = submitter.map(|submitter| keeper::terms(&contact, submitter));
-        let ranks = signal_relay::start(contact.clone(), submitter);
+        let lasting = LastingContact { named: contact.clone(), seats: seats.clone() };
+        let ranks = signal_relay::start(lasting.clone(), submitter);
+        let (rank_command, command_hooks) = hooks(Description { known, submitter, contact: lasting }, ranks.clone());
         let Contact { addresses, secret } = contact;
         let Output { mut stdout, stderr, folder, incomplete, .. } = output;
         if let Some(spool) = folder.is_none().then(|| spool_for_restart(&task)).flatten() {
@@ -201,6 +206,8 @@ impl Launch {
             diary,
             keeper,
             rank_command,
+            command_hooks,
+            seats,
             stdout,
             stderr,
             records,
@@ -296,8 +303,7 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
 }
 
 /// Stages the program of a new job, and leaves only its summary for the cluster log.
-fn stage_task(task: &mut Task, policy: &Policy, pool: &Pool, contact: Contact) -> Result<RankCommand> {
-    let mut known = None;
+fn stage_task(task: &mut Task, policy: &Policy, pool: &Pool, contact: &Contact) -> Result<OnceLock<Program>> {
     if let Task::Submit(spec) | Task::Restart(spec, ..) = task {
         let mut program: Program = holdfast_wire::decode(&spec.program).context("another version described the job")?;
         let files = match spec.seeded {
@@ -308,14 +314,22 @@ fn stage_task(task: &mut Task, policy: &Policy, pool: &Pool, contact: Contact) -
         if !spec.seeded {
             archiving::begin(spec, &program, &files)?;
         }
-        staging::stage(&program, files, spec.submitter, pool, &contact)?;
+        staging::stage(&program, files, spec.submitter, pool, contact)?;
         spec.program = holdfast_wire::encode(&program.summary()).into();
-        known = Some(program);
+        return Ok(program.into());
     }
-    Ok(Box::new(move |job, spec, rank| {
-        let program = known.take().map_or_else(|| staging::fetch(spec.submitter, &contact), Ok);
-        rank_command(known.insert(program.map_err(std::io::Error::other)?), job, rank)
-    }))
+    Ok(OnceLock::new())
+}
+
+/// What the job's scripts and commands need.
+fn hooks(description: Description, ranks: Sender<Addressed>) -> (RankCommand, CommandHooks) {
+    let description = Arc::new(description);
+    let for_scripts = description.clone();
+    let hooks = CommandHooks {
+        changes_of_environment: Box::new(move || description.changes_of_environment()),
+        signal_rank: Box::new(move |rank, signal| _ = ranks.send((signal, Some(rank)))),
+    };
+    (Box::new(move |job, rank| rank_command(for_scripts.program().map_err(std::io::Error::other)?, job, rank)), hooks)
 }
 
 /// `EX_UNAVAILABLE`: the job has not ended, and a plain `attach` would not get it any further.
@@ -359,7 +373,7 @@ fn cancelling_signals(task: &Task, owns_pool: bool, is_detached: bool) -> &'stat
 fn heed(
     mut signals: Signals,
     session: Remote,
-    ranks: &Sender<i32>,
+    ranks: &Sender<Addressed>,
     cancelling: &[i32],
     owns_pool: bool,
 ) -> Option<i32> {
@@ -367,7 +381,7 @@ fn heed(
     for details in signals.forever().filter(|details| details.si_signo != SIGHUP) {
         let signal = details.si_signo;
         if is_for_ranks(&details) {
-            ranks.send(signal).expect("the relay outlives its sender");
+            ranks.send((signal, None)).expect("the relay outlives its sender");
             continue;
         }
         if signal == SIGUSR2 {

@@ -7,6 +7,7 @@ mod commands;
 mod confinement;
 mod console;
 mod contact;
+mod description;
 mod detach;
 mod earlier_release;
 mod health;

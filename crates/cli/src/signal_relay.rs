@@ -12,20 +12,23 @@ use holdfast_protocol::cluster::Pool;
 use holdfast_wire::{Request, request};
 use signal_hook::consts::{SIGALRM, SIGQUIT, SIGUSR1};
 
-use crate::contact::{Contact, Sight, TIMEOUT};
+use crate::contact::{Contact, LastingContact, Sight, TIMEOUT};
 
 pub const PASSED_ON: [i32; 3] = [SIGUSR1, SIGALRM, SIGQUIT];
 const TELL_AGAIN: Duration = Duration::from_secs(2);
 
+/// A signal, and its rank unless it is for all.
+pub type Addressed = (i32, Option<u32>);
+
 /// For the job of this submitter. The relay ends when the sender is dropped.
-pub fn start(contact: Contact, submitter: Option<MachineId>) -> Sender<i32> {
+pub fn start(contact: LastingContact, submitter: Option<MachineId>) -> Sender<Addressed> {
     let (sender, signals) = channel();
     std::thread::spawn(move || relay(&contact, submitter, &signals));
     sender
 }
 
-fn relay(contact: &Contact, submitter: Option<MachineId>, signals: &Receiver<i32>) {
-    let (mut stamps, mut sight) = (BTreeMap::<i32, u64>::new(), None::<Sight>);
+fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Receiver<Addressed>) {
+    let (mut stamps, mut sight) = (BTreeMap::<Addressed, u64>::new(), None::<Sight>);
     loop {
         match signals.recv_timeout(TELL_AGAIN) {
             Ok(signal) => {
@@ -38,6 +41,7 @@ fn relay(contact: &Contact, submitter: Option<MachineId>, signals: &Receiver<i32
             Err(RecvTimeoutError::Timeout) => {}
             Err(RecvTimeoutError::Disconnected) => return,
         }
+        let contact = &contact.now();
         if sight.as_mut().is_none_or(|sight| sight.refresh().is_err()) {
             sight = contact.look().ok().or(sight);
         }
@@ -45,7 +49,7 @@ fn relay(contact: &Contact, submitter: Option<MachineId>, signals: &Receiver<i32
     }
 }
 
-fn tell(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, stamps: &BTreeMap<i32, u64>) {
+fn tell(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, stamps: &BTreeMap<Addressed, u64>) {
     let Some((id, job)) = pool.jobs.iter().rfind(|(_, job)| Some(job.spec.submitter) == submitter) else { return };
     for (_, member) in pool.members.live.iter().filter(|(machine, _)| !job.posts.hosted_by(**machine).is_empty()) {
         let (address, secret) = (member.spec.address.clone(), contact.secret.clone());

@@ -20,7 +20,7 @@ pub mod wire;
 pub use direct::boot_id;
 pub use holdfast_sandbox::{Access, Policy};
 pub use service::{
-    Action, COMMANDS_FOLDER, Commit, Copies, Doubt, DryRun, FileService, FileSystems, KEEPER_ARGUMENT, MOUNTS_FILE,
-    Plan, RELAY_ARGUMENT, RankSupervisor, SupervisedRank, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT,
+    Action, COMMANDS_FOLDER, CommandHooks, Commit, Copies, Doubt, DryRun, FileService, FileSystems, KEEPER_ARGUMENT,
+    MOUNTS_FILE, Plan, RELAY_ARGUMENT, RankSupervisor, SupervisedRank, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT,
     end_recorded_commands, keep_locks, may_pass, relay_calls, release_kept_locks, sync_file, sync_path, watch_appends,
 };

@@ -6,9 +6,11 @@ use holdfast_files::wire::script::{self, Cue, Greeting, Inherited, Invocation, O
 use holdfast_files::wire::{FileId, frame};
 use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl};
 use rustix::io::{FdFlags, retry_on_intr};
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use rustix::process::{self, Resource, Signal};
 use std::io::{self, Write};
-use std::os::fd::BorrowedFd;
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::os::unix::net::{SocketAddr, UnixStream};
@@ -85,6 +87,7 @@ pub(crate) fn late_refusal(problem: &str) -> String {
 }
 
 fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
+    pass_signals_on(launcher)?;
     launcher.write_all(&frame(&greeting))?;
     loop {
         let transfer: Transfer = match script::receive(launcher)? {
@@ -113,6 +116,25 @@ fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
         .map_err(|error| error.raw_os_error());
         launcher.write_all(&frame(&transfer))?;
     }
+}
+
+/// Sends the launcher a pipe with the numbers of the signals that come. Only these can a replay get where the first run did.
+fn pass_signals_on(launcher: &UnixStream) -> io::Result<()> {
+    static PIPE: OnceLock<OwnedFd> = OnceLock::new();
+    extern "C" fn pass_on(signal: libc::c_int) {
+        PIPE.get().map(|pipe| rustix::io::write(pipe, &[signal as u8]));
+    }
+    let (reader, writer) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
+    PIPE.get_or_init(|| writer);
+    for signal in [libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGQUIT] {
+        // SAFETY: the handler only makes a system call.
+        unsafe { libc::signal(signal, pass_on as *const () as usize) };
+    }
+    let (descriptors, mut space) = ([reader.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    rights.push(SendAncillaryMessage::ScmRights(&descriptors));
+    rustix::net::sendmsg(launcher, &[io::IoSlice::new(&[0])], &mut rights, SendFlags::empty())?;
+    Ok(())
 }
 
 fn is_written_file(origin: &Origin) -> bool {

@@ -39,8 +39,8 @@ pub enum Request {
     Check(CheckOrder),
     /// Which version of an installed file this job's ranks would read here.
     FileVersion(JobId, std::ffi::OsString),
-    /// The job's launcher has had these signals, each for the last time at this stamp.
-    Signals(JobId, Vec<(i32, u64)>),
+    /// The job's launcher has had these signals for one rank or all, each for the last time at this stamp.
+    Signals(JobId, Vec<((i32, Option<u32>), u64)>),
 }
 
 /// One machine's figures, and the pool's as it knows them.

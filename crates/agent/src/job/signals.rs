@@ -6,14 +6,17 @@ use super::Job;
 
 impl Job {
     /// Each process hears once of each signal and stamp, as soon as it has joined.
-    pub(crate) fn pass_on_signals(&mut self, signals: &[(i32, u64)]) {
+    pub(crate) fn pass_on_signals(&mut self, signals: &[((i32, Option<u32>), u64)]) {
         let Some(arena) = &self.arena else { return };
-        for process in self.processes.values_mut() {
+        for (rank, process) in &mut self.processes {
             let Some(pid) = process.running_as() else { continue };
-            for &(signal, stamp) in signals.iter().filter(|(signal, _)| (1..32).contains(signal)) {
-                if process.signal_stamps.insert(signal, stamp) == Some(stamp) {
+            let is_meant =
+                |(signal, only): (i32, Option<u32>)| (1..32).contains(&signal) && only.is_none_or(|it| it == rank.0);
+            for &((signal, _), stamp) in signals.iter().filter(|(addressed, _)| is_meant(*addressed)) {
+                if process.signal_stamps.get(&signal) >= Some(&stamp) {
                     continue;
                 }
+                process.signal_stamps.insert(signal, stamp);
                 process.post(arena, &Mail::Signal(signal, stamp));
                 // Mail is read only in MPI. But the signal itself would kill a replay that has yet to set its handler.
                 if has_handler(pid, signal) {

@@ -88,7 +88,7 @@ impl Restart {
         );
         self.archive = place;
         let (pool, launch) = self.prepare().with_context(|| format!("cannot restart from {}", self.archive))?;
-        let ended = launch.run().inspect(|(code, _)| pool.into_iter().for_each(|pool| pool.finish(*code)))?;
+        let ended = launch.run().inspect(|ended| pool.into_iter().for_each(|pool| pool.finish(ended.code)))?;
         AutoRestart {
             pool: &self.pool,
             machines: self.machines,

@@ -1,7 +1,7 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -33,7 +33,19 @@ type FilterKey = (u32, u64);
 /// With the record of its waiter.
 type Filter = (Running, Option<Record>);
 
+/// Each name, with its new value or with none.
+type Changes = Vec<(OsString, Option<OsString>)>;
+
+/// What commands and scripts need from beyond the file service. Any thread may call these.
+pub struct CommandHooks {
+    /// What turns this process's environment into the one that the job was launched with. It may block.
+    pub changes_of_environment: Box<dyn Fn() -> Changes + Send + Sync>,
+    /// Passes on to a rank the signal that its script has sent to its program.
+    pub signal_rank: Box<dyn Fn(u32, i32) + Send + Sync>,
+}
+
 pub(super) struct Commands {
+    pub hooks: OnceLock<Arc<CommandHooks>>,
     pub policy: Policy,
     used_mounts: UsedMounts,
     pub groups: Groups,
@@ -57,18 +69,6 @@ pub(super) struct Running {
     waiter: Option<(Waiter, Pid)>,
 }
 
-pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Command {
-    let mut shell = Command::new("/bin/sh");
-    shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
-    for (name, value) in variables {
-        match value {
-            Some(value) => shell.env(OsStr::from_bytes(name), OsStr::from_bytes(value)),
-            None => shell.env_remove(OsStr::from_bytes(name)),
-        };
-    }
-    shell
-}
-
 /// After any libraries of the user's.
 fn preload(command: &mut Command, library: &Path) {
     let changed = command.get_envs().find(|(name, _)| *name == "LD_PRELOAD").map(|(_, value)| value.map(Into::into));
@@ -78,8 +78,9 @@ fn preload(command: &mut Command, library: &Path) {
 
 impl Commands {
     pub fn new(policy: Policy, used_mounts: UsedMounts) -> Commands {
-        let (groups, watch, filters, background, unfinished) = Default::default();
+        let (hooks, groups, watch, filters, background, unfinished) = Default::default();
         Commands {
+            hooks,
             policy,
             used_mounts,
             groups,
@@ -89,6 +90,23 @@ impl Commands {
             background,
             unfinished,
         }
+    }
+
+    /// The rank has changed these `variables` since the launch.
+    pub fn shell(&self, command: &[u8], folder: &[u8], variables: &Variables) -> Command {
+        let mut shell = Command::new("/bin/sh");
+        shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
+        let text = |bytes: &Vec<u8>| OsStr::from_bytes(bytes).to_owned();
+        let of_launch = self.hooks.get().into_iter().flat_map(|hooks| (hooks.changes_of_environment)());
+        for (name, value) in
+            of_launch.chain(variables.iter().map(|(name, value)| (text(name), value.as_ref().map(text))))
+        {
+            match value {
+                Some(value) => shell.env(name, value),
+                None => shell.env_remove(name),
+            };
+        }
+        shell
     }
 
     fn rank_folders(&self, rank: u32) -> Option<RankFolders<'_>> {

@@ -14,7 +14,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use super::background::Background;
-use super::commands::{Commands, shell};
+use super::commands::{CommandHooks, Commands};
 use super::open_files::OpenFiles;
 use super::script::Script;
 use super::second_writers::Watch;
@@ -22,7 +22,7 @@ use super::supervisor::{self, Event, Report, Terms};
 use super::used_mounts::UsedMounts;
 use super::waiter::{Orders, Record};
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{Answer, Reply, Request};
+use crate::wire::{Answer, Reply, Request, Variables};
 
 pub(super) struct Errands {
     wake: Arc<dyn Fn() + Send + Sync>,
@@ -167,6 +167,17 @@ impl Errands {
         self.start(rank, || file?.sync_all().map(|()| Answer::Done));
     }
 
+    pub fn set_hooks(&self, hooks: CommandHooks) {
+        self.commands.hooks.get_or_init(|| hooks.into());
+    }
+
+    /// For an errand's thread, since it may block.
+    fn shell(&self, command: &[u8], folder: &[u8], variables: &Variables) -> impl FnOnce() -> Command + use<> {
+        let (commands, command, folder, variables) =
+            (self.commands.clone(), command.to_vec(), folder.to_vec(), variables.clone());
+        move || commands.shell(&command, &folder, &variables)
+    }
+
     /// Runs a command; or starts, feeds or ends one that a rank writes to.
     pub fn serve_command(&mut self, rank: u32, request: &Request, files: &mut OpenFiles) {
         let commands = self.commands.clone();
@@ -177,21 +188,21 @@ impl Errands {
                 self.start(rank, move || inherit(record, report));
             }
             Request::Run { command, folder, ref variables } => {
-                let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));
+                let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
                 let orders = self.orders(self.records.get(&rank).map(|(record, _)| record.clone()), files, command);
                 self.own_records
                     .extend(orders.iter().filter(|it| !it.is_inheritable).map(|it| (rank, it.record.clone())));
                 self.start(rank, move || {
-                    commands.finish(commands.spawn(rank, shell, Stdio::null(), terms, orders.as_ref())?)
+                    commands.finish(commands.spawn(rank, shell(), Stdio::null(), terms, orders.as_ref())?)
                 });
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
-                let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, false));
+                let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, false));
                 self.filters.insert((rank, filter), Instant::now());
                 let orders = self.orders(None, files, command);
                 self.start(rank, move || {
-                    commands.open_filter((rank, filter), shell, terms, orders).map(|()| Answer::Done)
+                    commands.open_filter((rank, filter), shell(), terms, orders).map(|()| Answer::Done)
                 });
             }
             Request::Feed { filter, bytes } => {

@@ -45,7 +45,7 @@ impl FileService {
     pub fn resume_script(&mut self, rank: u32, code: i32) -> bool {
         let has_script = self.errands.has_script(rank);
         if has_script {
-            self.files.log_change(rank, &Request::Script(Cue::Exit { code })).ok();
+            self.files.log_change(rank, &Request::Script(Cue::Exit { code }), &[]).ok();
             self.files.unsynced.is_anywhere = true;
             self.errands.resume_script(rank, code);
         }

@@ -64,6 +64,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{self, Answer, Reply, Request};
+pub use commands::CommandHooks;
 use errands::Errands;
 pub use handover::{Commit, Doubt};
 use input::Input;
@@ -224,6 +225,11 @@ impl FileService {
     pub fn awaiting_flush(&self) -> Vec<(u32, u32, u64)> {
         let pairs = self.streams.iter().flat_map(|(owner, stream)| stream.waiters.iter().map(|rank| (*rank, *owner)));
         pairs.map(|(rank, owner)| (rank, owner, self.streams[&rank].inbox.len() as u64)).collect()
+    }
+
+    /// Without them, commands get this process's environment, and a script's signals go nowhere.
+    pub fn set_command_hooks(&mut self, hooks: CommandHooks) {
+        self.errands.set_hooks(hooks);
     }
 
     /// Answers [`Action::StartScript`].

@@ -1,7 +1,7 @@
 //! One rank's wrapper script, as it runs at the launcher. Its calls block, so they are errands.
 
 use std::cell::LazyCell;
-use std::io::{self, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -50,6 +50,15 @@ fn listen_in_sandbox(command: &mut Command, name: &str) -> io::Result<UnixStream
     Ok(ours)
 }
 
+/// The stand-in writes the number of each signal that it gets to this `pipe`.
+fn relay_signals(pipe: OwnedFd, rank: u32, commands: &Commands) -> io::Result<()> {
+    let Some(hooks) = commands.hooks.get().cloned() else { return Ok(()) };
+    let signals = io::BufReader::new(io::PipeReader::from(pipe)).bytes().map_while(Result::ok);
+    std::thread::Builder::new()
+        .spawn(move || signals.for_each(|signal| (hooks.signal_rank)(rank, signal.into())))
+        .map(drop)
+}
+
 impl Script {
     /// Runs `command` until it starts the MPI program or ends. Only rank 0's script reads the launcher's input.
     pub fn start(mut command: Command, rank: u32, commands: &Commands) -> io::Result<(Script, Progress)> {
@@ -71,7 +80,7 @@ impl Script {
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
             Script { child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
-        let reached = script.await_program(listener, &streams)?;
+        let reached = script.await_program(listener, &streams, |signals| relay_signals(signals, rank, commands))?;
         let progress = script.progress(reached);
         Ok((script, progress))
     }
@@ -105,7 +114,12 @@ impl Script {
         Ok(self.progress(reached))
     }
 
-    fn await_program(&mut self, listener: UnixListener, streams: &[Option<FileId>]) -> io::Result<Reached> {
+    fn await_program(
+        &mut self,
+        listener: UnixListener,
+        streams: &[Option<FileId>],
+        relay: impl FnOnce(OwnedFd) -> io::Result<()>,
+    ) -> io::Result<Reached> {
         let ended = self.pidfd.try_clone()?;
         let (stand_in, pid) = loop {
             if self.await_any(&[listener.as_fd(), ended.as_fd()])? == 1 {
@@ -118,6 +132,8 @@ impl Script {
             }
         };
         drop(listener);
+        self.await_any(&[stand_in.as_fd()])?;
+        let signals = supervisor::receive(stand_in.as_fd(), RecvFlags::empty())?;
         let Greeting { invocation, folder, descriptors, late } = script::receive(&stand_in)?;
         let others = LazyCell::new(|| ScriptProcesses::beside(pid, Pid::from_child(&self.child)));
         let descriptors = origins(&descriptors, streams, |file| others.may_write(file));
@@ -128,7 +144,9 @@ impl Script {
         let is_replaced = pid == Pid::from_child(&self.child);
         let awaited = is_needed || !is_replaced;
         self.stand_in = Some(stand_in);
-        if !awaited {
+        if awaited {
+            relay(signals)?;
+        } else {
             // The script has become the program, so nothing of it is left to wait.
             self.stand_in.take().expect("just put").write_all(&frame(&Cue::Exit { code: 0 }))?;
             self.await_end()?;

@@ -1,9 +1,11 @@
 //! The part of a rank's environment that its commands get. The rest is the launcher's, or differs between machines.
 
 use holdfast_files::inherited;
-use holdfast_files::wire::Variables;
+use holdfast_files::wire::{Variables, frame, script};
 use std::collections::BTreeMap;
 use std::os::unix::ffi::OsStringExt;
+
+use crate::{Kind, wrappers};
 
 /// The variables that a command has anyway, or must not have, as long as they keep these values.
 pub(super) struct Environment(pub BTreeMap<Vec<u8>, Vec<u8>>);
@@ -25,6 +27,15 @@ impl Environment {
     }
 
     pub fn changes(&self) -> Variables {
+        if !wrappers::are_unprotected() {
+            return self.present_changes();
+        }
+        // Such a script runs again before a replay, and may then export other values.
+        let recorded = holdfast_rank::outcome_bytes(Kind::MachineFile as u8, || frame(&self.present_changes()));
+        script::receive(&recorded[..]).expect("we made it")
+    }
+
+    fn present_changes(&self) -> Variables {
         let now = variables();
         let removed =
             Vec::from_iter(self.0.keys().filter(|name| !now.contains_key(*name)).map(|it| (it.clone(), None)));

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use holdfast_files::{FileService, Policy};
+use holdfast_files::{CommandHooks, FileService, Policy};
 use holdfast_net::Links;
 use holdfast_protocol::cluster::{Ending, JobSpec, LogEntry};
 use holdfast_protocol::io::frame::Packet;
@@ -30,6 +30,7 @@ use crate::legacy::Legacy;
 use crate::mailbox::{Mail, Remote};
 use crate::printer::{Printer, Sink};
 use crate::reply_queue::ReplyQueue;
+use crate::seat_addresses::SeatAddresses;
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
 
@@ -57,7 +58,7 @@ pub enum Task {
 }
 
 /// Makes the command that starts a rank of a job, for a script that is to run at the launcher.
-pub type RankCommand = Box<dyn FnMut(JobId, &JobSpec, Rank) -> io::Result<std::process::Command> + Send>;
+pub type RankCommand = Box<dyn FnMut(JobId, Rank) -> io::Result<std::process::Command> + Send>;
 
 /// What a session needs.
 pub struct Settings {
@@ -81,6 +82,10 @@ pub struct Settings {
     pub how_to_go_back: Option<String>,
     /// How a rank starts.
     pub rank_command: RankCommand,
+    /// For [`FileService::set_command_hooks`].
+    pub command_hooks: CommandHooks,
+    /// Are kept current.
+    pub seats: SeatAddresses,
     /// Takes the job's stdout.
     pub stdout: Box<dyn Sink>,
     /// Takes the job's stderr.
@@ -145,6 +150,7 @@ pub struct Session {
     stderr: Printer,
     files: FileService,
     rank_command: RankCommand,
+    seats: SeatAddresses,
     diary: Option<Diary>,
     lease: Option<Lease>,
     /// Without it, no file request is carried out.
@@ -184,6 +190,7 @@ impl Session {
         });
         let mut files = FileService::new(settings.policy, move || for_files.wake());
         files.set_keeper(settings.keeper);
+        files.set_command_hooks(settings.command_hooks);
         let (spec, wanted, mut legacy) = match settings.task {
             Task::Submit(spec) => (Some(spec), None, Legacy::default()),
             Task::Restart(spec, legacy) => (Some(spec), None, legacy),
@@ -197,8 +204,7 @@ impl Session {
         let archive_publisher = known.map(start).transpose()?.flatten();
         let (me, errand) = legacy.errand(spec, wanted);
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
-        let open = |place| legacy.open_diary(place, &mut files);
-        let diary = settings.diary.map(open).transpose()?;
+        let diary = settings.diary.map(|place| legacy.open_diary(place, &mut files)).transpose()?;
         if diary.is_none() {
             legacy.tapes.store.file = tempfile::tempfile().ok();
         }
@@ -207,9 +213,7 @@ impl Session {
         let lease = || Lease::start(me, settings.addresses, settings.secret, cluster_history, remote.clone());
         let lease = (!settings.owns_pool).then(lease);
         let mut launcher = Launcher::new(me, errand, settings.log_snapshot, 0).with_checksums(legacy.checksums);
-        if consents {
-            launcher.consent_to_go_back();
-        }
+        consents.then(|| launcher.consent_to_go_back());
         Ok(Session {
             me,
             wanted,
@@ -225,6 +229,7 @@ impl Session {
             remote,
             files,
             rank_command: settings.rank_command,
+            seats: settings.seats,
             diary,
             lease,
             writing: None,
@@ -363,6 +368,7 @@ impl Session {
         self.read_mail();
         self.poll_protocol();
         self.chronicle.follow(&mut self.launcher);
+        self.seats.follow(self.launcher.pool());
         self.tell_of_halt();
         if self.launcher.is_behind() {
             self.give_up("the job's directory here is older than what its last launcher had published".into());

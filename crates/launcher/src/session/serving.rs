@@ -128,8 +128,8 @@ impl Session {
     }
 
     pub(super) fn start_script(&mut self, rank: u32) {
-        let (id, job) = self.launcher.job().expect("only its job has requests");
-        self.files.start_script(rank, (self.rank_command)(id, &job.spec, Rank(rank)));
+        let (id, _) = self.launcher.job().expect("only its job has requests");
+        self.files.start_script(rank, (self.rank_command)(id, Rank(rank)));
     }
 
     pub(super) fn release_replies(&mut self) {
