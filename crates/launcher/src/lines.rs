@@ -64,11 +64,9 @@ impl Lines {
     }
 
     pub fn finish_all(&mut self) {
-        self.speaker.into_iter().for_each(|speaker| self.finish(speaker));
-        while let Some(&rank) = self.unfinished.keys().next() {
-            self.release(rank);
+        while let Some(rank) = self.speaker.or(self.unfinished.keys().next().copied()) {
+            self.finish(rank);
         }
-        self.ready.append(&mut self.withheld);
     }
 
     fn release(&mut self, rank: u32) {

@@ -39,7 +39,8 @@ fn assert_whole(output: &[u8]) {
 fn readers_that_start_only_when_the_ranks_have_ended_get_every_line() {
     let lane = Lane::take();
     let site = Site::open(lane.cores());
-    let mut launcher = chatter(&site, &[]);
+    // The ranks share a machine and print 73 MB. Beyond the default budget of 64 MiB they would rightly wait for the reader.
+    let mut launcher = chatter(&site, &["--output-budget", "128M"]);
     wait::until("the ranks to end", || site.desk.processes().iter().all(|process| process.name != "chatter"));
     // All of stdout first, so that only stderr is left to keep the launcher waiting.
     let mut stdout = vec![0; 1 + RANKS * (0..LINES).map(|line| line.to_string().len() + 1003).sum::<usize>()];
