@@ -1,7 +1,7 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
-use std::collections::{HashMap, HashSet};
-use std::ffi::OsStr;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ffi::{OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -33,7 +33,19 @@ type FilterKey = (u32, u64);
 /// With the record of its waiter.
 type Filter = (Running, Option<Record>);
 
+/// Each name, with its new value or with none.
+type Changes = Vec<(OsString, Option<OsString>)>;
+
+/// What commands and scripts need from beyond the file service. Any thread may call these.
+pub struct CommandHooks {
+    /// What turns this process's environment into the one that the job was launched with. It may block.
+    pub changes_of_environment: Box<dyn Fn() -> Changes + Send + Sync>,
+    /// Passes on to a rank the signal that its script has sent to its program.
+    pub signal_rank: Box<dyn Fn(u32, i32) + Send + Sync>,
+}
+
 pub(super) struct Commands {
+    pub hooks: OnceLock<Arc<CommandHooks>>,
     pub policy: Policy,
     used_mounts: UsedMounts,
     pub groups: Groups,
@@ -43,6 +55,8 @@ pub(super) struct Commands {
     waited: Mutex<Option<HashSet<Pid>>>,
     /// None if no command has left anything running when it ended.
     background: Mutex<Option<LateOutput>>,
+    /// By process, the stdout and stderr of the commands that have not ended.
+    unfinished: Mutex<BTreeMap<u32, [Arc<File>; 2]>>,
 }
 
 pub(super) struct Running {
@@ -55,18 +69,6 @@ pub(super) struct Running {
     waiter: Option<(Waiter, Pid)>,
 }
 
-pub(super) fn shell(command: &[u8], folder: &[u8], variables: &Variables) -> Command {
-    let mut shell = Command::new("/bin/sh");
-    shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
-    for (name, value) in variables {
-        match value {
-            Some(value) => shell.env(OsStr::from_bytes(name), OsStr::from_bytes(value)),
-            None => shell.env_remove(OsStr::from_bytes(name)),
-        };
-    }
-    shell
-}
-
 /// After any libraries of the user's.
 fn preload(command: &mut Command, library: &Path) {
     let changed = command.get_envs().find(|(name, _)| *name == "LD_PRELOAD").map(|(_, value)| value.map(Into::into));
@@ -76,8 +78,35 @@ fn preload(command: &mut Command, library: &Path) {
 
 impl Commands {
     pub fn new(policy: Policy, used_mounts: UsedMounts) -> Commands {
-        let (groups, watch, filters, background) = Default::default();
-        Commands { policy, used_mounts, groups, watch, filters, waited: Mutex::new(Some(HashSet::new())), background }
+        let (hooks, groups, watch, filters, background, unfinished) = Default::default();
+        Commands {
+            hooks,
+            policy,
+            used_mounts,
+            groups,
+            watch,
+            filters,
+            waited: Mutex::new(Some(HashSet::new())),
+            background,
+            unfinished,
+        }
+    }
+
+    /// The rank has changed these `variables` since the launch.
+    pub fn shell(&self, command: &[u8], folder: &[u8], variables: &Variables) -> Command {
+        let mut shell = Command::new("/bin/sh");
+        shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
+        let text = |bytes: &Vec<u8>| OsStr::from_bytes(bytes).to_owned();
+        let of_launch = self.hooks.get().into_iter().flat_map(|hooks| (hooks.changes_of_environment)());
+        for (name, value) in
+            of_launch.chain(variables.iter().map(|(name, value)| (text(name), value.as_ref().map(text))))
+        {
+            match value {
+                Some(value) => shell.env(name, value),
+                None => shell.env_remove(name),
+            };
+        }
+        shell
     }
 
     fn rank_folders(&self, rank: u32) -> Option<RankFolders<'_>> {
@@ -130,6 +159,7 @@ impl Commands {
             }
             Some((waiter, id))
         });
+        self.unfinished().insert(child.id(), output.clone());
         Ok(Running { child, output, capture, supervised, waiter })
     }
 
@@ -226,13 +256,14 @@ impl Commands {
 
     /// Ends its input, and waits for it.
     pub fn finish(&self, Running { child, output, capture, supervised, waiter }: Running) -> io::Result<Answer> {
-        let status = self.wait(child, waiter)?;
+        let (id, status) = (child.id(), self.wait(child, waiter)?);
         supervised.into_iter().for_each(Supervised::finish);
         // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
         if status.signal().is_some() {
             std::thread::sleep(std::time::Duration::from_secs(1));
         }
         capture.iter().for_each(|capture| capture.lock().expect("a panic aborts").copy());
+        self.unfinished().remove(&id);
         let (stdout, stderr) = (contents(&output[0])?, contents(&output[1])?);
         capture.iter().try_for_each(|capture| capture.lock().expect("a panic aborts").hold(held))?;
         for (stream, (file, told)) in output.into_iter().zip([stdout.len() as u64, stderr.len() as u64]).enumerate() {
@@ -292,7 +323,16 @@ impl Commands {
         self.background.lock().expect("a panic aborts")
     }
 
+    fn unfinished(&self) -> MutexGuard<'_, BTreeMap<u32, [Arc<File>; 2]>> {
+        self.unfinished.lock().expect("a panic aborts")
+    }
+
+    /// With what the commands that still run have printed so far.
     pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+        let unfinished = std::mem::take(&mut *self.unfinished());
+        for (stream, file) in unfinished.into_values().flat_map(|output| output.into_iter().enumerate()) {
+            self.background().get_or_insert_default().add(stream, file, 0);
+        }
         self.background().as_mut().map(LateOutput::take).unwrap_or_default()
     }
 

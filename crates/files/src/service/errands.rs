@@ -3,16 +3,18 @@
 use std::collections::{HashMap, VecDeque};
 use std::ffi::OsString;
 use std::fs::File;
+use std::os::fd::OwnedFd;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use holdfast_sandbox::Policy;
+use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use super::background::Background;
-use super::commands::{Commands, shell};
+use super::commands::{CommandHooks, Commands};
 use super::open_files::OpenFiles;
 use super::script::Script;
 use super::second_writers::Watch;
@@ -20,7 +22,7 @@ use super::supervisor::{self, Event, Report, Terms};
 use super::used_mounts::UsedMounts;
 use super::waiter::{Orders, Record};
 use crate::wire::script::{Cue, Progress};
-use crate::wire::{Answer, Reply, Request};
+use crate::wire::{Answer, Reply, Request, Variables};
 
 pub(super) struct Errands {
     wake: Arc<dyn Fn() + Send + Sync>,
@@ -41,6 +43,8 @@ pub(super) struct Errands {
     /// Likewise, where no diary names it.
     own_records: HashMap<u32, Record>,
     scripts: Waiting,
+    /// The processes of the scripts that have gone on after a crash.
+    resumed: Vec<OwnedFd>,
     commands: Arc<Commands>,
 }
 
@@ -104,6 +108,7 @@ impl Errands {
             records: HashMap::new(),
             own_records: HashMap::new(),
             scripts: Waiting::default(),
+            resumed: Vec::new(),
             commands,
         }
     }
@@ -162,6 +167,17 @@ impl Errands {
         self.start(rank, || file?.sync_all().map(|()| Answer::Done));
     }
 
+    pub fn set_hooks(&self, hooks: CommandHooks) {
+        self.commands.hooks.get_or_init(|| hooks.into());
+    }
+
+    /// For an errand's thread, since it may block.
+    fn shell(&self, command: &[u8], folder: &[u8], variables: &Variables) -> impl FnOnce() -> Command + use<> {
+        let (commands, command, folder, variables) =
+            (self.commands.clone(), command.to_vec(), folder.to_vec(), variables.clone());
+        move || commands.shell(&command, &folder, &variables)
+    }
+
     /// Runs a command; or starts, feeds or ends one that a rank writes to.
     pub fn serve_command(&mut self, rank: u32, request: &Request, files: &mut OpenFiles) {
         let commands = self.commands.clone();
@@ -172,21 +188,21 @@ impl Errands {
                 self.start(rank, move || inherit(record, report));
             }
             Request::Run { command, folder, ref variables } => {
-                let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, true));
+                let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
                 let orders = self.orders(self.records.get(&rank).map(|(record, _)| record.clone()), files, command);
                 self.own_records
                     .extend(orders.iter().filter(|it| !it.is_inheritable).map(|it| (rank, it.record.clone())));
                 self.start(rank, move || {
-                    commands.finish(commands.spawn(rank, shell, Stdio::null(), terms, orders.as_ref())?)
+                    commands.finish(commands.spawn(rank, shell(), Stdio::null(), terms, orders.as_ref())?)
                 });
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {
-                let (shell, terms) = (shell(command, folder, variables), self.supervise(files, command, false));
+                let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, false));
                 self.filters.insert((rank, filter), Instant::now());
                 let orders = self.orders(None, files, command);
                 self.start(rank, move || {
-                    commands.open_filter((rank, filter), shell, terms, orders).map(|()| Answer::Done)
+                    commands.open_filter((rank, filter), shell(), terms, orders).map(|()| Answer::Done)
                 });
             }
             Request::Feed { filter, bytes } => {
@@ -199,7 +215,35 @@ impl Errands {
     }
 
     pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+        let waiting = std::mem::take(&mut *self.scripts.0.lock().expect("a panic aborts"));
+        for (stream, (_, bytes)) in waiting.into_values().flat_map(Script::into_late_output) {
+            self.commands.await_end_of(stream, None, &bytes).ok();
+        }
         self.commands.take_late_output()
+    }
+
+    /// Whether a script or a filter may be passing on what a rank has written.
+    pub fn has_readers(&self) -> bool {
+        !self.filters.is_empty() || !self.scripts.0.lock().expect("a panic aborts").is_empty()
+    }
+
+    pub fn has_resumed_script(&self) -> bool {
+        self.resumed
+            .iter()
+            .any(|ended| poll(&mut [PollFd::new(ended, PollFlags::IN)], Some(&Default::default())) != Ok(1))
+    }
+
+    pub fn has_script(&self, rank: u32) -> bool {
+        self.scripts.0.lock().expect("a panic aborts").contains_key(&rank)
+    }
+
+    /// Lets the script of a rank that has crashed go on. No rank hears of its output.
+    pub fn resume_script(&mut self, rank: u32, code: i32) {
+        let Some(mut script) = self.scripts.take(rank) else { return };
+        self.resumed.extend(script.resume(code));
+        for (stream, (pipe, first)) in script.into_late_output() {
+            self.commands.await_end_of(stream, pipe, &first).ok();
+        }
     }
 
     pub fn has_background(&self) -> Option<bool> {

@@ -44,6 +44,7 @@ mod relay;
 mod reopening;
 mod repeated_writes;
 mod script;
+mod script_processes;
 mod second_writers;
 mod sights;
 mod supervised_rank;
@@ -64,6 +65,7 @@ use rustix::process::{Resource, getrlimit, setrlimit};
 
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{self, Answer, Reply, Request};
+pub use commands::CommandHooks;
 use errands::Errands;
 pub use handover::{Commit, Doubt};
 use input::Input;
@@ -224,6 +226,11 @@ impl FileService {
     pub fn awaiting_flush(&self) -> Vec<(u32, u32, u64)> {
         let pairs = self.streams.iter().flat_map(|(owner, stream)| stream.waiters.iter().map(|rank| (*rank, *owner)));
         pairs.map(|(rank, owner)| (rank, owner, self.streams[&rank].inbox.len() as u64)).collect()
+    }
+
+    /// Without them, commands get this process's environment, and a script's signals go nowhere.
+    pub fn set_command_hooks(&mut self, hooks: CommandHooks) {
+        self.errands.set_hooks(hooks);
     }
 
     /// Answers [`Action::StartScript`].
@@ -407,10 +414,7 @@ impl FileService {
         match *request {
             Request::Report { text } => self.notice(rank, text),
             Request::PollInput => self.reply(rank, &self.input.poll()),
-            Request::Input => {
-                self.hold_for_errand(rank, request);
-                self.errands.start(rank, self.input.begin_read());
-            }
+            Request::Input | Request::PreviewInput => self.serve_input(rank, request),
             // The commit syncs it before the reply leaves. Another thread's `fsync` could take an error away from that.
             Request::Persist { .. } if self.files.syncs => self.reply(rank, &Ok(Answer::Done)),
             Request::Sync => match self.sync() {
@@ -448,6 +452,14 @@ impl FileService {
             }
         }
         true
+    }
+
+    fn serve_input(&mut self, rank: u32, request: &Request) {
+        self.hold_for_errand(rank, request);
+        match request {
+            Request::Input => self.errands.start(rank, self.input.begin_read()),
+            _ => self.errands.start(rank, self.input.begin_preview()),
+        }
     }
 
     /// Says what the kernel cannot keep from the job's commands, before the first.

@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod copies;
 pub(crate) mod failure;
+mod last_crash;
 pub(crate) mod migration;
 pub(crate) mod restore;
 pub(crate) mod save;
@@ -213,16 +214,6 @@ impl LocalRank {
     /// Whether this process has done all that any survivor has seen the rank do.
     pub fn is_abreast(&self, streams: &Streams, host: &mut dyn JobHost) -> bool {
         self.epoch == Epoch(0) || self.caught_up && streams.is_abreast(host, self.rank)
-    }
-
-    /// Whether it has crashed for the last time, and waits for the launcher to end the job.
-    pub fn is_failing(&self) -> bool {
-        self.failing.is_some()
-    }
-
-    /// Whether it has ended in a way that ends the job.
-    pub fn has_failed(&self) -> bool {
-        self.is_failing() || matches!(self.life, Life::Exited { aborted: true })
     }
 
     pub fn is_saving(&self) -> bool {

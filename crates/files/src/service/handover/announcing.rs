@@ -11,6 +11,7 @@ use crate::service::mounts::Mounts;
 use crate::service::open_files::OpenFiles;
 use crate::service::waiter::Record;
 use crate::service::{Action, FileService};
+use crate::wire::script::Cue;
 use crate::wire::{self, FileId, Request};
 
 /// A name that others change faster than doubts are recorded must not hold the job up for ever.
@@ -111,6 +112,7 @@ impl FileService {
             Request::Run { command, .. } | Request::OpenFilter { command, .. } => {
                 return unrepeatable(&format!("running {}", String::from_utf8_lossy(command)));
             }
+            Request::Script(Cue::Seek { .. }) => return None,
             Request::Script(_) => return unrepeatable("running its script"),
             Request::Rename { from, flags, .. } if flags & rustix::fs::RenameFlags::EXCHANGE.bits() != 0 => {
                 return unrepeatable(&format!("exchanging {}", String::from_utf8_lossy(from)));
