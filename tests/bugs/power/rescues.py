@@ -121,6 +121,7 @@ class Case:
             if launcher.wait(0) in (None, 0):
                 return launcher
             words = launcher.stderr()
+            print(launcher.last_words())
             self.story.append("refused" + " for a command" * ("not all that" in words))
             if contents(self.lab.job) != before or not any(cause in words for cause in self.causes):
                 raise AssertionError(f"a refusal has no cause, or has changed files: {words}")
@@ -137,6 +138,10 @@ class Case:
             # Without its last input the job cannot end, so no fault meets a finished one.
             if self.stranger.delivered == INPUTS or launcher.wait(0) is not None:
                 break
+            if self.dice.random() < 0.7:  # between a change and its commit
+                path = self.dice.choice([lab.job, lab.job / "log", lab.job / "log"])
+                last = path.stat().st_mtime_ns
+                pc.poll(lambda path=path, last=last: path.stat().st_mtime_ns != last, 0.3, 0)
             if self.loses_power:
                 lab.cut(lab.desk), lab.boot(lab.desk)
             else:

@@ -15,7 +15,7 @@ def until(name):
     while not os.path.exists(name): time.sleep(0.02); mpi.MPI_Barrier(0x44000000)
 until("../go")
 for piece in b"a" * 3000, b"b" * 3000, b"c" * 3000:
-    for name in "longer refilled shorter zeroed edited".split():
+    for name in "old longer refilled shorter zeroed edited".split():
         with open(name, "ab") as file: file.write(piece)
     with open("edited", "r+b") as file: file.write(piece[:8]), file.truncate(file.seek(-5, 2))
 print("done", flush=True)
@@ -29,6 +29,7 @@ SHARED = {"longer": ALL + b"x", "refilled": ALL[:6000] + b"x" * 3000}
 
 def test(folder):
     cwd, archive = fresh(folder, "run"), folder / "archive"
+    (cwd / "old").write_bytes(b"old")
     options = "--machines", 3, "--checkpoint-every", "500ms", "--archive", archive, "--archive-every", "600s"
     job = Job(cwd, "-n", 1, *options, sys.executable, "-c", PROGRAM)
     job.until_event("archived")
@@ -36,7 +37,7 @@ def test(folder):
     job.until("all is appended", lambda: job.stdout and (cwd / "zeroed").stat().st_size == len(ALL))
     job.process.kill(), job.process.wait()
     (folder / "end").touch(), (folder / "boot").write_text(f"{uuid.uuid4()}\n")
-    for name, left in (OWN | SHARED).items():
+    for name, left in (OWN | SHARED | {"old": b"old" + bytes(3000)}).items():
         (cwd / name).write_bytes(left)
 
     def restart():

@@ -66,7 +66,7 @@ impl Doubt {
         doubts.retain_mut(|doubt| {
             let text = match doubt {
                 Doubt::Name(change) if change.is_done().is_none() => {
-                    &mut format!("rank {} was removing or renaming {}", change.rank, change.path.display())
+                    &mut format!("rank {} was removing, renaming or truncating {}", change.rank, change.path.display())
                 }
                 Doubt::Unrepeatable(text) => text,
                 Doubt::Command { id, text, mounts, .. } => match Record::at(records, *id).fate() {
@@ -423,7 +423,7 @@ impl FileService {
     pub(super) fn finish_request(&mut self, rank: u32, request: &Request) -> Option<rustix::io::Result<Answer>> {
         self.lasting_doubts.remove(&rank).filter(|doubt| *doubt == Doubt::Done(rank))?;
         let Request::Open { handle, path, flags, mode, prefetch } = *request else { return Some(Ok(Answer::Done)) };
-        let flags = flags & !OFlags::EXCL.bits();
+        let flags = flags & !(OFlags::EXCL | OFlags::TRUNC).bits();
         Some(self.files.carry_out(rank, &Request::Open { handle, path, flags, mode, prefetch }))
     }
 

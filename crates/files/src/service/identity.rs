@@ -14,7 +14,7 @@ use crate::wire::Timestamp;
 pub(super) struct Identity {
     pub inode: u64,
     pub born: Option<Duration>,
-    size: u64,
+    pub size: u64,
     modified: Timestamp,
 }
 

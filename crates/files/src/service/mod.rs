@@ -341,7 +341,7 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if self.needs_turn(&request, &concerned) && self.turn.take() != Some(rank) {
+            if self.turn.take() != Some(rank) && self.needs_turn(rank, &request, &concerned) {
                 self.stream(rank).held = true;
                 self.awaiting_turn.push_back(rank);
                 break;

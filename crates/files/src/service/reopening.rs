@@ -94,6 +94,8 @@ pub(super) struct Unrecorded {
     pub files: HashSet<FileId>,
     pub claims: HashSet<Vec<u8>>,
     pub unfollowed: HashSet<FileId>,
+    /// A truncation is in doubt, and later writes would hide its effect.
+    pub has_truncation: bool,
 }
 
 impl Closed {
@@ -323,7 +325,7 @@ impl OpenFiles {
 
     /// What has changed since the last call.
     pub fn take_changes(&mut self) -> Closed {
-        let Unrecorded { handles, files, claims, unfollowed } = std::mem::take(&mut self.unrecorded);
+        let Unrecorded { handles, files, claims, unfollowed, .. } = std::mem::take(&mut self.unrecorded);
         let unfollowed = unfollowed.into_iter().map(|id| (id, self.unfollowed.files.get(&id).cloned())).collect();
         let origin = handles.iter().next().and_then(|_| self.origin());
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();

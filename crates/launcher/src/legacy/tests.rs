@@ -115,6 +115,31 @@ fn appends_renames_and_removals_happen_once_wherever_two_launchers_in_a_row_are_
 }
 
 #[test]
+fn appends_between_overwrites_and_truncations_happen_once_wherever_a_launcher_is_killed() {
+    for commits in 1..24 {
+        let (records, work, handle) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), Handle(1));
+        let (path, write) = (work.path().join("file"), |offset, bytes| Request::Write { handle, offset, bytes });
+        let open = Request::Open { handle, path: path.as_os_str().as_bytes(), flags: CREATE, mode: 0o600, prefetch: 0 };
+        let cut = Request::Resize { handle, size: 2, grow_only: false };
+        let changes = [
+            write(None, b"ab"),
+            write(Some(0), b"A"),
+            write(None, b"cd"),
+            write(Some(2), b"C"),
+            cut,
+            write(None, b"Cde"),
+            Request::Settle,
+        ];
+        for commits in [commits, usize::MAX] {
+            Launcher::start(records.path(), commits)
+                .unwrap()
+                .serve(&[frame(&open), changes.iter().flat_map(frame).collect()]);
+        }
+        assert_eq!(fs::read_to_string(&path).unwrap(), "AbCde", "killed after {commits} commits");
+    }
+}
+
+#[test]
 fn a_restarted_job_can_be_taken_over_before_its_first_commit() {
     let (records, mut files) = (tempfile::tempdir().unwrap(), FileService::new(Policy::uniform(Access::Write), || {}));
     let mut legacy = Legacy { files: vec![files.commit(true).files.into()], ..Legacy::default() };

@@ -40,14 +40,27 @@ fn appended_next(files: &OpenFiles, rank: u32, id: FileId, mut later: &[u8]) -> 
 
 impl FileService {
     /// Whether a commit must come right before `request`.
-    pub(in crate::service) fn needs_turn(&self, request: &Request, concerned: &[FileId]) -> bool {
+    pub(in crate::service) fn needs_turn(&self, rank: u32, request: &Request, concerned: &[FileId]) -> bool {
         let overwrites = match *request {
             Request::Write { offset, .. } | Request::SharedAppend { position: offset, .. } => offset.is_some(),
             Request::Open { flags, .. } => OFlags::from_bits_retain(flags).contains(OFlags::TRUNC),
             _ => matches!(request, Request::Resize { .. }),
         };
         let hides_appends = || overwrites && concerned.iter().any(|id| self.files.appends.are_uncommitted(*id));
-        self.witness.is_some() && (is_unrepeatable(request) || hides_appends())
+        let meets_truncation = || self.files.unrecorded.has_truncation || self.truncation(rank, request).is_some();
+        self.witness.is_some() && (is_unrepeatable(request) || hides_appends() || meets_truncation())
+    }
+
+    /// None unless `request` would cut bytes off a file that has a name.
+    fn truncation(&self, rank: u32, request: &Request) -> Option<NameChange> {
+        let (path, size) = match *request {
+            Request::Open { path, flags, .. } if flags & OFlags::TRUNC.bits() != 0 && !is_exclusive(flags) => {
+                (self.files.paths.writable(path, true)?, 0)
+            }
+            Request::Resize { size, grow_only: false, .. } => (self.files.opened_by(rank, request)?.path(), size),
+            _ => return None,
+        };
+        Some(NameChange::new(rank, Kind::truncation(&path, size)?, path.into(), None))
     }
 
     fn announce_append(&mut self, rank: u32, request: &Request, bytes: &[u8], later: &[u8]) -> io::Result<()> {
@@ -81,6 +94,7 @@ impl FileService {
         let Some(mut doubt) = self.doubt(rank, request) else {
             return self.witness.as_mut().filter(|_| request.has_effect()).map_or(Ok(()), |witness| witness(None));
         };
+        self.files.unrecorded.has_truncation |= matches!(request, Request::Resize { .. });
         let mut record = None;
         // In a home folder a command needs the launcher to make names, so its end without one says nothing.
         if let (Request::Run { .. }, Doubt::Unrepeatable(text), Some(records)) = (request, &doubt, &self.files.records)
@@ -121,7 +135,7 @@ impl FileService {
             Request::MakeFolder { path, .. } | Request::Symlink { path, .. } | Request::Link { to: path, .. } => {
                 (Kind::Makes, path, None)
             }
-            _ => return None,
+            _ => return self.truncation(rank, request).map(Doubt::Name),
         };
         let place = |path| self.files.paths.writable(path, false).map(OsString::from);
         Some(Doubt::Name(NameChange::new(rank, kind, place(path)?, to.and_then(place))))

@@ -164,3 +164,16 @@ fn a_request_that_has_failed_is_not_taken_for_done_when_another_program_changes_
     let reply = repeat(folder.path(), [&[make], &[]], || std::fs::remove_dir(&lock).unwrap());
     assert!(matches!(reply, Some(Ok(_))) && lock.exists());
 }
+
+#[test]
+fn a_truncation_is_not_repeated_on_what_another_program_has_written_since() {
+    let folder = tempfile::tempdir().unwrap();
+    let (log, flags) = (folder.path().join("log"), (OFlags::WRONLY | OFlags::TRUNC).bits());
+    let open =
+        Request::Open { handle: Handle(2), path: log.as_os_str().as_encoded_bytes(), flags, mode: 0, prefetch: 0 };
+    for request in [open, Request::Resize { handle: Handle(1), size: 0, grow_only: false }] {
+        std::fs::write(&log, "the first input").unwrap();
+        repeat(folder.path(), [&[request], &[]], || std::fs::write(&log, "the next").unwrap());
+        assert_eq!(std::fs::read_to_string(&log).unwrap(), "the next");
+    }
+}

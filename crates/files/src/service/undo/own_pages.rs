@@ -94,8 +94,8 @@ impl Pages {
     /// Begins with a file whose `own` bytes the job has written otherwise.
     pub fn follow(&mut self, (file, seed): (&File, u64), own: Range<u64>) -> io::Result<()> {
         self.waiting.extend([seed, reach(seed, own.end)]);
-        let source = (!own.is_empty()).then(|| readable(file)).flatten();
-        source.map(|file| checksums((&file, &[]), seed, own, &mut self.waiting)).transpose()?;
+        // Even if there are none, a crash may leave the last page as it is now.
+        readable(file).map(|file| checksums((&file, &[]), seed, own, &mut self.waiting)).transpose()?;
         self.files.insert(seed, Followed::default());
         Ok(())
     }
