@@ -10,7 +10,9 @@ mod log_lines;
 mod mending;
 mod plan;
 mod process;
+mod quota;
 mod reconciler;
+mod room;
 mod tempo;
 mod wal;
 
@@ -185,7 +187,10 @@ impl Keeper<'_> {
 
     async fn run(&self, mut etcd: Etcd) -> Exit {
         let exit = async {
+            let mut written = 0;
             loop {
+                // The file may not be there yet, or the disk be full already.
+                room::reserve(&self.settings.dir, &mut written).ok();
                 match etcd.poll_exit() {
                     Some(exit) => return exit,
                     None => sleep(EXIT_POLL).await,
@@ -211,6 +216,11 @@ impl Keeper<'_> {
                 Err(failure) => failure,
             };
             tracing::trace!(%failure, "the seat does not serve");
+            if matches!(failure, Failure::Unwritable(_))
+                && let Ok(client) = self.cluster.connect(&local).await
+            {
+                quota::reclaim_space(client).await.ok();
+            }
             // It cannot hand over, since that needs an heir with its whole log.
             if matches!(failure, Failure::Uncommitted) && self.cluster.is_leader(&local).await {
                 return Exit::Failed("it led, and no write was committed".into());
