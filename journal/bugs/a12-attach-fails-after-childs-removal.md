@@ -6,5 +6,5 @@
 - **Fix.** Once a job has had children, the launcher looks for such files every 100 ms, and for any job as it leaves.
 - **Test.** `tests/bugs/operations/attach-fails-after-childs-removal.py`.
 - **Cost.** A few calls for each open file and look, which is rarer where over 100 are open; and a copy of the removed file.
-- **Left.** A launcher that is killed before its next look still loses the file. So does one that is killed while a removed file is open that was lent to a child, since a copy would part the two.
+- **Left.** A launcher that is killed before its next look still loses the file. So does any, unless [a lease shows no other writer](a42-childs-writes-to-removed-file-are-lost.md). That takes the user's own file on a local disk, which one rank has open or none can write.
   A link that is made in advance would close both gaps, and [break `gzip`](a9-archive-breaks-gzip.md).

@@ -5,6 +5,8 @@ mod outputs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
+use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -335,18 +337,31 @@ fn redirect_links(original: &Path, copy: &Path) -> Result<()> {
     for link in walkdir::WalkDir::new(copy).min_depth(1).into_iter().flatten().filter(|it| it.path_is_symlink()) {
         let link = link.path();
         if let Ok(rest) = resolved(link).strip_prefix(&original) {
-            fs::remove_file(link)
+            let folder = link.parent().unwrap_or(copy);
+            let mode = folder.metadata()?.permissions();
+            fs::set_permissions(folder, fs::Permissions::from_mode(0o700))
+                .and_then(|()| fs::remove_file(link))
                 .and_then(|()| std::os::unix::fs::symlink(PathBuf::from_iter(copy.iter().chain(rest)), link))
+                .and_then(|()| fs::set_permissions(folder, mode))
                 .with_context(|| format!("cannot keep {} from leading into the original", link.display()))?;
         }
     }
     Ok(())
 }
 
+fn is_script(path: &Path) -> bool {
+    let mut start = [0; 2];
+    fs::File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok() && start == *b"#!"
+}
+
 /// Leaves the job of a run no way to write in the `original` of its directory, unless that is the temporary folder itself.
 fn close_original(original: &Path, program: &mut Program) {
     let copy = program.directory.clone();
     let in_copy = |path: &Path| Some(PathBuf::from_iter(copy.iter().chain(path.strip_prefix(original).ok()?)));
+    // A script may go to the folder that it lies in.
+    for app in program.apps.iter_mut().filter(|app| is_script(&app.path)) {
+        app.path = in_copy(&app.path).filter(|path| path.exists()).unwrap_or(app.path.clone());
+    }
     let temporary = resolved(&std::env::temp_dir());
     if original == temporary || original.parent().is_none() {
         return;

@@ -262,7 +262,7 @@ impl FileService {
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
     /// If the job `goes_on`, those whose ends will be on record go on too.
     pub fn end_commands(&mut self, goes_on: bool) {
-        goes_on.then(|| self.files.keep_all_nameless());
+        goes_on.then(|| self.files.keep_what_children_removed(true));
         let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
         self.errands.kill_commands();
         self.files.records_of_commands().filter(|_| !goes_on).into_iter().for_each(end_recorded_commands);

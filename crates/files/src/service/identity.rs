@@ -15,7 +15,7 @@ pub(super) struct Identity {
     pub inode: u64,
     pub born: Option<Duration>,
     pub size: u64,
-    modified: Timestamp,
+    pub modified: Timestamp,
 }
 
 /// A time of birth before 1970 stands for one that is not known.

@@ -54,10 +54,9 @@ impl OpenFiles {
     }
 
     /// Answers [`Request::Lend`].
-    pub(super) fn lend(&mut self, key: Key) -> Result<Answer> {
+    pub(super) fn lend(&self, key: Key) -> Result<Answer> {
         let size = self.size(key).ok_or(Errno::SPIPE)?;
         let opened = &self.handles[&key];
-        self.removal_watch.lent.insert(opened.id);
         let has_other_writer = self.handles_of(opened.id).filter(|it| it.writable).count() > 1;
         let has_other_rank = self.handles.iter().any(|((rank, _), it)| *rank != key.0 && it.id == opened.id);
         let mode = rustix::fs::fstat(&opened.file)?.st_mode & !libc::S_IFMT;

@@ -18,7 +18,7 @@ pub(super) struct Positioned {
     pub path: PathBuf,
 }
 
-fn control(file: &OwnedFd, command: c_int, value: c_int) -> c_int {
+pub(super) fn control(file: &impl AsRawFd, command: c_int, value: c_int) -> c_int {
     // SAFETY: these commands take no pointer.
     unsafe { libc::fcntl(file.as_raw_fd(), command, value) }
 }

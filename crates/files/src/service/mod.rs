@@ -41,6 +41,7 @@ mod rank_folders;
 mod rank_supervisor;
 mod raw_calls;
 mod relay;
+mod removed_by_children;
 mod reopening;
 mod repeated_writes;
 mod script;
@@ -234,7 +235,7 @@ impl FileService {
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
         self.judge_commands();
-        self.files.keep_what_children_removed();
+        self.files.keep_what_children_removed(false);
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {

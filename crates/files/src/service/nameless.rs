@@ -7,7 +7,6 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags};
@@ -25,16 +24,6 @@ const SEARCHED_MAX: usize = 1 << 18;
 
 /// A copy among the records that is not in use yet, and the mode of its original.
 type Copy = Option<(File, Mode)>;
-
-const LOOK_EVERY: Duration = Duration::from_millis(100);
-
-/// For [`OpenFiles::keep_what_children_removed`].
-#[derive(Default)]
-pub(super) struct RemovalWatch {
-    next_look: Option<Instant>,
-    /// A copy would part these from the children that write them.
-    pub lent: std::collections::HashSet<FileId>,
-}
 
 /// Where the job has an open file.
 pub(super) enum Name {
@@ -226,19 +215,6 @@ impl OpenFiles {
         }
     }
 
-    /// So may a child, of which the launcher hears nothing. Where many files are open, it looks less often.
-    pub fn keep_what_children_removed(&mut self) {
-        let began = Instant::now();
-        if self.records.is_none() || self.removal_watch.next_look.is_some_and(|next| began < next) {
-            return;
-        }
-        self.removal_watch.lent.retain(|id| self.files.contains_key(id));
-        let is_lent = |opened: &Opened| self.removal_watch.lent.contains(&opened.id) && is_nameless(&opened.file);
-        let is_due = self.has_had_children() && !self.handles.values().any(is_lent);
-        is_due.then(|| self.keep_all_nameless());
-        self.removal_watch.next_look = Some(began + LOOK_EVERY * (1 + self.handles.len() as u32 / 100));
-    }
-
     /// The last launcher may have kept files for requests that it never committed.
     pub fn remove_unused_kept(&self) {
         let used: std::collections::HashSet<_> = self.kept.iter().filter_map(|id| self.kept_path(*id)).collect();
@@ -302,7 +278,7 @@ impl OpenFiles {
         Ok(())
     }
 
-    fn warn_of_unkept(&mut self, error: Errno) {
+    pub fn warn_of_unkept(&mut self, error: Errno) {
         self.notice = Some(format!(
             "has removed an open file that cannot be kept in the job's directory ({error}); no other launcher can attach \
              until that file is closed"

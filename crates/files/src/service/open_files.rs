@@ -55,7 +55,8 @@ pub(super) struct OpenFiles {
     pub appends: super::appends::Appends,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
-    pub removal_watch: super::nameless::RemovalWatch,
+    /// For those that children have removed.
+    pub next_look: Option<std::time::Instant>,
     pub notice: Option<String>,
 }
 
@@ -136,7 +137,7 @@ impl OpenFiles {
             unsynced: Unsynced::default(),
             appends: Default::default(),
             kept: HashSet::new(),
-            removal_watch: Default::default(),
+            next_look: None,
             notice: None,
         }
     }

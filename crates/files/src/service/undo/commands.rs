@@ -322,7 +322,10 @@ impl UndoLog {
         if appends {
             doubled::note_append(&self.folder, &path)?;
             found.map(|it| self.end_unwritten(it.id)).transpose()?;
-            let from = found.map(|it| it.size);
+            // With the right to read, it may map the file and write anywhere.
+            let may_map = found.is_some_and(|it| it.size > 0) && flags & OFlags::ACCMODE == OFlags::RDWR;
+            may_map.then(|| self.before_change(&path, 0..u64::MAX)).transpose()?;
+            let (from, is_logged) = (found.map(|it| it.size), is_logged || may_map);
             let record = (!is_logged).then(|| self.before_append(&path, from)).transpose()?;
             let followed = is_logged.then(|| self.ends.before_command(&path)).transpose()?.flatten();
             self.watcher.order(Order::Watch((&path).into(), from));

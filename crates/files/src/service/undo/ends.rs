@@ -14,8 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use super::notes;
 use super::own_appends::Slot;
-use super::own_pages::{OwnPages, Pages, Restored};
+use super::own_pages::{OwnPages, Pages, Restored, readable};
 use crate::service::identity::born;
+use crate::service::unsynced::sync_file;
 use crate::wire::Request;
 
 /// Beside a log: for each such file an [`End`], in [`ROOM`] bytes.
@@ -32,6 +33,11 @@ pub(super) type Key = (u64, Option<Duration>);
 
 pub(super) fn key(file: &Metadata) -> Key {
     (file.ino(), born(file))
+}
+
+/// Syncs through a descriptor of its own, so that the next commit still hears of an error.
+fn sync_own(file: &File) -> io::Result<()> {
+    readable(file).map_or(Ok(()), sync_file)
 }
 
 /// For the checksums of its pages.
@@ -84,6 +90,8 @@ impl Ends {
                 // Fortran appends to an old file by seeking its end.
                 let appends = offset.is_none_or(|at| at == old_size && at > 0 && at == found.len());
                 if found.is_file() && appends && !self.pages.follows(seeded.1) {
+                    // No crash may bring back a page from before its checksums begin.
+                    (found.len() > 0).then(|| sync_own(file)).transpose()?;
                     self.pages.follow(seeded, old_size..found.len())?;
                     self.follow(found);
                 }

@@ -58,7 +58,7 @@ fn checksums(
 }
 
 /// Without the permission to read it, its pages get no proof.
-fn readable(file: &File) -> Option<File> {
+pub(super) fn readable(file: &File) -> Option<File> {
     File::open(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()
 }
 

@@ -32,6 +32,8 @@ pub(super) enum Step {
     SetAside,
     Remove,
     RemoveFolder,
+    /// Its folder, which is to go too, becomes writable.
+    OpenFolder,
     /// It becomes as the record says.
     Undo,
     RestoreTimes,
@@ -102,6 +104,7 @@ impl Plan {
         }
         match (step, record) {
             (Step::SetAside, _) => copies.take(place)?,
+            (Step::OpenFolder, _) => restore_mode(&Place::exactly(place.path.parent().unwrap_or(&place.path))?, 0o700)?,
             (Step::Remove, _) => remove(place)?,
             (Step::RemoveFolder, _) => unlinkat(&place.folder, place.name(), AtFlags::REMOVEDIR)?,
             (Step::Discard, Record::File { kept, .. }) => _ = remove(&kept_at(folder, kept)?),

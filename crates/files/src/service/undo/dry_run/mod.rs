@@ -64,6 +64,8 @@ pub struct DryRun {
     /// The times of modification that files would have got back; and where those are now whose modes would.
     times: HashMap<FileId, Timestamp>,
     modes: HashSet<PathBuf>,
+    /// The names that the job has made under the log at hand.
+    made: HashSet<PathBuf>,
     /// The bytes that each file has or would get back; and the name and size that it is to have.
     bytes: HashMap<FileId, Vec<Range<u64>>>,
     sizes: HashMap<FileId, (PathBuf, u64)>,
@@ -113,6 +115,8 @@ impl DryRun {
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
         self.stamps = LastStamps::read(folder);
+        let made = records.iter().filter(|(_, record, _)| matches!(record, Record::Absent(_)));
+        self.made = made.map(|(_, record, _)| record.paths()[0].into()).collect();
         for (offset, record, note) in records.iter().rev() {
             self.has_commands |= matches!(record, Record::Command(_));
             match self.apply((folder, *offset), record, note.as_ref(), policy) {
@@ -133,7 +137,7 @@ impl DryRun {
             if let (Ok(Some(found)), Entry::At(now)) = (self.status(path), self.entry(path))
                 && let Some(new) = Identity::at(now).filter(|_| self.stamps.is_original)
                 && old.is_same(&new) == Some(false)
-                && !old.looks_like(&new)
+                && (old.size, old.modified) != (*self.cuts.get(&found.id).unwrap_or(&found.size), found.modified)
                 && self.originals.get(&found.id) != Some(&old.inode)
             {
                 self.replaced.insert(path.into());

@@ -84,6 +84,9 @@ impl DryRun {
             permit(&[from, to], true, policy)?;
             let is_replaced = self.stamps.is_original && !is_there && !old.is_folder() && self.status(to)?.is_some();
             self.replaced.extend(is_replaced.then(|| to.into()));
+            let is_delivered =
+                is_there && self.file(from)?.is_some_and(|id| self.size(id) > 0) && !self.is_taken_anew(from, to)?;
+            self.replaced.extend(is_delivered.then(|| from.into()));
             self.set_aside(from, policy)?;
             self.expect_writable(to)?;
             self.change_name(from, Step::Undo, self.entry(to))?;
@@ -144,7 +147,13 @@ impl DryRun {
     }
 
     fn change_name(&mut self, path: &Path, step: Step, entry: Entry) -> io::Result<()> {
-        self.expect_writable(path)?;
+        match self.expect_writable(path) {
+            // `tar` and `cp` set the modes of new folders by calls that are not seen.
+            Err(_) if path.parent().is_some_and(|folder| self.made.contains(folder)) => {
+                self.steps.push(Step::OpenFolder)
+            }
+            checked => checked?,
+        }
         self.steps.push(step);
         self.set(path, entry);
         Ok(())
