@@ -132,6 +132,21 @@ fn is_undone(before: fn(&Path), steps: &[(u8, usize, usize)], after: fn(&Path)) 
 }
 
 #[test]
+fn a_renamed_file_counts_as_replaced_unless_a_faithful_copy_has_its_place() {
+    for (text, is_replaced) in [("old", false), ("other", true)] {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [log, old, new, draft] = ["log", "a", "b", "draft"].map(|name| root.path().join(name));
+        fs::write(&old, "old").and_then(|()| fs::write(&draft, text)).unwrap();
+        fs::File::open(&draft).and_then(|file| file.set_modified(old.metadata()?.modified()?)).unwrap();
+        let (mut service, mut dry_run) = (service_in(root.path()), DryRun::default());
+        service.log_changes(UndoLog::create(&log, &[]).unwrap());
+        carry_out(&mut service, root.path(), 0, (12, 0, 1));
+        fs::rename(draft, new).and_then(|()| dry_run.roll_back(&log, &Policy::uniform(Access::Write))).unwrap();
+        assert_eq!(!dry_run.replaced.is_empty(), is_replaced);
+    }
+}
+
+#[test]
 fn a_file_that_was_renamed_onto_itself_is_in_nobodys_way() {
     let touch_later = |work: &Path| {
         std::thread::sleep(std::time::Duration::from_millis(50));
