@@ -92,6 +92,8 @@ pub struct DryRun {
     pub unproven: BTreeSet<PathBuf>,
     waits_since: Option<Instant>,
     own_sizes: OwnSizes,
+    /// The files whose ends have been compared with those. One that has several names may have several records.
+    measured: HashSet<FileId>,
     restored: HashMap<FileId, Vec<Restored>>,
 }
 
@@ -111,7 +113,7 @@ impl DryRun {
     pub fn roll_back(&mut self, folder: &Path, policy: &Policy) -> io::Result<()> {
         self.gone.extend(gone::read(folder));
         self.last_change = self.last_change.max(later::LastChange::of(folder));
-        self.own_sizes = OwnSizes::read(folder);
+        (self.own_sizes, self.measured) = (OwnSizes::read(folder), HashSet::new());
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
         self.stamps = LastStamps::read(folder);
@@ -277,6 +279,7 @@ impl DryRun {
         };
         if let (Some(id), Entry::At(now)) = (self.file(path)?, self.entry(path))
             && self.size(id) > from
+            && self.measured.insert(id)
         {
             let later = self.restored.get(&id).into_iter().flatten().filter(|it| !it.1.starts_with(folder));
             let (size, restored) = (self.size(id), Vec::from_iter(later.cloned()));
