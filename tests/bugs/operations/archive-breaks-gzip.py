@@ -5,6 +5,8 @@ files must be the same as without (P1, P23).
 
 --control leaves --archive out.
 """
+import sys
+
 from desk import CONTROL, PRELUDE, Missed, main, note
 
 SOURCE = PRELUDE + r'''
@@ -15,6 +17,8 @@ static void model(char **argv) {
     if (!rank) link("field.part", "field"), unlink("field.part"), system("stat -c %h field > links; gzip -n field");
 }
 '''
+if "elsewhere" in sys.argv:  # the first name is in another folder, and the second is older than the set
+    SOURCE = SOURCE.replace("42)", '42), link("field.part", "field")').replace("field.part", "parts/field").replace('put("parts', 'mkdir("parts", 0755), put("parts')
 
 
 def scenario(desk):

@@ -6,6 +6,7 @@ SIGTERM. `attach` must go on, and the rank must read the rest (P40, P7).
 --control runs the same command by `system()`.
 """
 import signal
+import sys
 import time
 
 from desk import CONTROL, PRELUDE, Missed, main
@@ -20,6 +21,8 @@ static void model(char **argv) {
     if (!rank) pread(file, last, 8, 8 << 20), say(last);
 }
 '''
+if "writers" in sys.argv:
+    SOURCE = SOURCE.replace('rank ? -1 : open("input", O_RDONLY);', 'open("input", O_RDWR); MPI_Barrier(MPI_COMM_WORLD);')
 
 
 def scenario(desk):
