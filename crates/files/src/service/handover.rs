@@ -66,7 +66,7 @@ impl Doubt {
         doubts.retain_mut(|doubt| {
             let text = match doubt {
                 Doubt::Name(change) if change.is_done().is_none() => {
-                    &mut format!("rank {} was removing or renaming {}", change.rank, change.path.display())
+                    &mut format!("rank {} was removing, renaming or truncating {}", change.rank, change.path.display())
                 }
                 Doubt::Unrepeatable(text) => text,
                 Doubt::Command { id, text, mounts, .. } => match Record::at(records, *id).fate() {
@@ -262,7 +262,7 @@ impl FileService {
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
     /// If the job `goes_on`, those whose ends will be on record go on too.
     pub fn end_commands(&mut self, goes_on: bool) {
-        goes_on.then(|| self.files.keep_all_nameless());
+        goes_on.then(|| self.files.keep_what_children_removed(true));
         let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
         self.errands.kill_commands();
         self.files.records_of_commands().filter(|_| !goes_on).into_iter().for_each(end_recorded_commands);
@@ -423,7 +423,7 @@ impl FileService {
     pub(super) fn finish_request(&mut self, rank: u32, request: &Request) -> Option<rustix::io::Result<Answer>> {
         self.lasting_doubts.remove(&rank).filter(|doubt| *doubt == Doubt::Done(rank))?;
         let Request::Open { handle, path, flags, mode, prefetch } = *request else { return Some(Ok(Answer::Done)) };
-        let flags = flags & !OFlags::EXCL.bits();
+        let flags = flags & !(OFlags::EXCL | OFlags::TRUNC).bits();
         Some(self.files.carry_out(rank, &Request::Open { handle, path, flags, mode, prefetch }))
     }
 

@@ -14,8 +14,8 @@ use crate::wire::Timestamp;
 pub(super) struct Identity {
     pub inode: u64,
     pub born: Option<Duration>,
-    size: u64,
-    modified: Timestamp,
+    pub size: u64,
+    pub modified: Timestamp,
 }
 
 /// A time of birth before 1970 stands for one that is not known.

@@ -41,6 +41,7 @@ mod rank_folders;
 mod rank_supervisor;
 mod raw_calls;
 mod relay;
+mod removed_by_children;
 mod reopening;
 mod repeated_writes;
 mod script;
@@ -242,7 +243,7 @@ impl FileService {
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
         self.judge_commands();
-        self.files.keep_what_children_removed();
+        self.files.keep_what_children_removed(false);
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
@@ -350,7 +351,7 @@ impl FileService {
                 self.stream(rank).held = true;
                 break;
             }
-            if self.needs_turn(&request, &concerned) && self.turn.take() != Some(rank) {
+            if self.turn.take() != Some(rank) && self.needs_turn(rank, &request, &concerned) {
                 self.stream(rank).held = true;
                 self.awaiting_turn.push_back(rank);
                 break;
