@@ -72,11 +72,11 @@ fn join<'a>(folder: &[u8], name: &[u8], room: &'a mut [u8]) -> &'a CStr {
 fn replace(old: Mapping, file: Option<&OwnedFd>, memory: &OwnedFd, bounce: &mut [u8]) -> rustix::io::Result<()> {
     let (start, length) = (old.addresses.start, old.addresses.length as usize);
     let (access, flags) = (ProtFlags::READ | ProtFlags::WRITE, MapFlags::PRIVATE | MapFlags::FIXED);
-    // The gaps between a library's segments have no contents, and may reach beyond its file.
-    let file = file.filter(|_| old.protection != 0);
-    if let Some(file) = file
-        && (rustix::fs::fstat(file)?.st_size as u64).next_multiple_of(PAGE) < old.offset + length as u64
-    {
+    let size = file.map(rustix::fs::fstat).transpose()?.map(|status| status.st_size as u64);
+    let is_beyond = size.is_some_and(|size| size.next_multiple_of(PAGE) < old.offset + length as u64);
+    let file = file.filter(|_| !is_beyond);
+    // Only the gaps between a library's segments may reach beyond its file.
+    if is_beyond && old.protection != 0 {
         return Err(rustix::io::Errno::NXIO);
     }
     // SAFETY: the window is ours, and all of it is within the file. What moves over the old mapping has its bytes and its
@@ -88,7 +88,7 @@ fn replace(old: Mapping, file: Option<&OwnedFd>, memory: &OwnedFd, bounce: &mut 
         }?;
         let mut new = std::slice::from_raw_parts_mut(window.cast::<u8>(), length).chunks_mut(PAGE as usize);
         let mut done = 0;
-        while done < length && old.protection != 0 {
+        while done < length {
             let wanted = bounce.len().min(length - done);
             // Pages beyond the end of the old file cannot be read, and hold nothing.
             let Ok(count @ 1..) = crate::marked::pread(memory, &mut bounce[..wanted], start + done as u64) else {

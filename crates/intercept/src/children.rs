@@ -6,7 +6,7 @@ use rustix::io::{Errno, Result};
 use std::ffi::CStr;
 
 use crate::files::children::{self, Way};
-use crate::kernel::{hidden, interpose, last_error, returned};
+use crate::kernel::{Arguments, hidden, interpose, last_error, returned};
 use crate::{Kind, files};
 
 type Strings = *const *mut c_char;
@@ -64,6 +64,25 @@ unsafe fn spawning(
             children::start(Way::Spawn, || child_notice(&CStr::from_ptr(name).to_string_lossy()), command, real);
         pid.as_mut().zip(started.ok()).into_iter().for_each(|(pid, started)| *pid = started as pid_t);
         started.map_or_else(|error| error.raw_os_error(), |_| 0)
+    }
+}
+
+/// `pidfd_spawn`, or `pidfd_spawnp` if it `searches`, as the two calls that it stands for.
+///
+/// # Safety
+/// As for libc's.
+pub(crate) unsafe fn spawn_with_pidfd(searches: bool, arguments: Arguments) -> Result<usize> {
+    let [into, name, actions, attributes, words, environment] = arguments;
+    let (spawn, mut pid) = (if searches { posix_spawnp } else { posix_spawn }, 0);
+    // SAFETY: the caller says so.
+    unsafe {
+        let opened = match spawn(&raw mut pid, name as _, actions as _, attributes as _, words as _, environment as _) {
+            0 if into == 0 => return Ok(0),
+            0 => crate::system_calls::dispatch(libc::SYS_pidfd_open, [pid as usize, 0, 0, 0, 0, 0]),
+            error => Err(Errno::from_raw_os_error(error)),
+        };
+        let given = opened.map(|descriptor| (into as *mut c_int).write(descriptor as c_int));
+        Ok(given.err().map_or(0, |error| error.raw_os_error() as usize))
     }
 }
 

@@ -112,6 +112,7 @@ fn on_names() -> Table {
     vec![
         (&[c"open", c"__open_nocancel"], same!(SYS_open)),
         (&[c"openat"], same!(SYS_openat)),
+        (&[c"openat2"], same!(SYS_openat2)),
         (&[c"creat"], same!(SYS_creat)),
         (&[c"truncate"], same!(SYS_truncate)),
         (&[c"fstatat"], same!(SYS_newfstatat)),
@@ -192,6 +193,8 @@ fn on_processes() -> Table {
         (&[c"prlimit"], same!(SYS_prlimit64)),
         // The child of a real vfork would change this process's table of files.
         (&[c"vfork"], replacement!(|_| crate::children::fork_for(files::children::Way::Vfork))),
+        (&[c"pidfd_spawn"], replacement!(|a, b, c, d, e, f| crate::children::spawn_with_pidfd(false, [a, b, c, d, e, f]))),
+        (&[c"pidfd_spawnp"], replacement!(|a, b, c, d, e, f| crate::children::spawn_with_pidfd(true, [a, b, c, d, e, f]))),
         (&[c"execve"], same!(SYS_execve)),
         (&[c"wait4"], same!(SYS_wait4)),
         (&[c"waitpid"], replacement!(|pid, status, options| call(SYS_wait4, [pid, status, options]))),
@@ -203,9 +206,9 @@ fn on_processes() -> Table {
 
 /// What glibc has gained since 2.28.
 #[rustfmt::skip]
-const NEWER: [&CStr; 10] = [
+const NEWER: [&CStr; 13] = [
     c"__read_nocancel", c"__pread64_nocancel", c"close_range", c"tgkill", c"fstat", c"fstatat", c"stat",
-    c"lstat", c"mknodat", c"__close_nocancel",
+    c"lstat", c"mknodat", c"__close_nocancel", c"openat2", c"pidfd_spawn", c"pidfd_spawnp",
 ];
 
 static IS_INSTALLED: AtomicBool = AtomicBool::new(false);

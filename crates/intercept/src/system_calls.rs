@@ -12,6 +12,8 @@ use crate::{clocks, files, from_program, hardware, identity, pipes, random, wait
 /// The arguments must be valid for the call.
 #[inline]
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
+    // SAFETY: the caller says so.
+    let (number, arguments) = unsafe { as_openat(number, arguments) }.unwrap_or((number, arguments));
     files::children::prepare_if_child();
     files::children::before_seek(number, arguments);
     if holdfast_rank::signals::is_nested() {
@@ -22,6 +24,20 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     let result = unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) };
     files::children::note_result(number, arguments, result);
     result
+}
+
+/// The call of `openat` that does the same as one of `openat2`, if there is one.
+///
+/// # Safety
+/// As for [`dispatch`].
+#[inline]
+unsafe fn as_openat(number: c_long, [folder, path, how, size, ..]: Arguments) -> Option<(c_long, Arguments)> {
+    if number != libc::SYS_openat2 || how == 0 || size != size_of::<[usize; 3]>() {
+        return None;
+    }
+    // SAFETY: that is a `struct open_how`.
+    let [flags, mode, resolve] = unsafe { (how as *const [usize; 3]).read_unaligned() };
+    (resolve == 0 && flags >> 32 == 0).then_some((libc::SYS_openat, [folder, path, flags, mode, 0, 0]))
 }
 
 /// # Safety

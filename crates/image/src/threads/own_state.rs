@@ -1,4 +1,4 @@
-//! What the kernel keeps for one thread, apart from its registers. Each thread saves and restores its own.
+//! What the kernel keeps for one thread, apart from the registers in a signal's frame. Each thread saves and restores its own.
 
 use holdfast_image_format::syscall;
 
@@ -6,7 +6,11 @@ use super::{scheduling, tids};
 use crate::context::thread_pointer;
 use crate::error::{Context, Failure};
 
+const ARCH_SET_GS: u64 = 0x1001;
+const ARCH_GET_GS: u64 = 0x1004;
+
 pub struct OwnState {
+    gs_base: u64,
     name: [u8; 16],
     /// Where glibc caches the thread's id. The kernel clears it when the thread ends, which is how a join returns.
     cached_tid: u64,
@@ -22,6 +26,7 @@ impl OwnState {
         // SAFETY: all zeros are a valid value, and each call writes no more than the field that it is given.
         unsafe {
             let mut state: OwnState = std::mem::zeroed();
+            let _ = syscall!(libc::SYS_arch_prctl, ARCH_GET_GS, &raw mut state.gs_base);
             let _ = syscall!(libc::SYS_prctl, libc::PR_GET_NAME, &raw mut state.name);
             let _ = syscall!(libc::SYS_prctl, libc::PR_GET_TID_ADDRESS, &raw mut state.cached_tid);
             let _ =
@@ -41,6 +46,9 @@ impl OwnState {
             syscall!(libc::SYS_prctl, libc::PR_SET_NAME, self.name.as_ptr()).to("name a thread")?;
             syscall!(libc::SYS_set_tid_address, self.cached_tid).to("make a thread joinable")?;
             syscall!(libc::SYS_sigaltstack, &raw const alternate_stack, 0).to("set a signal stack")?;
+            if self.gs_base != 0 {
+                syscall!(libc::SYS_arch_prctl, ARCH_SET_GS, self.gs_base).to("set the base of gs")?;
+            }
             if self.robust_list != 0 {
                 syscall!(libc::SYS_set_robust_list, self.robust_list, self.robust_list_length)
                     .to("set a robust list")?;

@@ -299,6 +299,7 @@ export! {
     pthread_setschedparam(thread: pthread_t, policy: c_int, priority: *const sched_param);
     pthread_mutexattr_setprotocol(attributes: *mut pthread_mutexattr_t, protocol: c_int);
     pthread_create(thread: *mut pthread_t, attributes: *const pthread_attr_t, routine: Routine, argument: *mut c_void);
+    thrd_create(thread: *mut pthread_t, routine: Routine, argument: *mut c_void);
 }
 
 type Routine = unsafe extern "C-unwind" fn(*mut c_void) -> *mut c_void;
@@ -332,6 +333,21 @@ unsafe fn pthread_create(
             drop(Box::from_raw(start));
         }
         result
+    }
+}
+
+/// libc's would pass [`pthread_create`] by. The routine returns an `int`, which is all that `thrd_join` reads of a result.
+///
+/// # Safety
+/// As for libc's.
+unsafe fn thrd_create(thread: *mut pthread_t, routine: Routine, argument: *mut c_void) -> c_int {
+    const THRD_ERROR: c_int = 2;
+    const THRD_NOMEM: c_int = 3;
+    // SAFETY: the caller keeps to the C function's contract.
+    match unsafe { pthread_create(thread, std::ptr::null(), routine, argument) } {
+        0 => 0,
+        libc::ENOMEM => THRD_NOMEM,
+        _ => THRD_ERROR,
     }
 }
 

@@ -1,8 +1,10 @@
 #include "check.h"
+#include <asm/prctl.h>
 #include <fenv.h>
 #include <sys/prctl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/time.h>
 #include <sys/wait.h>
 #include <time.h>
@@ -43,6 +45,7 @@ int main(void) {
     CHECK(setrlimit(RLIMIT_MEMLOCK, &locked) == 0);
     prctl(PR_SET_CHILD_SUBREAPER, 1L);
     prctl(PR_SET_THP_DISABLE, 1L, 0L, 0L, 0L);
+    CHECK(syscall(SYS_arch_prctl, ARCH_SET_GS, signal_stack) == 0);
     umask(027);
     prctl(PR_SET_NAME, "renamed");
     fesetround(FE_UPWARD);
@@ -60,6 +63,8 @@ int main(void) {
         sigprocmask(SIG_BLOCK, NULL, &blocked);
         CHECK(sigismember(&blocked, SIGUSR2) && !sigismember(&blocked, SIGTERM));
         CHECK(sigtimedwait(&blocked, NULL, &(struct timespec){0}) == SIGUSR2);
+        char *base;
+        CHECK(syscall(SYS_arch_prctl, ARCH_GET_GS, &base) == 0 && base == signal_stack);
         int policy;
         clockid_t own;
         CHECK(pthread_getschedparam(pthread_self(), &policy, &(struct sched_param){0}) == 0);

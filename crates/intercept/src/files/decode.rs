@@ -56,8 +56,14 @@ pub(super) unsafe fn decode<'a>(number: c_long, arguments: Arguments) -> Option<
             libc::SYS_umask => Some(Call::Mask(a as u32)),
             libc::SYS_sync => Some(Call::Sync),
             libc::SYS_syncfs if ours(a) => Some(Call::Sync),
-            // On this error callers fall back to reading and writing.
+            // On these errors callers fall back to reading and writing.
             libc::SYS_splice if ours(a) || ours(c) => Some(Call::Fails(Errno::INVAL)),
+            libc::SYS_ioctl
+                if b as u32 == libc::FICLONE as u32 && (ours(a) || ours(c))
+                    || b as u32 == libc::FICLONERANGE as u32 && ours(a) =>
+            {
+                Some(Call::Fails(Errno::OPNOTSUPP))
+            }
             _ => match ours(a).then(|| on_descriptor(number, arguments)).flatten() {
                 Some(operation) => Some(Call::OnDescriptor(a as c_int, operation)),
                 None => on_name(number, arguments),
@@ -145,6 +151,8 @@ unsafe fn on_name<'a>(number: c_long, arguments: Arguments) -> Option<Call<'a>> 
         match number {
             libc::SYS_open => (path(0)?, Open { flags: b as c_int, mode: c as u32 }),
             libc::SYS_openat => (at(1)?, Open { flags: c as c_int, mode: d as u32 }),
+            // It asks for more than `openat` can do. Callers fall back to that, as they do before Linux 5.6.
+            libc::SYS_openat2 => (at(1)?, Unsupported(Errno::NOSYS)),
             libc::SYS_creat => {
                 (path(0)?, Open { flags: libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC, mode: b as u32 })
             }
