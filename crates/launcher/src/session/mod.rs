@@ -159,8 +159,8 @@ pub struct Session {
     owns_pool: bool,
     how_to_go_back: Option<String>,
     has_told_of_halt: bool,
-    /// Since when it has waited for the last writes of a job that is aborted.
-    flushing_since: Option<Instant>,
+    /// Since when the job's end has waited for a rank, and whether the user has been told.
+    awaits_rank: Option<(Instant, bool)>,
     leaving: bool,
     polled_at: Millis,
     /// What it has failed to write. It leaves without another word to the pool.
@@ -237,7 +237,7 @@ impl Session {
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             has_told_of_halt: false,
-            flushing_since: None,
+            awaits_rank: None,
             leaving: false,
             polled_at: 0,
             trouble: None,
@@ -442,14 +442,15 @@ impl Session {
 
     fn follow_archive(&mut self) {
         let now = self.millis();
+        let is_over = self.archive_publisher.is_some() && self.launcher.ending().is_some();
+        let starts = if is_over { Vec::new() } else { self.hear_children() };
         let Some(archive_publisher) = &mut self.archive_publisher else {
-            let starts = crate::child_starts::hear_children(&mut self.launcher, &mut self.files, now);
             return starts.iter().for_each(|start| self.launcher.answer_child(start, now));
         };
         let warnings = archive_publisher.echoes.warnings.drain(..).chain(archive_publisher.warnings.drain(..));
         warnings.for_each(|text| self.chronicle.warn(text));
         if self.launcher.ending().is_none()
-            && let Err(error) = archive_publisher.follow(&mut self.launcher, &mut self.files, &self.tapes, now)
+            && let Err(error) = archive_publisher.follow(&mut self.launcher, &mut self.files, &self.tapes, starts, now)
         {
             self.chronicle.warn(format!("a generation was not archived: {error}"));
         }
