@@ -1,9 +1,8 @@
-# I15: state after restore
+# I15: a restore joined a pipe's packets
 
-**Who found it.** Independent testing of the core, at 36260a08.
-
-**How it showed.** A restore or move joins the packets that wait in a pipe with `O_DIRECT`. It repeated, and did not show without its trigger.
-
-**Cause,** not confirmed by a change. `save_pipe` keeps only the bytes.
-
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+- **Found by** independent testing of the core.
+- **How it showed.** One read gave all that waited in a pipe with `O_DIRECT`.
+- **Cause.** `save_pipe` kept only the bytes, and the restorer dropped the flag.
+- **Fix.** Each packet is a run of the image, and the flag comes back. Older images read as before.
+- **Test.** `tests/bugs/process/restore-joins-packets.py`.
+- **Left.** Plain bytes that wait beside packets come back as packets. A single packet whose writer has closed comes back as plain bytes.

@@ -6,4 +6,4 @@
 
 **Cause,** not confirmed by a change. An image has no settings of `madvise`.
 
-**Open.** No fix has been tried, and `tests/` has no script for it yet.
+**Open.** `tests/bugs/process/restore-loses-wipe-on-fork.py` shows it. No fix has been tried. Only `/proc/self/smaps` has the advice, and reading that walks all page tables.

@@ -147,7 +147,8 @@ record! {
         Installed,
         /// From its runs: a memfd, a deleted file or anonymous shared memory.
         Nameless,
-        /// From its one run, if any: a pipe that no other process holds. Its size is its capacity.
+        /// From its runs: a pipe that no other process holds. Its size is its capacity, and its identity is 1 if each
+        /// run is a packet.
         Pipe,
     }
 }

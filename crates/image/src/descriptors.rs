@@ -167,7 +167,7 @@ impl Saver<'_, '_> {
         let mode = (open.status.st_mode & 0o7777).into();
         let mut source = Source { kind, mode, size: open.status.st_size as u64, ..Source::default() };
         match kind {
-            SourceKind::Pipe => source.size = self.save_pipe(open)?,
+            SourceKind::Pipe => (source.size, source.identity) = self.save_pipe(open)?,
             SourceKind::Nameless => self.save_nameless(open)?,
             SourceKind::Input => {
                 let sample = procfs::read(DescriptorPath::of(open.number).get(), &mut self.bounce[..SAMPLE_LENGTH]);
@@ -187,25 +187,28 @@ impl Saver<'_, '_> {
         }
     }
 
-    /// Saves what waits in a pipe, leaving it there, and returns the pipe's capacity.
-    fn save_pipe(&mut self, open: &Open) -> Result<u64, Failure> {
+    /// Saves what waits in a pipe, leaving it there, and returns the pipe's capacity and identity.
+    fn save_pipe(&mut self, open: &Open) -> Result<(u64, u64), Failure> {
         const ACTION: &str = "read a pipe";
         let capacity = rustix::pipe::fcntl_getpipe_size(open.file()).to(ACTION)?;
         let reader = self.all.iter().find(|other| other.is_same_file(open) && other.access() != OFlags::WRONLY);
-        let Some(reader) = reader else { return Ok(capacity as u64) };
+        let Some(reader) = reader else { return Ok((capacity as u64, 0)) };
         let (copy, into_copy) = rustix::pipe::pipe_with(PipeFlags::CLOEXEC).to(ACTION)?;
         rustix::pipe::fcntl_setpipe_size(&into_copy, capacity).to(ACTION)?;
         let length = match rustix::pipe::tee(reader.file(), &into_copy, capacity, SpliceFlags::NONBLOCK) {
             Err(Errno::AGAIN) => 0,
             copied => copied.to(ACTION)?,
         };
+        let mut has_packets = self.all.iter().any(|it| it.is_same_file(open) && it.flags.contains(OFlags::DIRECT));
         let mut position = 0;
         while position < length {
             let count = rustix::io::read(&copy, &mut *self.bounce).to(ACTION)?;
-            self.draft.save_bytes(position as u64, &self.bounce[..count])?;
+            self.draft.save_apart(position as u64, &self.bounce[..count])?;
             position += count;
+            // Their writer may have closed its end.
+            has_packets |= position < length && count < BOUNCE_BYTES;
         }
-        Ok(capacity as u64)
+        Ok((capacity as u64, has_packets.into()))
     }
 
     fn save_nameless(&mut self, open: &Open) -> Result<(), Failure> {

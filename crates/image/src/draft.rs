@@ -84,6 +84,14 @@ impl<'a> Draft<'a> {
         unsafe { self.save(position, Span { start: bytes.as_ptr() as u64, length: bytes.len() as u64 }) }
     }
 
+    /// As [`Self::save_bytes`], but in a run of their own.
+    pub fn save_apart(&mut self, position: u64, bytes: &[u8]) -> Result<(), Failure> {
+        let contents = Span { start: self.length, length: bytes.len() as u64 };
+        self.buffer.write(contents.start, bytes)?;
+        self.length = contents.end();
+        self.runs.push(Run { position, contents }).map(drop)
+    }
+
     /// Saves what is at `addresses` as the contents of `position` in the coming region or source.
     ///
     /// # Safety

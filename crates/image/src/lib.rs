@@ -44,6 +44,7 @@ pub use crate::inheritance::replace_stream;
 use crate::scratch::Scratch;
 pub use crate::threads::interrupted::is_waiting;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
+pub use crate::threads::pending::{note_blocked_signal, note_caught_signal};
 pub use crate::threads::requests::{request, serve_requests};
 pub use crate::threads::scheduling;
 pub use crate::threads::{NAME_CLOCK, revived_clock};

@@ -5,6 +5,19 @@ use libc::{c_int, sighandler_t};
 
 use crate::kernel::interpose;
 
+/// # Safety
+/// `old` must be null, or where `set` puts the timer's old value.
+unsafe fn set_timer(signal: c_int, old: *mut libc::itimerval, set: impl FnOnce() -> c_int) -> c_int {
+    change_timer(signal, |was_due| {
+        let result = set();
+        if was_due && result == 0 && !old.is_null() {
+            // SAFETY: the caller says so.
+            unsafe { (*old).it_value = libc::timeval { tv_sec: 0, tv_usec: 1 } };
+        }
+        result
+    })
+}
+
 interpose! {
     fn sigaction(number: c_int, new: *const libc::sigaction, old: *mut libc::sigaction) -> c_int = |real| {
         let (mut new, mut result, added) = (new.as_ref().copied(), 0, added_flags(number));
@@ -19,11 +32,11 @@ interpose! {
         result
     };
 
-    fn alarm(seconds: u32) -> u32 = |real| change_timer(libc::SIGALRM, || real(seconds));
+    fn alarm(seconds: u32) -> u32 = |real| change_timer(libc::SIGALRM, |was_due| real(seconds).max(was_due.into()));
 
-    fn setitimer(which: c_int, new: usize, old: usize) -> c_int = |real| match which {
-        libc::ITIMER_REAL => change_timer(libc::SIGALRM, || real(which, new, old)),
-        libc::ITIMER_VIRTUAL => change_timer(libc::SIGVTALRM, || real(which, new, old)),
+    fn setitimer(which: c_int, new: usize, old: *mut libc::itimerval) -> c_int = |real| match which {
+        libc::ITIMER_REAL => set_timer(libc::SIGALRM, old, || real(which, new, old)),
+        libc::ITIMER_VIRTUAL => set_timer(libc::SIGVTALRM, old, || real(which, new, old)),
         _ => real(which, new, old),
     };
 }

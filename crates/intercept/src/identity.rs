@@ -56,8 +56,12 @@ pub(crate) fn to_kernel(pid: pid_t) -> pid_t {
 /// Tells the agent of a signal that the program sends to itself or its group, by the kernel's name for that. One that is
 /// blocked is taken to come from its own handler, which passes on what it has caught.
 pub(crate) fn note_signal(to: pid_t, signal: libc::c_int) {
-    if from_program() && signal != 0 && (to == 0 || to.wrapping_abs() == real_pid()) && !is_blocked(signal) {
-        holdfast_rank::note_own_signal(signal);
+    if from_program() && signal != 0 && (to == 0 || to.wrapping_abs() == real_pid()) {
+        if is_blocked(signal) {
+            holdfast_rank::note_blocked_signal(signal)
+        } else {
+            holdfast_rank::note_own_signal(signal)
+        }
     }
 }
 

@@ -6,6 +6,7 @@
 //! In a process that never attaches, such as a script's helper, the first kind pass through, and of the second there are
 //! only the writes and what the seccomp filter may pick.
 
+mod aio;
 mod cancellable;
 mod children;
 mod clocks;

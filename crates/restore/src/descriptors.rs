@@ -1,7 +1,7 @@
 //! Putting each descriptor back at its number.
 
 use holdfast_image_format::kernel::Errno;
-use holdfast_image_format::{Descriptor, Image, Origin, syscall};
+use holdfast_image_format::{Descriptor, Image, Origin, SourceKind, syscall};
 
 use crate::failure::{self, OrFail, Shown};
 use crate::sources::Sources;
@@ -70,7 +70,8 @@ fn open(image: &Image, sources: &Sources, descriptor: Descriptor) -> Result<(), 
     // Opening one end of a pipe would otherwise wait for the other.
     let opened = sources.reopen(image, descriptor.target, flags & KEPT | libc::O_NONBLOCK)?;
     if flags & libc::O_PATH == 0 {
-        system::control(opened, libc::F_SETFL, (flags & (libc::O_APPEND | libc::O_NONBLOCK)) as u64)?;
+        let packets = if image.source(descriptor.target).kind == SourceKind::Pipe { libc::O_DIRECT } else { 0 };
+        system::control(opened, libc::F_SETFL, (flags & (libc::O_APPEND | libc::O_NONBLOCK | packets)) as u64)?;
     }
     if descriptor.offset != 0 {
         system::seek(opened, descriptor.offset)?;

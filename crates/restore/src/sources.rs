@@ -148,8 +148,9 @@ fn fill(descriptor: Fd, image: &Image, source: Source) -> Result<(), Errno> {
 /// Makes the pipe and returns its reading end; writing ends are opened from that.
 fn pipe(image: &Image, source: Source) -> Result<Fd, Errno> {
     let mut ends: [Fd; 2] = [0; 2];
+    let packets = if source.identity == 1 { libc::O_DIRECT } else { 0 };
     // SAFETY: the kernel writes two descriptors.
-    unsafe { syscall!(libc::SYS_pipe2, ends.as_mut_ptr(), libc::O_NONBLOCK) }?;
+    unsafe { syscall!(libc::SYS_pipe2, ends.as_mut_ptr(), libc::O_NONBLOCK | packets) }?;
     system::control(ends[1], libc::F_SETPIPE_SZ, source.size)?;
     for run in image.runs(source.runs) {
         system::write_all(ends[1], image.contents(run))?;

@@ -9,7 +9,7 @@ pub(crate) mod interrupted;
 mod mask;
 pub mod names;
 mod own_state;
-mod pending;
+pub mod pending;
 pub mod requests;
 pub mod scheduling;
 mod tids;
@@ -75,11 +75,13 @@ impl Standstill {
 
     /// Notes the signals that wait for each thread, and gives those that wait for any.
     pub fn note_pending_signals(&self) -> Result<u64, Failure> {
-        ATTENDANCE.present().try_fold(0, |for_process, entry| {
+        let for_process = ATTENDANCE.present().try_fold(0, |for_process, entry| {
             let pending = Pending::of(entry.tid())?;
             entry.pending.store(pending.for_thread, SeqCst);
             Ok(for_process | pending.for_process)
-        })
+        })?;
+        pending::forget_all_but(ATTENDANCE.present().fold(for_process, |all, entry| all | entry.pending.load(SeqCst)));
+        Ok(for_process)
     }
 
     /// In a restored process. Setting a signal's action may discard it, so that must come first.

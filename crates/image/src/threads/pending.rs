@@ -1,6 +1,7 @@
 //! Signals that have been sent and not yet taken, mostly because the program blocks them.
 
 use std::io::Write;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use holdfast_image_format::syscall;
 use rustix::io::Errno;
@@ -12,8 +13,14 @@ use crate::procfs;
 /// From this one on a signal may be queued several times, with values that cannot be read without taking it.
 const FIRST_QUEUED: i32 = 34;
 
-/// The last two come when the machine shuts down, and must not follow the rank to another.
-const NOT_KEPT: [i32; 5] = [STOP_SIGNAL, libc::SIGSTOP, libc::SIGKILL, libc::SIGTERM, libc::SIGHUP];
+const NOT_KEPT: u64 = bit(STOP_SIGNAL) | bit(libc::SIGSTOP) | bit(libc::SIGKILL);
+/// These come when the machine shuts down, and then must not follow the rank to another.
+const OF_SHUTDOWN: u64 = bit(libc::SIGTERM) | bit(libc::SIGHUP);
+
+/// The signals that the program has sent itself, and that may still be pending.
+static OWN: AtomicU64 = AtomicU64::new(0);
+/// Those that it has caught otherwise. If it sends one of these, its handler may be passing that on.
+static CAUGHT: AtomicU64 = AtomicU64::new(0);
 
 /// The list of the user's groups comes first, and may be long.
 const STATUS_BYTES: usize = 16 << 10;
@@ -25,8 +32,23 @@ pub struct Pending {
     pub for_process: u64,
 }
 
-fn bit(signal: i32) -> u64 {
+const fn bit(signal: i32) -> u64 {
     1 << (signal - 1)
+}
+
+/// The program sends itself a signal that it blocks.
+pub fn note_blocked_signal(signal: i32) {
+    OWN.fetch_or(bit(signal) & !CAUGHT.load(Relaxed), Relaxed);
+}
+
+/// A signal has come for one of the program's handlers.
+pub fn note_caught_signal(signal: i32) {
+    CAUGHT.fetch_or(bit(signal) & !OWN.fetch_and(!bit(signal), Relaxed), Relaxed);
+}
+
+/// The program may have taken the others without a handler.
+pub fn forget_all_but(pending: u64) {
+    OWN.fetch_and(pending, Relaxed);
 }
 
 impl Pending {
@@ -39,7 +61,7 @@ impl Pending {
         let set = |name: &[u8]| {
             let digits = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(name));
             let set = digits.and_then(|digits| u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok());
-            Ok(set.ok_or(Errno::INVAL).to(ACTION)? & !NOT_KEPT.map(bit).iter().sum::<u64>())
+            Ok(set.ok_or(Errno::INVAL).to(ACTION)? & !NOT_KEPT & (!OF_SHUTDOWN | OWN.load(Relaxed)))
         };
         let pending = Pending { for_thread: set(b"SigPnd:\t")?, for_process: set(b"ShdPnd:\t")? };
         if pending.for_thread | pending.for_process >= bit(FIRST_QUEUED) {

@@ -143,6 +143,7 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
         LAST_UNRECORDED.store(signal, Relaxed);
     }
     moments::note_handler();
+    holdfast_image::note_caught_signal(signal);
     if !is_inside() || NESTED.get().is_some() {
         HANDLERS[signal as usize].load(Relaxed)
     } else if FAULTS.contains(&signal) || IS_OVERDUE.get() {

@@ -167,14 +167,13 @@ pub(super) fn admit_again(signal: c_int) {
     RELEASED.fetch_or(bit(signal), Relaxed);
 }
 
-/// Runs `change`, which sets the timer that sends `signal`.
-pub fn change_timer<T>(signal: c_int, change: impl FnOnce() -> T) -> T {
+/// Runs `change`, which sets the timer that sends `signal`. It is told whether the timer's signal has been taken back, in
+/// which case the program must hear that the timer was about to expire.
+pub fn change_timer<T>(signal: c_int, change: impl FnOnce(bool) -> T) -> T {
     point();
     // A slow replay may have let it go off, where the first run did not.
-    if is_first_thread() && is_replay() && Details::kept(signal).origin() == Origin::Timer {
-        HELD.fetch_and(!bit(signal), Relaxed);
-    }
-    let result = change();
+    let may_be_held = is_first_thread() && is_replay() && Details::kept(signal).origin() == Origin::Timer;
+    let result = change(may_be_held && HELD.fetch_and(!bit(signal), Relaxed) & bit(signal) != 0);
     after_change();
     result
 }
