@@ -116,9 +116,11 @@ fn read_behind(memory: &OwnedFd, written: Span, room: &mut [u8]) -> Option<Span>
 }
 
 /// Other processes may have mapped a segment of `shm_open` before its name went, and a rank cannot see whether they did.
-/// Semaphores are left out, since each lock of Python's `multiprocessing` is one without a name.
+/// Left out are files of `O_TMPFILE`, and the locks and heaps of Python's `multiprocessing`, whose names go at once.
 fn is_segment(path: &[u8]) -> bool {
-    path.strip_prefix(b"/dev/shm/").is_some_and(|name| !name.starts_with(b"sem.") && !name.contains(&b'/'))
+    path.strip_prefix(b"/dev/shm/").is_some_and(|name| {
+        ![&b"#"[..], b"sem.", b"pym-"].iter().any(|prefix| name.starts_with(prefix)) && !name.contains(&b'/')
+    })
 }
 
 fn is_swap_in_use() -> bool {
