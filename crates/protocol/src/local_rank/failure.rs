@@ -6,12 +6,7 @@
 use super::{Life, LocalRank, ShardContext};
 use crate::cluster::{Crash, JobLogEntry, Origin, Protect, ReplayFailure};
 use crate::io::event::RankEvent;
-use crate::io::frame::JobFrame;
 use crate::membership::context::Context;
-use crate::types::ids::*;
-
-/// How often the launcher is told of a crash that ends the job.
-const FAILING_RETRY: Millis = 100;
 
 impl LocalRank {
     /// The rank's outcomes must have been collected.
@@ -52,23 +47,5 @@ impl LocalRank {
             around.host.kill(self.rank, reason);
         }
         is_final
-    }
-
-    /// The log entry of the program's last crash would end the job at once, while what ranks have written is still on its way.
-    /// So it is the launcher that ends it, however long that is away.
-    pub(super) fn report_crash(&mut self, context: &mut Context, log_entry: JobLogEntry) {
-        let (rank, epoch, now) = (self.rank, self.epoch, context.now);
-        let ending = match &log_entry {
-            JobLogEntry::Crashed { crash, .. } if !context.job.is_unverified() => context.job.ending_by(rank, crash),
-            _ => None,
-        };
-        match ending {
-            Some(_) if self.failing.is_some_and(|told| now < told + FAILING_RETRY) => {}
-            Some(ending) => {
-                self.failing = Some(now);
-                context.send(context.job.launcher.1, JobFrame::Failing { rank, epoch, ending });
-            }
-            None => context.propose(log_entry),
-        }
     }
 }
