@@ -354,3 +354,36 @@ fn damage_to_a_file_with_hard_links_is_found_and_is_repaired_unless_somebody_has
         );
     }
 }
+
+#[test]
+fn a_file_with_a_link_beside_it_is_linked_again_or_else_comes_from_a_copy_that_is_checked_and_repaired() {
+    for remover in ["nobody", "the user", "the job"] {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let (work, logs) = (root.path().join("work"), [root.path().join("undo/1")]);
+        let (a, b) = (work.join("a"), work.join("b"));
+        fs::create_dir(&work).and_then(|()| fs::write(&a, "old")).and_then(|()| fs::hard_link(&a, &b)).unwrap();
+        let mut service = service_in(&work);
+        service.log_changes(UndoLog::create(&logs[0], &[]).unwrap());
+        let checkpoint = service.checkpoint().unwrap();
+        carry_out(&mut service, &work, 0, (11, 0, 2));
+        // Under its other name it is still the user's to change.
+        fs::write(&b, "new").unwrap();
+        match remover {
+            "the user" => fs::remove_file(&b).unwrap(),
+            "the job" => carry_out(&mut service, &work, 1, (11, 1, 2)),
+            _ => {}
+        }
+        assert_eq!(dry_run(&logs, &checkpoint), Ok(()));
+        let all = fs::read_dir(&logs[0]).unwrap().map(Result::unwrap);
+        for kept in all.filter(|it| it.file_name().as_bytes().starts_with(b"kept-")) {
+            fs::write(kept.path(), "odd").unwrap();
+        }
+        if remover != "nobody" {
+            assert!(dry_run(&logs, &checkpoint).unwrap_err().contains("damaged"), "{remover}");
+            assert!(UndoLog::repair(&logs[0]), "{remover}");
+        }
+        roll_back(&logs[0]);
+        let expected = if remover == "the user" { ("old".into(), 1) } else { ("new".into(), 2) };
+        assert_eq!((fs::read_to_string(&a).unwrap(), a.metadata().unwrap().nlink()), expected, "{remover}");
+    }
+}

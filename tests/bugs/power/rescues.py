@@ -164,7 +164,7 @@ class Case:
 
 
 def test(lab):
-    seeds, program = [int(it) for it in sys.argv[1:]] or [1, 2, 6, 7], lab.compile("follower.c")
+    seeds, program = [int(it) for it in sys.argv[1:]] or [1, 2, 6, 7, 26], lab.compile("follower.c")
     disk = lab.job_on(lab.disk("work", owner=lab.desk))
     lab.start_pool(3, disks=False)
     for seed in seeds:
