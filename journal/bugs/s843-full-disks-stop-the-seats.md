@@ -5,7 +5,7 @@
 - **Fix.** A seat keeps its database allocated to 2 MiB beyond its last data (`coordinators/src/seat/room.rs`).
 - **Test.** `tests/bugs/operations/full-disks-stop-the-seats.py` makes the database grow. All three etcds exited in 2 of 2 runs, and now none does in 3 of 3.
 - **Second cause.** A disk counted as full only once it had refused a write. But a second after disks fill, the job [pauses for want of room for own copies](../room-for-own-copies.md), and then writes nothing. If no generation fell into that second, `status` named no full disk.
-- **Fix.** A disk for which the job waits counts as full if it has under 256 MiB free, and less than a third of what it stores (`channel/quota.rs`). This is from 5ccab066, and has no test but the one that failed.
+- **Fix.** While the job waits so, any disk counts as full if it has under 256 MiB free, and less than a third of what it stores (`channel/quota.rs`). It has no test but the one that failed. The rule of 5ccab066 counted only disks that lacked room for their own ranks, and that test failed again when one had taken a generation just before it filled.
 - **Rejected.** Keeping the test's seats off the disks that it fills: full disks are promised to cost only time. Calling any disk full that could not take the next generation: one with 10 GB free would stop small jobs for a large one's sake.
 - **In vain.** Counting from the length of the file. That is sparse, so a seat took 20 MiB.
 - **A changed test.** `full-seats-not-named.py` needs seats that have stopped, and its 100 submissions take about 330 kB. It now takes the reserve away first, and demands the same.

@@ -105,12 +105,10 @@ impl Need {
 }
 
 /// A disk is usually found to be full when it refuses a write, but a job that waits for room for own copies writes nothing.
-/// Its disks would then keep their seats and count as having room (journal/full-disks.md).
+/// Its disks would then keep their seats and count as having room (journal/bugs/s843-full-disks-stop-the-seats.md).
 fn notice_full_disk(context: &mut Context, space: &Space) {
-    let limits = &context.job.disk_limits;
-    let is_awaited = limits.are_exceeded && limits.of.get(&context.me).is_some_and(|limit| limit.lacking > 0);
     // The next copies that it must hold are at least a third of all that it stores.
-    if is_awaited && space.free <= RESERVE.min(space.checkpoints / 3) {
+    if context.job.disk_limits.are_exceeded && space.free <= RESERVE.min(space.checkpoints / 3) {
         context.propose_disk_full();
     }
 }
