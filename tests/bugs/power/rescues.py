@@ -90,7 +90,7 @@ class Case:
         lab.job, lab.events_file = lab.job.with_name(f"job{seed}"), lab.folder / f"events{seed}"
         prepare(lab.job)
         self.stranger = Stranger(lab.job, self.dice, shares)
-        self.causes = ["/log"] * shares + ["was running", "not all that"] * bool(helpers) + ["another program may"] * bool((helpers or shares) and self.loses_power)
+        self.causes = ["/log"] * shares + ["was running", "not all that"] * bool(helpers) + ["another program may"] * bool(helpers and self.loses_power)
 
     def expected(self, program):
         prepare(folder := self.lab.folder / "undisturbed")
