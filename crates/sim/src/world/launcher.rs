@@ -74,16 +74,18 @@ impl Legacy {
 }
 
 impl Console {
-    /// Ends the job once every rank has exited, and its machine has no more output.
+    /// Ends the job once every rank has exited or one has crashed for good, and their machines have no more output.
     fn finish_if_published(&mut self) {
         let published = |stream| self.published.get(stream).map_or(0, Vec::len) as Offset;
-        if self.launcher.job().is_some_and(|(_, job)| self.complete == job.spec.size)
+        let is_complete = self.launcher.job().is_some_and(|(_, job)| self.complete == job.spec.size);
+        let failure = self.launcher.failing().map(|(_, ending)| ending.clone());
+        if let Some(ending) = failure.or(is_complete.then_some(Ending { code: 0, reason: None }))
             && self.launcher.ending().is_none()
             && let Some(last) = self.launcher.last_output()
             && last.awaited.is_empty()
             && last.ends.iter().all(|(stream, end)| published(stream) >= *end)
         {
-            self.launcher.finish(Ending { code: 0, reason: None });
+            self.launcher.finish(ending);
         }
     }
 
