@@ -1,0 +1,39 @@
+# Tests that were changed, and what each change lost
+
+A test may be replaced only if it was itself wrong, and by one as strict. These verdicts come from an independent check by a model that made none of the changes.
+**Each is by reading only, unless its row names runs.** The runs were at 77150cef, on two cores of a loaded host. No Rust test was run, and no restored check was run against a build that has its bug.
+
+## Up to 60c7a512
+
+| Commit | Test | Verdict |
+| --- | --- | --- |
+| 19e66dea | The simulator's checker of output | **Justified,** by promise 1: the bytes must still be those of one whole undisturbed run. The exception is wider than its cause, since any harmed disk opens it and only a rerun from old disks needs it. 1e64adb0 lost nothing: it skips, for a new kind of program, a check that presumes a single possible output. |
+| 9b8ca9d3 | `amid_child.py` | **Lost** the check of P82. **Restored:** a set that is published amid the child must restart from before it. The first check was wrong, as it took the time of publication for that of the snapshots. Its three scripts passed five runs each; whether a set came early in any is not known. |
+| 5cee41fb | `asides`, in `history.py` | **Justified then,** as a new workload with documented stops. But since 6afb920e P68 promises that a timer's signal replays, and a stop was still excused. **That excuse is now gone:** seeds 260499, 268886, 558699, 263981 and 846300 held. `children,often` stopped in two of them, as P69 allows; that is the open M12. |
+| 97d5a7de | `child-after-a-move.py` | **Lost** its moment. The old test was wrong to demand anything of other ranks on the machine, but while it waits for them, rank 0 may be saved, which hides the bug. **Restored** as `child-after-a-move-and-a-kill.sh`, which kills rank 0 alone at the old moment. It passed ten runs of ten. |
+| 770f9590 | `power_cuts.rs`, `seeds.rs` | **As strict:** the old programs keep their seeds and assertions. A gap remains: with held sends, the default, nothing shows that the repair is reached or that `OutOfTurn` is caught. |
+| 9fd4addf | `child-renames-jobs-directory.py` | Code 0 is **justified** by `docs/security.md`: the call fails, and the folder stays. It **lost** the cause, so any failure passed. **Restored** for the four cases that run `mv`; five runs passed. P94 in `tests/PROMISES.md` still speaks of a stop. |
+| 847ce306 | `tmp-name-not-truncated.py`, `two-jobs-share-tmp.py` | **Lost** the demand for the right answer without an option. The stop is documented, but MPICH runs these programs. `tmp-name-appended-fails.py` is expected to fail for the ranks of one job; no script is for two jobs. |
+| 847ce306 | Three scripts that got `--tmp shared` | **Lost** likewise: programs that ran now stop. The same script shows it. |
+| 3da2d541 | `undo-copy-lost.sh` | **Justified** by the limit in `docs/promises.md`. The only copy is deleted, and the test demands code 1, the cause, and unchanged files. |
+| 20bb8b87 | `home-job-reaches-later-file.py` | **Lost** the case, while the hole stayed. **Restored** as [H850](bugs/h850-writable-home-shows-later-file.md), expected to fail. It showed in three runs of three. |
+| 5243b34c | The two scripts of `rebuild` | **Justified** by P44. The same steps now end in a refusal and the right bytes. `rebuild-splices-output.py` still reaches the old case, by a false declaration, and forbids wrong output there. |
+| 5243b34c | `coordinators.rs` | **Justified** by P75. The old test runs under `--trust-disks`, and a new one covers the default. |
+| 7fb07399 | `library-first-loaded-elsewhere.py` | **Justified:** no living machine has the library, so P9 asks for a pause that names it. The right result is still demanded. |
+| bdd89b2e | The simulator's liveness and forks | **Justified:** no speed is promised, and jobs without a log on disk must advance every 10 s. It **lost** a little: that clock is shared by all jobs, and a slowdown of such jobs goes unseen. The check of forks is as strict. |
+| 3ddbac50 | `stopwatches.c` | **As strict.** The old test demanded that a differing replay go unnoticed, against P27. |
+| 634fce5b | `three-images.py`, `planted.rs`, `power_cuts.rs` | **Justified** by P76: the mode without own copies is gone, with its script and its planted run. The bound of two images a rank stays, and `NoWriteNumbers` is still caught. The two scenarios now test only a job that has saved nothing. |
+| 634fce5b, 0655915d | `budget.rs` | **Justified** by P53: the bound is the sum of documented parts, and images got a bound of their own. The checks of growth and memory are unchanged. 0655915d did raise a limit after a failure. |
+| b08637cf | `lock-outlasts-launchers.py` | **Stricter.** It first demands the refusal of P77, and then all that it did before. |
+| 857da3c6 | `archives.py` | **As strict.** The old check looked for a line that rightly never came. The new one shows that its round was not reached. |
+
+## Since 60c7a512
+
+Tests that only gained cases, or followed a renamed function, are not listed.
+
+| Test | Verdict |
+| --- | --- |
+| `rescues.rs`, `the_only_holder_left_*` | **As strict.** All 60 runs at the old time must complete, and all 60 at a new time must reach the mark. At the old time 57 must reach it. |
+| The simulator's launcher, and its retries of a replay | **As strict.** A retry in a repeatable program is a violation. |
+| `full-seats-not-named.py` | **As strict.** The seats' new reserve kept the fault from landing, so the test uses it up. Its assertions and limits are the same. |
+| Scripts whose child tells a replay by `__pycache__/replay` | **As strict.** The old marker relied on V6. |
