@@ -37,3 +37,9 @@ Tests that only gained cases, or followed a renamed function, are not listed.
 | The simulator's launcher, and its retries of a replay | **As strict.** A retry in a repeatable program is a violation. |
 | `full-seats-not-named.py` | **As strict.** The seats' new reserve kept the fault from landing, so the test uses it up. Its assertions and limits are the same. |
 | Scripts whose child tells a replay by `__pycache__/replay` | **As strict.** The old marker relied on V6. |
+| The three `tmp-name-*` scripts of M47 | **As strict** since 4ffe768a, which put back the control under MPICH, the checks of what is left, and two cases. The old ones demanded the guess that was M47, as did a deleted unit test. More cases now need `--tmp rank`, which is the open part of M47. |
+| Two tests of hard links in `undo_log.rs` | **As strict** since 4730c526, which put back a link in the same folder. |
+| The unit test in `undo/notes.rs` | **As strict.** Its case of a longer file is covered by `restart-cuts-others-appends.py`. |
+| `every_symbol_that_a_program_or_binding_may_need_exists` | **As strict** since 76bcef62, which put `libmpichfort.so.12` back. |
+| `readers_that_start_only_when_the_ranks_have_ended_get_every_line` | A limit was raised, but **the old test was wrong:** it wanted ranks to end with 72.5 MB unread, over the documented budget of 64 MiB. In one run each with a slowed program, they stood still at 36260a08 as they do now, and ended under `--output-budget 128M`. Its assertions are the same. |
+| `power/rescues.py`, in c8f9f293 | **Lost** something. After a power cut it accepts a refusal that blames another program for a file which only the job has written. That is what is left of L40. |
