@@ -42,4 +42,4 @@ Tests that only gained cases, or followed a renamed function, are not listed.
 | The unit test in `undo/notes.rs` | **As strict.** Its case of a longer file is covered by `restart-cuts-others-appends.py`. |
 | `every_symbol_that_a_program_or_binding_may_need_exists` | **As strict** since 76bcef62, which put `libmpichfort.so.12` back. |
 | `readers_that_start_only_when_the_ranks_have_ended_get_every_line` | A limit was raised, but **the old test was wrong:** it wanted ranks to end with 72.5 MB unread, over the documented budget of 64 MiB. In one run each with a slowed program, they stood still at 36260a08 as they do now, and ended under `--output-budget 128M`. Its assertions are the same. |
-| `power/rescues.py`, in c8f9f293 | **Lost** something. After a power cut it accepts a refusal that blames another program for a file which only the job has written. That is what is left of L40. |
+| `power/rescues.py` | **As strict** since 8e60d585. For a while it accepted a refusal that blames another program for a file which only the job has written. |
