@@ -74,16 +74,20 @@ impl Legacy {
 }
 
 impl Console {
-    /// Ends the job once every rank has exited, and its machine has no more output.
+    /// Ends the job once every rank has exited or one has crashed for the last time, and the machines have no more output.
     fn finish_if_published(&mut self) {
         let published = |stream| self.published.get(stream).map_or(0, Vec::len) as Offset;
-        if self.launcher.job().is_some_and(|(_, job)| self.complete == job.spec.size)
+        let failing = self.launcher.failing().cloned();
+        if self.launcher.job().is_some_and(|(_, job)| self.complete == job.spec.size || failing.is_some())
             && self.launcher.ending().is_none()
             && let Some(last) = self.launcher.last_output()
             && last.awaited.is_empty()
             && last.ends.iter().all(|(stream, end)| published(stream) >= *end)
         {
-            self.launcher.finish(Ending { code: 0, reason: None });
+            match failing {
+                Some(ending) => self.launcher.end(ending),
+                None => self.launcher.finish(Ending { code: 0, reason: None }),
+            }
         }
     }
 
