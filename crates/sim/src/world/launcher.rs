@@ -77,7 +77,7 @@ impl Console {
     /// Ends the job once every rank has exited or one has crashed for the last time, and the machines have no more output.
     fn finish_if_published(&mut self) {
         let published = |stream| self.published.get(stream).map_or(0, Vec::len) as Offset;
-        let failing = self.launcher.failing().cloned();
+        let failing = self.launcher.failing().map(|(_, ending)| ending.clone());
         if self.launcher.job().is_some_and(|(_, job)| self.complete == job.spec.size || failing.is_some())
             && self.launcher.ending().is_none()
             && let Some(last) = self.launcher.last_output()
