@@ -48,7 +48,7 @@ pub(super) fn sight(name: &[u8], path: &Path, opens: bool) -> Sight {
     [hash((name, opens)), hash((found.as_ref().map(stamp), path.read_link().ok(), names))]
 }
 
-/// Tells Python's search for modules beside its script from other listings. Only the files that it then opens depend on that.
+/// Tells Python's search for modules from other listings. Only the files that it then opens depend on that.
 #[derive(Default)]
 pub(super) struct ModuleSearches {
     /// By thread, the last name whose status it has asked for, and how often in a row.
@@ -69,19 +69,29 @@ impl ModuleSearches {
         }
         opens
             && looks >= Self::LOOKS_BEFORE
-            && script_folder(thread).is_some_and(|it| it.as_os_str().as_bytes() == name)
+            && module_folders(thread).into_iter().flatten().any(|it| it.as_os_str().as_bytes() == name)
     }
 }
 
-/// `sys.path[0]`, if the process is a Python that is still in its first working directory.
-fn script_folder(process: u32) -> Option<PathBuf> {
+/// `sys.path[0]` and those of `PYTHONPATH`, if the process is a Python that is still in its first working directory.
+fn module_folders(process: u32) -> Option<Vec<PathBuf>> {
     let own = PathBuf::from(format!("/proc/{process}"));
     own.join("exe").read_link().ok()?.file_name().filter(|it| it.as_bytes().starts_with(b"python"))?;
-    let (words, here) = (std::fs::read(own.join("cmdline")).ok()?, own.join("cwd").read_link().ok()?);
-    match words.split(|byte| *byte == 0).skip(1).find(|it| !it.starts_with(b"-") || matches!(*it, b"-c" | b"-m"))? {
-        b"-c" | b"-m" => Some(here),
-        script => Some(here.join(OsStr::from_bytes(script)).canonicalize().ok()?.parent()?.into()),
-    }
+    let [words, variables] = ["cmdline", "environ"].map(|it| std::fs::read(own.join(it)).unwrap_or_default());
+    let (mut words, here) = (words.split(|byte| *byte == 0).skip(1), own.join("cwd").read_link().ok()?);
+    let first = loop {
+        match words.next() {
+            Some(b"-W" | b"-X") => _ = words.next(),
+            Some([b'-', b'W' | b'X', ..]) => {}
+            None | Some([] | [b'-'] | [b'-', .., b'c' | b'm']) => break here.clone(),
+            Some([b'-', ..]) => {}
+            Some(script) => break here.join(OsStr::from_bytes(script)).canonicalize().ok()?.parent()?.into(),
+        }
+    };
+    let listed = variables.split(|byte| *byte == 0).filter_map(|it| it.strip_prefix(b"PYTHONPATH="));
+    let listed = listed.flat_map(|it| std::env::split_paths(OsStr::from_bytes(it))).map(|it| here.join(it));
+    let spellings = listed.flat_map(|it| [it.canonicalize().ok(), Some(it.components().collect())]).flatten();
+    Some(spellings.chain([first]).collect())
 }
 
 fn changed(status: &Metadata) -> Duration {
