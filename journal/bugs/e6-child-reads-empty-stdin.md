@@ -4,8 +4,10 @@
 - **How it showed.** `popen("sort -n", "r")` on rank 0 gave a sum of 0 for 5,050, with code 0. A script's pipe did the same.
 - **Cause.** The child inherited the kernel's placeholder, `/dev/null`.
 - **Fix.** Before its first child the rank asks for all that is left of the input. Each child gets a copy, and when the rank collects it, it passes over
-  what the child has read. If the input has over 16 MiB or does not end within a second, the child gets a decoy, and the job stops if it reads that.
-  The launcher takes nothing from a file or a closed pipe for this, so a shell loop around it keeps its input.
+  what the child has read. If a file has over 16 MiB, or a pipe has over 1 MiB or does not end within a second, the child gets a decoy, and the job stops if it reads that.
+  Nothing is taken from the input for this: a pipe is enlarged, and copied by `tee(2)`.
+- **Tried in vain.** Reading pipes ahead served 16 MiB. But any child then drained the input of a shell loop, around the launcher (E30) or in a script (E33).
+  Independent testing of this fix found both. `tests/bugs/process/child-drains-shells-input.py` guards against them.
 - **Test.** `tests/bugs/process/child-reads-empty-stdin.py`.
 - **Cost.** One request before the first child, which takes a second if stdin is a pipe that stays open; and a copy for each child.
 - **Rejected.** Fetching on demand would serve any input. But the rank is blocked in `read` or `wait` then, and requests at such moments would not replay.

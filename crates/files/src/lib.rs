@@ -13,7 +13,7 @@
 pub mod client;
 mod direct;
 pub mod inherited;
-pub mod read_ahead;
+pub mod preview;
 mod service;
 pub mod wire;
 

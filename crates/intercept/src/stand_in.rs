@@ -1,7 +1,7 @@
 //! The MPI program's process, when a script starts it at the launcher. None of the program runs in it: it says how it
 //! was started, serves the script's pipes to the rank, and ends as the rank does.
 
-use holdfast_files::read_ahead::read_ahead;
+use holdfast_files::preview::rest_of_pipe;
 use holdfast_files::wire::script::{self, Cue, Greeting, Inherited, Invocation, Origin, SOCKET_VARIABLE, Transfer};
 use holdfast_files::wire::{FileId, frame};
 use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl};
@@ -97,12 +97,7 @@ fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
                 let to = if is_relative { SeekFrom::Current(offset) } else { SeekFrom::Start(offset as u64) };
                 holdfast_rank::marked::seek(borrowed(descriptor)?, to).map(|position| position.to_le_bytes().into())
             }
-            Cue::ReadAhead { descriptor } => {
-                let mut bytes = Vec::new();
-                let is_whole = read_ahead(borrowed(descriptor)?, &mut bytes);
-                bytes.push(is_whole.into());
-                Ok(bytes)
-            }
+            Cue::Preview { descriptor } => rest_of_pipe(borrowed(descriptor)?).ok_or(rustix::io::Errno::AGAIN),
             Cue::Exit { code } => {
                 // The script shares these positions, and must write on after what the rank wrote.
                 for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin)) {

@@ -20,11 +20,13 @@ use serde::{Deserialize, Serialize};
 use super::disk;
 use super::identity::Identity;
 use super::paths::Paths;
-use crate::read_ahead::{BYTES_MAX, read_ahead};
+use crate::preview::rest_of_pipe;
 use crate::wire::{Answer, Reply};
 
 const OWN: &str = "/proc/self/fd/0";
 const CHUNK: usize = 1 << 20;
+/// Each start of a child copies the rest of a file, whether or not it reads that.
+const BYTES_MAX: usize = 16 << 20;
 const PEEKED_MAX: usize = 1 << 12;
 /// What a read fails with if this launcher does not have the input.
 const LACKING: Errno = Errno::NOTRECOVERABLE;
@@ -141,9 +143,6 @@ impl Input {
 
     /// Notes how far a script has read, and whether there is more.
     pub fn observe(&mut self) {
-        // A preview may be reading ahead, or have done so.
-        let Ok(source) = self.source.try_lock() else { return };
-        self.can_observe &= matches!(*source, Source::Own);
         let position = &mut self.position;
         if self.can_observe && position.length == 0 && matches!(position.origin, Origin::File(_) | Origin::Pipe) {
             let bytes = peek_own(PEEKED_MAX).unwrap_or_default();
@@ -248,7 +247,7 @@ impl Source {
         }
         self.resume();
         let input = io::stdin();
-        let mut bytes = match self {
+        let bytes = match self {
             Source::Own => Vec::new(),
             Source::Begun(first) => first.clone(),
             Source::File(file) => return rest_of(file.as_fd()),
@@ -256,19 +255,11 @@ impl Source {
             Source::Lacking | Source::Earlier(..) => return None,
         };
         let rest = match own_origin() {
-            Origin::Nothing | Origin::Terminal => Some(Vec::new()),
-            Origin::File(_) => Some(rest_of(input.as_fd())?),
-            Origin::Pipe if is_open_pipe() => None,
-            Origin::Pipe => peek_own(CHUNK).ok().filter(|it| rustix::io::ioctl_fionread(&input) == Ok(it.len() as u64)),
+            Origin::Nothing | Origin::Terminal => Vec::new(),
+            Origin::File(_) => rest_of(input.as_fd())?,
+            Origin::Pipe => rest_of_pipe(input.as_fd())?,
         };
-        if let Some(rest) = rest {
-            return Some([bytes, rest].concat());
-        }
-        let is_whole = read_ahead(input.as_fd(), &mut bytes);
-        if !bytes.is_empty() {
-            *self = Source::Begun(bytes.clone());
-        }
-        is_whole.then_some(bytes)
+        Some([bytes, rest].concat())
     }
 
     fn read(&mut self) -> io::Result<Vec<u8>> {

@@ -2,11 +2,15 @@
 
 use std::fs::File;
 use std::sync::Arc;
+use std::time::Duration;
 
 use super::background::is_held;
 use super::{FileService, disk};
 use crate::wire::Request;
 use crate::wire::script::Cue;
+
+/// The script may wait for those of the other ranks, which never go on.
+const TIME_AFTER_CRASH: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct LateOutput {
@@ -52,11 +56,17 @@ impl FileService {
         has_script
     }
 
-    /// Whether such a script still runs.
+    /// Whether such a script still runs, and has time left.
     pub fn has_resumed_script(&mut self) -> bool {
-        let runs = self.errands.has_resumed_script();
-        self.files.unsynced.is_anywhere |= runs;
-        runs
+        let Some(since) = self.errands.script_resumed_at() else { return false };
+        self.files.unsynced.is_anywhere = true;
+        since.elapsed() < TIME_AFTER_CRASH
+    }
+
+    /// What to tell the user if the job ends now.
+    pub fn cut_script(&self) -> Option<String> {
+        let seconds = self.errands.script_resumed_at()?.elapsed().as_secs();
+        Some(format!("the script of the rank that crashed still runs after {seconds} s, and is killed"))
     }
 
     /// Whether a script or a command may be passing on what a rank has written.

@@ -33,8 +33,8 @@ pub enum Cue {
         offset: i64,
         is_relative: bool,
     },
-    /// What [`crate::read_ahead`] gives of a pipe, and then a byte that says whether that is all.
-    ReadAhead {
+    /// What [`crate::preview`] gives of a pipe.
+    Preview {
         descriptor: i32,
     },
 }

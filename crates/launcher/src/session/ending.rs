@@ -44,6 +44,7 @@ impl Session {
                 ))
             });
             self.tell_of_lost_output();
+            self.files.cut_script().into_iter().for_each(|text| self.chronicle.warn(text));
             let flaw = self.files.flaw().filter(|_| ending.code == 0);
             self.files.suspect_children();
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.

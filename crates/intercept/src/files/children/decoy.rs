@@ -31,7 +31,7 @@ impl Decoy {
     }
 
     pub fn for_stream() -> Result<Decoy> {
-        let description = "standard input or pipe, which had over 16 MiB or had not ended when the first child started";
+        let description = "standard input or pipe, which was too long or had not ended when the first child started";
         let advice = "let the child open a file, or give it or the job /dev/null as input";
         Decoy::named(STREAM_COPY, 1, description.into(), advice)
     }

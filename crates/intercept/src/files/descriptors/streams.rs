@@ -88,12 +88,10 @@ impl Files {
                 Some(waiting.iter().copied().chain(self.request_bytes(&Request::PreviewInput).ok()?).collect())
             }
             Backing::Pipe(descriptor, waiting) => {
-                let Reached::Transferred(Ok(bytes)) = self.cue(Cue::ReadAhead { descriptor: *descriptor })? else {
+                let Reached::Transferred(Ok(bytes)) = self.cue(Cue::Preview { descriptor: *descriptor })? else {
                     return None;
                 };
-                let (is_whole, bytes) = bytes.split_last()?;
-                waiting.extend(bytes);
-                (*is_whole != 0).then(|| waiting.iter().copied().collect())
+                Some(waiting.iter().copied().chain(bytes).collect())
             }
             _ => None,
         }

@@ -1,0 +1,29 @@
+//! Looking at all that a pipe has yet to give, for a child process that may want it. Nothing is taken, since a shell may read on.
+
+use std::os::fd::BorrowedFd;
+
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, tee};
+
+/// What any user may have a pipe hold.
+const PIPE_MAX: usize = 1 << 20;
+/// A pipe that nobody closes, such as that of `ssh`, delays the first child by this.
+const PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
+
+/// None unless its writer ends soon.
+pub fn rest_of_pipe(pipe: BorrowedFd) -> Option<Vec<u8>> {
+    let has_ended = |limit| retry_on_intr(|| poll(&mut [PollFd::new(&pipe, PollFlags::RDHUP)], Some(&limit))) == Ok(1);
+    if !has_ended(Timespec::default()) {
+        fcntl_setpipe_size(pipe, PIPE_MAX).ok();
+        has_ended(PATIENCE).then_some(())?;
+    }
+    let mut bytes = vec![0; ioctl_fionread(pipe).ok()? as usize];
+    if bytes.is_empty() {
+        return Some(bytes);
+    }
+    let (reader, writer) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
+    fcntl_setpipe_size(&writer, PIPE_MAX).ok();
+    tee(pipe, &writer, bytes.len(), SpliceFlags::NONBLOCK).ok()?;
+    (rustix::io::read(reader, &mut bytes[..]) == Ok(bytes.len())).then_some(bytes)
+}
