@@ -52,6 +52,8 @@ To sync the size would not do: a power cut can leave the file shorter, and a str
 and where the size is unknown a restart cuts only pages that are among those. Zeros at a page's end are left out, since a power cut may add them.
 That costs 8 bytes for each page of each write, and a sync for each batch of a rank's writes to such a file; only with `--archive`. The test is `restart-proves-appends-after-reboot.py`.
 
+At first the checksums also counted for a file that was lent to a child, where no size gives a stranger away. Seed 307 of `power/rescues.py` lost four lines so. Such a file now gets its copy again.
+
 At first a command's append to a file that the job had already changed counted as a stranger's, so `echo a > f; echo b >> f` took `--force`. The watcher now proves those too.
 
 **Built and taken back:** always asking before commands' appends are cut, with no watcher (the commit "Ask before a restart cuts appends that may be another program's"). It is 400 lines shorter and misses nothing.

@@ -387,3 +387,17 @@ fn a_file_with_a_link_beside_it_is_linked_again_or_else_comes_from_a_copy_that_i
         assert_eq!((fs::read_to_string(&a).unwrap(), a.metadata().unwrap().nlink()), expected, "{remover}");
     }
 }
+
+#[test]
+fn what_another_program_has_appended_to_a_lent_file_is_kept() {
+    let root = tempfile::tempdir_in("/dev/shm").unwrap();
+    let (work, log, mut dry_run) = (root.path(), root.path().join("log"), DryRun::default());
+    let mut service = service_in(work);
+    carry_out(&mut service, work, 1, (0, 0, 0));
+    service.log_changes(UndoLog::create(&log, &[]).unwrap());
+    service.feed(0, &frame(&Request::Lend { handle: Handle(1), logged_from: Some(u64::MAX) }));
+    fs::write(work.join("a"), "another's line").unwrap();
+    carry_out(&mut service, work, 1, (7, 0, 0));
+    dry_run.roll_back(&log, &Policy::uniform(Access::Write)).unwrap();
+    assert_eq!(dry_run.keep_appended(&work.join("copies")).unwrap(), [work.join("a")]);
+}

@@ -37,6 +37,11 @@ def contents(top, hidden=False):
     return {str(it.relative_to(top)): pc.read(it) for it in paths if it.is_file()}
 
 
+def is_in_use(folder):
+    found = subprocess.run(["find", "/proc", "-maxdepth", "2", "-name", "cwd", "-lname", folder], capture_output=True, check=False)
+    return bool(found.stdout)
+
+
 def prepare(folder):
     (folder / "out").mkdir(parents=True)
     for name in "log", "a", "out/e":
@@ -116,6 +121,7 @@ class Case:
                 for job in self.lab.status()["jobs"]:
                     self.lab.ask("cancel", job["id"])
             time.sleep(0.2)  # for a command that has outlived its launcher
+            pc.poll(lambda: not is_in_use(self.lab.job), 5 * self.is_local)
             before, launcher = contents(self.lab.job), self.launch(*tool)
             self.story.append(" ".join(tool[:-1] or tool))
             if launcher.wait(0) in (None, 0):

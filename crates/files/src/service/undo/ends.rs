@@ -187,7 +187,12 @@ impl OwnSizes {
             None => Origin::Job,
             Some((end, _)) if end.has_had_stranger => Origin::Unproven,
             Some((end, _)) if end.boot == *BOOT && end.is_exact && range.end <= end.size => Origin::Job,
-            Some(_) if self.1.has(seed(&file)) && self.1.proves((path, restored), seed(&file), range.clone()) => {
+            // Where the end was not known, a checksum may have taken in another's bytes.
+            Some((end, _))
+                if end.is_exact
+                    && self.1.has(seed(&file))
+                    && self.1.proves((path, restored), seed(&file), range.clone()) =>
+            {
                 Origin::Job
             }
             Some((end, slot)) if end.is_watched && range.end > end.size => Origin::Watched(slot.clone()),
