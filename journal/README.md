@@ -87,6 +87,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The solver and the testbed](testbed.md)
 - [The independent check](independent-check.md)
 - [The check of every promise](promise-check.md)
+- [Verdicts on checks that were loosened or replaced](loosened-checks.md)
+- [The unlanded work that followed 36260a08](unlanded-after-36260a08.md), and [its run on 1,000 machines](largest-run.md)
 - [Which process is the rank](joining.md)
 - [Reads and writes that no filter sees, and a program that runs twice](unseen-reads-and-writes.md)
 - [What became of the limits that were admitted before](admitted-limits.md)
