@@ -2,4 +2,5 @@
 
 pub mod mischief;
 pub mod pool;
+mod socket_inode;
 pub mod wiring;

@@ -10,6 +10,8 @@ use std::path::Path;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
+use super::socket_inode::socket_inode;
+
 /// The agent's port, and etcd's two.
 const PORTS: u16 = 3;
 const STRETCH: usize = 256 << 10;
@@ -157,10 +159,7 @@ pub fn children(parent: u32) -> Vec<u32> {
 /// The machine that has the socket with these ends. None for the launcher's, and for one that is closed.
 fn owner(ends: (SocketAddr, SocketAddr), agents: BTreeMap<String, u32>) -> Option<String> {
     let (SocketAddr::V4(near), SocketAddr::V4(far)) = ends else { return None };
-    let listed = |end: SocketAddrV4| format!("{:08X}:{:04X}", end.ip().to_bits().swap_bytes(), end.port());
-    let (table, wanted) = (fs::read_to_string("/proc/net/tcp").ok()?, format!("{} {}", listed(near), listed(far)));
-    let inode = table.lines().find(|row| row.contains(&wanted))?.split_whitespace().nth(9)?;
-    let socket = format!("socket:[{inode}]");
+    let socket = format!("socket:[{}]", socket_inode(near, far)?);
     let has_it = |pid: u32| {
         let mut descriptors = fs::read_dir(format!("/proc/{pid}/fd")).into_iter().flatten().flatten();
         descriptors.any(|descriptor| fs::read_link(descriptor.path()).is_ok_and(|it| it == Path::new(&socket)))
