@@ -212,6 +212,26 @@ proptest! {
     }
 }
 
+#[test]
+fn names_are_linked_again_by_rollbacks_that_take_one_log_each() {
+    let root = tempfile::tempdir().unwrap();
+    let (work, mut logs) = (root.path().join("work"), Vec::new());
+    fs::create_dir(&work).unwrap();
+    fs::write(work.join("a"), "old").and_then(|()| fs::hard_link(work.join("a"), work.join("b"))).unwrap();
+    let mut service = service_in(&work);
+    // `a` is removed, and then `b` while it is open.
+    for steps in [&[(11, 0, 2)][..], &[(17, 1, 0), (11, 1, 2)]] {
+        let log = root.path().join(logs.len().to_string());
+        service.log_changes(UndoLog::create(&log, &logs).unwrap());
+        logs.push(log);
+        steps.iter().for_each(|step| carry_out(&mut service, &work, 1, *step));
+    }
+    drop(service);
+    logs.iter().rev().for_each(|log| roll_back(log));
+    fs::write(work.join("a"), "new").unwrap();
+    assert_eq!(fs::read(work.join("b")).unwrap(), b"new");
+}
+
 fn roll_back(log: &Path) {
     let (mut dry_run, mut copies) = (DryRun::default(), Copies::new(log.with_extension("copies")));
     dry_run.roll_back(log, &Policy::uniform(Access::Write)).unwrap();

@@ -24,9 +24,18 @@ pub(super) struct Links(HashMap<u64, BTreeSet<PathBuf>>);
 impl Links {
     /// For a record of the log in `folder`.
     pub fn add(&mut self, folder: &Path, record: &Record) {
-        if let Record::File { kept, digest: None, old, .. } = record {
-            self.0.entry(old.id.inode).or_default().insert(folder.join(kept));
+        match record {
+            Record::File { kept, digest: None, old, .. } => {
+                _ = self.0.entry(old.id.inode).or_default().insert(folder.join(kept))
+            }
+            Record::Linked { inode, .. } => _ = self.0.entry(*inode).or_default(),
+            _ => {}
         }
+    }
+
+    /// Whether a rollback may have to give the file another name again, for which a copy would not do.
+    fn has_had_others(&self, id: FileId) -> bool {
+        self.0.contains_key(&id.inode)
     }
 
     /// Older logs may have been deleted.
@@ -68,9 +77,12 @@ impl UndoLog {
                 let place = Place::exactly(path)?;
                 let link = || rustix::fs::linkat(&place.folder, place.name(), CWD, &to, AtFlags::empty());
                 // Commands and children would count a link among the file's other names, and `gzip` would then skip it.
-                let other = (!is_swapped && status.links > 1).then(|| self.other_name(path, status.id)).flatten();
+                // This log's changes are undone by this name, so a file that has any must itself be kept.
+                let may_copy = !is_swapped && !is_open(status.id) && !self.changed.contains_key(&status.id);
+                let other = (may_copy && status.links > 1).then(|| self.other_name(path, status.id)).flatten();
                 let other = other.filter(|_| place.open_plain(OFlags::RDONLY).is_ok());
-                let is_copied = other.is_some() || is_open(status.id) && status.links == 1 || link().is_err();
+                let has_one_name = status.links == 1 && !self.links.has_had_others(status.id);
+                let is_copied = other.is_some() || is_open(status.id) && has_one_name || link().is_err();
                 if is_copied {
                     copy(place.open_plain(OFlags::RDONLY)?, &Place::of(&to)?)?;
                 } else if let Ok(file) = place.open_plain(OFlags::RDONLY) {
