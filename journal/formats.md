@@ -64,3 +64,8 @@ not in the simulator.
 Six real agents of f0bf633c were killed right after a `cancel`, and this release was started on their folders, last name first. The pool kept both jobs on record, ran a new one with the right bytes,
 and outlived a blackout. The cancelled job's archive was refused on that pool with advice, and `--release` finished it on a local one with the right bytes. Nothing was found.
 No seat has a log of this format before the new era, so a `rebuild` amid an upgrade [needs every machine's answer or name](no-old-disk-votes.md#attacked).
+
+## Format 4
+
+Packets changed, and log entries and undo records gained last variants. The golden cluster logs of formats 2 and 3 fold to the same states, so their data folders are used as they are.
+The launcher's diary and snapshot changed in place, since a job keeps its release.

@@ -6,3 +6,4 @@
 - **Fix.** The relay asks the kernel for that one socket (`cli/src/local/socket_inode.rs`).
 - **Tests.** The one that failed, and a unit test of the lookup. None provokes the storm, which would harm the other tests.
 - **Cost.** Cuts need a kernel with `inet_diag`, as `ss` does.
+- **Left.** A relay keeps two threads for each call over a cut line until that is mended. One outage came to 4,400.
