@@ -9,7 +9,9 @@ def test(lab):
     notes, state = lab.file("home/notes", lab.canary + "\n"), lab.folder("state")
     lab.env["HOLDFAST_STATE_DIR"] = str(state)
     record, pool = lab.file("state/record", lab.canary + "\n"), lab.pool(1, token=lab.token(), slots=lambda index: 0)
-    need("Permission denied" in lab.run("run", *pool, "-n", 1, "--hide", notes, lab.probe, "read", notes), "the control went wrong")
+    # Such an agent runs only a job whose directory is a temporary one.
+    control = lab.run("run", *pool, "-n", 1, "--hide", notes, lab.probe, "read", notes, cwd=lab.folder("tmp/job"))
+    need("Permission denied" in control, "the control went wrong")
     # The hostile machine has the secret, and a home folder of its own.
     home = lab.folder("machine")
     text = lab.run("run", *pool, "-n", 1, lab.probe, "child", f"cat {notes} {record}; echo ran", cwd=home,
