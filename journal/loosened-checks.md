@@ -36,6 +36,7 @@ Tests that only gained cases, or followed a renamed function, are not listed.
 | `rescues.rs`, `the_only_holder_left_*` | **As strict.** All 60 runs at the old time must complete, and all 60 at a new time must reach the mark. At the old time 57 must reach it. |
 | The simulator's launcher, and its retries of a replay | **As strict.** A retry in a repeatable program is a violation. |
 | `full-seats-not-named.py` | **As strict.** The seats' new reserve kept the fault from landing, so the test uses it up. Its assertions and limits are the same. |
+| `head-agent-ignores-hide.py` | **As strict.** Its control ran in a directory that the fix of I18 refuses. It fails without `--hide`, and shows X65 if the `hidden` links are deleted. |
 | Scripts whose child tells a replay by `__pycache__/replay` | **As strict.** The old marker relied on V6. |
 | The three `tmp-name-*` scripts of M47 | **As strict** since 4ffe768a, which put back the control under MPICH, the checks of what is left, and two cases. The old ones demanded the guess that was M47, as did a deleted unit test. More cases now need `--tmp rank`, which is the open part of M47. |
 | Two tests of hard links in `undo_log.rs` | **As strict** since 4730c526, which put back a link in the same folder. |
