@@ -93,7 +93,7 @@ def from_format_1(folder):
 
 def test(folder):
     holds, line = from_format_1(fresh(folder, "1"))
-    for number, ports in {2: (28030, 20970, 29180), 3: (22870, 20040, 20220)}.items():
+    for number, ports in {2: (28030, 20970, 29180), 3: (22870, 20040, 20220), 4: (25040, 26140, 26250)}.items():
         if not holds or "rebuild" in sys.argv:
             break
         while cleanups:
