@@ -6,4 +6,4 @@
 - **Fix.** For `class(*)` the span is the size. A `class(t)` array is described like a pointer to a component, so there the span counts if it is the datatype's extent.
 - **Test.** `tests/bugs/mpi/f08-sections.py`.
 - **Cost.** None.
-- **Left,** as B21 (`tests/bugs/mpi/f08-extended-type.py`). A `class(t)` array of an extended type that is sent as bytes gives only the declared parts, or `MPI_ERR_COUNT` for its full length.
+- **Left.** [B21](b21-f08-extended-type-as-bytes.md).

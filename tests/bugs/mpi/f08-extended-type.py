@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug B21. Expected to fail.
+# Bug B21.
 """A class(t) array of an extended type must be sent whole as bytes."""
 import sys
 

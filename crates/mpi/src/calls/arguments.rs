@@ -349,9 +349,10 @@ impl Address {
 
     #[cold]
     fn items_in(section: *const Section, offset: isize, count: usize, layout: Rc<Layout>) -> Result<Buffer> {
+        let reach = Block::array(offset, count, &layout).spread(&layout.true_bounds);
         // SAFETY: the bindings keep it until the call returns.
-        let section = unsafe { *section }.for_items_of(layout.extent());
-        let (reach, bytes) = (Block::array(offset, count, &layout).spread(&layout.true_bounds), section.bytes());
+        let section = unsafe { *section }.for_items_of(layout.extent(), &reach);
+        let bytes = section.bytes();
         let fits = reach.start >= 0 && reach.end as usize <= bytes;
         ensure!(fits, Count, "the items take bytes {} to {} of an array section of {bytes}", reach.start, reach.end);
         // SAFETY: promised in `decode`.

@@ -3,6 +3,8 @@
 //! The standard applies counts, displacements and datatypes to a contiguous copy of the section. No such copy is made
 //! here: its offsets are turned into addresses as the data move, so requests need no care of their own.
 
+use std::ops::Range;
+
 use super::Column;
 
 #[repr(C)]
@@ -34,9 +36,10 @@ impl Section {
     }
 
     /// gfortran describes a `class(t)` array of an extended type as it does a pointer to a component of type `t`.
-    /// Only the extent of the datatype tells them apart.
-    pub fn for_items_of(self, extent: isize) -> Section {
-        if extent > 0 && extent as usize == self.whole_element {
+    /// Only the items tell them apart: by their extent, or by a `reach` from the start that no such component holds.
+    pub fn for_items_of(self, extent: isize, reach: &Range<isize>) -> Section {
+        let overflows = reach.start == 0 && reach.end as usize > self.bytes();
+        if self.whole_element > 0 && (extent as usize == self.whole_element || overflows) {
             Section { run: self.whole_element, ..self }
         } else {
             self
