@@ -3,5 +3,6 @@
 - **Found by** tests that failed on a busy disk.
 - **How it shows.** After 5 s in a sync, a standby takes the job. While a job's end waits for such a sync, `status` does not say so.
 - **Cause.** The launcher pings from the thread that syncs.
-- **Open.** 5ccab066 repeats the pings from another thread, for two minutes at most (`launcher/src/uplink.rs`, `Stall::LaunchersStorage`).
-- **Tests.** `tests/bugs/process/slow-sync-silences-launcher.py` and `slow-sync-says-running.py` are expected to fail.
+- **Fix,** from 5ccab066. Another thread repeats the last pings, for two minutes at most. A machine that gets the same ping for 8 s says that the launcher waits for its storage.
+- **Cost.** A standby takes over from a launcher whose disk hangs after two minutes, not 5 s.
+- **Tests.** `tests/bugs/process/slow-sync-silences-launcher.py` and `slow-sync-says-running.py`.

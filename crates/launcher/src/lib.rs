@@ -28,6 +28,7 @@ mod session;
 mod shortage;
 mod tapes;
 mod undo_folder;
+mod uplink;
 
 pub use diary::DiaryPlace;
 pub use lease::leases_last;

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L842. Expected to fail.
+# Bug L842.
 """The end of a job with children waits for everybody's writes to the launcher's disk. `status` must say so, and not `running`."""
 import os
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L842. Expected to fail.
+# Bug L842.
 """A launcher that waits 8 s for a sync is not silent, so a standby must not take its job."""
 import subprocess
 

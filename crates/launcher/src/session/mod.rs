@@ -12,9 +12,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_files::{CommandHooks, FileService, Policy};
 use holdfast_net::Links;
-use holdfast_protocol::cluster::{Ending, JobSpec, LogEntry};
-use holdfast_protocol::io::frame::Packet;
-use holdfast_protocol::io::host::Network;
+use holdfast_protocol::cluster::{Ending, JobSpec};
 use holdfast_protocol::{HistoryRelation, JobId, Lane, Launcher, LogSnapshot, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport};
 use mio::{Events, Poll, Token, Waker};
@@ -33,6 +31,7 @@ use crate::reply_queue::ReplyQueue;
 use crate::seat_addresses::SeatAddresses;
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
+use crate::uplink::Uplink;
 
 /// The protocol is polled ten times a second, unless a disk holds the launcher up or it is stopped.
 const STANDSTILL: Millis = 2_000;
@@ -111,26 +110,6 @@ pub enum Parting {
     Outdated,
     /// The output so far comes from another history of the job than the one that the pool has gone on from.
     Forked(JobId),
-}
-
-struct Uplink(Transport);
-
-impl Network for Uplink {
-    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
-        self.0.send(to, address, packet);
-    }
-
-    fn forget(&mut self, node: MachineId) {
-        self.0.forget(node);
-    }
-
-    fn is_deaf(&self, node: MachineId) -> bool {
-        self.0.links.is_deaf(node.0)
-    }
-
-    fn append(&mut self, _: LogEntry) {
-        unreachable!("a launcher holds no seat");
-    }
 }
 
 /// One launcher's time with one job.
@@ -219,7 +198,7 @@ impl Session {
             wanted,
             began: Instant::now(),
             poll,
-            uplink: Uplink(Transport::new(links)),
+            uplink: Uplink::start(Transport::new(links)),
             scout,
             mail,
             launcher,
@@ -340,8 +319,11 @@ impl Session {
             _ => {}
         }
         let (now, mut incoming) = (Instant::now(), Vec::new());
-        events.iter().for_each(|event| self.uplink.0.handle_event(event, now, &mut incoming));
-        self.uplink.0.links.tick(now);
+        let mut uplink = self.uplink.lock();
+        events.iter().for_each(|event| uplink.transport.handle_event(event, now, &mut incoming));
+        uplink.transport.links.tick(now);
+        uplink.served_at = now;
+        drop(uplink);
         for incoming in incoming {
             match incoming {
                 Incoming::Packet(from, packet) => self.launcher.handle_packet(from, packet, self.millis()),
@@ -401,11 +383,12 @@ impl Session {
             self.launcher.handle_published(&published, self.millis(), &mut self.tapes);
         }
         let due = self.poll_protocol();
-        self.uplink.0.links.flush();
+        self.uplink.lock().transport.links.flush();
         if self.launcher.is_adrift(self.millis()) {
             self.scout.search(self.launcher.pool(), self.launcher.pool().view);
         }
-        let others = [self.uplink.0.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
+        let others =
+            [self.uplink.lock().transport.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
         others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
     }
 

@@ -133,7 +133,8 @@ impl Session {
     }
 
     pub(super) fn release_replies(&mut self) {
-        let (roster, links) = (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.0.links);
+        let (roster, links) =
+            (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.lock().transport.links);
         for stream in self.replies.take(|| roster.iter().map(|machine| links.backlog(machine.0)).sum()) {
             self.launcher.handle_wrote(stream, self.millis());
         }

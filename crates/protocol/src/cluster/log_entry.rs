@@ -215,6 +215,8 @@ pub enum Stall {
     Recovery,
     /// The creation of a rank's process.
     Spawn,
+    /// The launcher only repeats its last ping, since its storage holds it up.
+    LaunchersStorage,
 }
 
 /// How many of a job's ranks a machine can run, since its disk has room for copies of no more.

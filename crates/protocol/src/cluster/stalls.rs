@@ -45,6 +45,9 @@ impl Job {
             }
             (by, Stall::RollCall(None)) => format!("{by} waits for a recovery or a write to end; see its agent's log"),
             (_, Stall::Recovery) => "no rank computes or sends, and a restore or replay has yet to end".into(),
+            (_, Stall::LaunchersStorage) => {
+                "the launcher waits for its storage, which is busy or does not answer".into()
+            }
             (by, Stall::Spawn) => {
                 format!("{by} is still starting a rank; if a mount hangs there, repair that or stop the machine")
             }

@@ -325,7 +325,7 @@ impl Machine {
             self.detector.heard(&mut self.node, from);
         }
         match packet.frame {
-            Frame::Ping { .. } => self.stalls.pinged_by(from),
+            Frame::Ping { sent_at } => self.stalls.pinged_by(from, sent_at),
             Frame::Pong { .. } => self.detector.answered(from),
             Frame::Job(_, JobFrame::Stock(ref stock)) if self.node.cluster_history.admits(packet.era, packet.view) => {
                 stock.unjoined.iter().for_each(|spec| self.hear_of(spec.clone(), now))

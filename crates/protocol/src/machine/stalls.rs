@@ -26,6 +26,8 @@ struct Waits {
     launcher: (MachineId, Millis),
     /// The same, but no longer than since the last change of its [`LauncherState`].
     silence: (u32, Millis),
+    /// The sender and time of its last ping, and for how long that has been repeated, as it is while storage holds a launcher up.
+    ping: ((MachineId, Millis), Millis),
     /// The write that the disk is at, and for how long it has been.
     write: (Option<u64>, Millis),
     /// The same for the write or read of message logs.
@@ -52,9 +54,11 @@ pub(super) struct Stalls {
 }
 
 impl Stalls {
-    pub fn pinged_by(&mut self, node: MachineId) {
-        let its_jobs = self.waits.values_mut().filter(|waits| waits.launcher.0 == node);
-        its_jobs.for_each(|waits| (waits.launcher.1, waits.silence.1) = (0, 0));
+    pub fn pinged_by(&mut self, node: MachineId, sent_at: Millis) {
+        for waits in self.waits.values_mut().filter(|waits| waits.launcher.0 == node) {
+            prolong(&mut waits.ping, (node, sent_at), waits.launcher.1);
+            (waits.launcher.1, waits.silence.1) = (0, 0);
+        }
     }
 }
 
@@ -115,6 +119,8 @@ impl Machine {
                 self.detector.longest_unanswered().map(|(waited, peer)| (waited, Stall::Link(peer))),
                 // A job runs on without a launcher that is silent to all, so that must not hide what does hold it up.
                 Some((unpinged, Stall::Launcher)).filter(|_| job.launcher_state == LauncherState::Heard),
+                Some((waits.ping.1, Stall::LaunchersStorage))
+                    .filter(|_| waits.ping.0.0 == job.launcher.1 && unpinged < SILENT_AFTER),
             ];
             if let Some(share) = self.shares.get(&id) {
                 let (write, logs) = (share.awaited_write(), share.quota.awaited_transfer);
