@@ -99,3 +99,22 @@ real machine of 16 ranks a core stays at 0.8 s. The proportion is fitted to the 
 
 A virtual machine that its host does not run for 0.3 s is now given up, where 0.8 s were needed before. The simulator has
 no kernels, so there every second machine seems deaf whenever it is silent: that tests safety, not the rate of false alarms.
+
+## A machine under strain asks for more time
+
+The rule and all these figures are of commit 5ccab066. It was taken over with its simulator test, and not measured again.
+
+On [135 one-core virtual machines](real-step.md) three were falsely given up in three minutes, while system and stolen time filled their cores. One was given up twice, and joined again 3.4 and 3.6 s later.
+In other runs a sampler woke every 2 s on each machine. Of 25,000 samples, two came over 0.3 s late, by 0.4 and 1.7 s. System and stolen time had 86% and 57% of those, and over half of only 8% of all samples.
+
+So an agent reads `/proc/stat` five times a second (`agent/src/strain.rs`). After such a sample, of which a twentieth must be stolen, its pongs ask for a grace.
+Whoever has heard that does not accuse it sooner. Its two predecessors, which hear first, also tell the seats that they have reached it, which ends others' cases. A refused connection ends the grace, and `--patience` turns it off.
+In the simulator, 14 of 14 machines that stand still for 3.7 s are given up without the grace, and none with it.
+
+| Option | Result |
+| --- | --- |
+| 4 s for all | Would cost 6% of the goodput at a loss every 70 s. |
+| 4 s for 2 s after any such sample | 135 machines had no false alarm in 15 minutes, but detection rose from 0.65 to 2.0 s a loss. The grace was on for a third of the time, where we had expected an eighth. |
+| **0.8 s more with each such sample, up to 4 s, and 0.2 s less with each other one** | Chosen. By arithmetic detection takes about 1.1 s. |
+
+That commit's rule of two witnesses was left out. It serves the rarer pings of large pools there, which are speed work.

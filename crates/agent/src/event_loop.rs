@@ -421,6 +421,7 @@ impl Agent {
         self.tidied_at = now;
         self.host.tidy();
         self.patience.follow_load(now);
+        self.machine.ask_for_grace(self.patience.grace(now));
         self.machine.set_patience(self.patience.get());
         self.archiving.tidy();
         self.forget_old_launchers();

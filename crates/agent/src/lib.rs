@@ -28,6 +28,7 @@ mod runnable;
 mod services;
 mod spawner;
 mod staging;
+mod strain;
 mod supervision;
 mod vitals;
 mod wait_strategy;

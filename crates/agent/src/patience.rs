@@ -6,6 +6,8 @@
 use holdfast_protocol::Millis;
 use std::time::Duration;
 
+use crate::strain::Strain;
+
 const USUAL: f64 = 800.0;
 /// The runnable threads a core up to which that is enough. A machine of 16 ranks a core stays below it in a recovery.
 const USUAL_QUEUE: f64 = 40.0;
@@ -20,18 +22,24 @@ pub(crate) struct Patience {
     /// The longest recent queue a core, and when that was worked out.
     queue: f64,
     at: Millis,
+    strain: Strain,
 }
 
 impl Patience {
     pub fn new(fixed: Option<Duration>) -> Patience {
         // SAFETY: the call has no preconditions.
         let cores = unsafe { libc::sysconf(libc::_SC_NPROCESSORS_ONLN) }.max(1) as f64;
-        Patience { fixed, cores, queue: 0.0, at: 0 }
+        Patience { fixed, cores, queue: 0.0, at: 0, strain: Strain::default() }
     }
 
     pub fn get(&self) -> Millis {
         let adapted = (USUAL * self.queue / USUAL_QUEUE).clamp(USUAL, LONGEST) as Millis;
         self.fixed.map_or(adapted, |fixed| fixed.as_millis() as Millis)
+    }
+
+    /// The silence that others should allow this machine now.
+    pub fn grace(&mut self, now: Millis) -> Millis {
+        if self.fixed.is_some() { 0 } else { self.strain.grace(now) }
     }
 
     pub fn follow_load(&mut self, now: Millis) {

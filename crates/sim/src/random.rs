@@ -69,6 +69,7 @@ impl Scenario {
             cores: pick(rng, &[1, 1, 4]),
             zones: pick(rng, &[0, 0, 2, 3]),
             unfit: (machines > 3 && rng.u32(..12) == 0).then(|| rng.usize(..machines)),
+            grace: 0,
             patience: pick(rng, &[600, 800, 1_000, 2_000]),
             log_budget: pick(rng, &[1 << 30, 1 << 30, 2_000]),
             delays,

@@ -23,6 +23,8 @@ pub struct Scenario {
     /// Some machines are much busier than the others, and which they are changes.
     pub uneven: bool,
     pub patience: Millis,
+    /// The silence that every machine asks for, as if it were under strain.
+    pub grace: Millis,
     pub log_budget: u64,
     /// If set, the logs may take so much of each disk, and ranks wait when they are at their limit.
     pub log_disk: Option<u64>,
@@ -279,6 +281,7 @@ impl Scenario {
             cramped: None,
             uneven: false,
             patience: 1_000,
+            grace: 0,
             log_budget: 1 << 30,
             log_disk: None,
             sync_determinants: false,

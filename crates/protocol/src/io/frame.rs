@@ -60,6 +60,8 @@ pub enum Frame {
     /// Tells how long ago the sender last knew of a coordinator with a majority. That is counted from the ping, since a
     /// cut or a pause may hold up either frame for any time.
     Pong {
+        /// The sender is under strain, and may be silent for this long.
+        grace: Millis,
         pinged_at: Millis,
         majority_age: Millis,
     },

@@ -151,6 +151,11 @@ impl Machine {
         self.detector.patience = patience;
     }
 
+    /// Its pongs ask others to allow it so much silence, since it is under strain.
+    pub fn ask_for_grace(&mut self, grace: Millis) {
+        self.node.grace = grace;
+    }
+
     /// Remembers this many log entries instead of [`crate::LOG_ENTRIES_KEPT`].
     pub fn keep_decrees(&mut self, count: usize) {
         self.node.kept = count;
@@ -326,7 +331,7 @@ impl Machine {
         }
         match packet.frame {
             Frame::Ping { sent_at } => self.stalls.pinged_by(from, sent_at),
-            Frame::Pong { .. } => self.detector.answered(from),
+            Frame::Pong { grace, .. } => self.detector.answered(from, grace),
             Frame::Job(_, JobFrame::Stock(ref stock)) if self.node.cluster_history.admits(packet.era, packet.view) => {
                 stock.unjoined.iter().for_each(|spec| self.hear_of(spec.clone(), now))
             }

@@ -66,6 +66,8 @@ pub(crate) struct Node {
     pub outbox: Outbox,
     /// Whether this node has a seat that is in touch with a majority.
     pub serving: bool,
+    /// The silence that its pongs ask others to allow it.
+    pub grace: Millis,
     /// While a case is open, since when its verdict is due. The seat vouches for no later moment, or a job could run
     /// below its minimum of machines while the verdict waits, and then for as long again once the majority has gone.
     pub undecided_since: Option<Millis>,
@@ -102,6 +104,7 @@ impl Node {
             cluster_history: ClusterHistory::default(),
             outbox: Outbox::default(),
             serving: false,
+            grace: 0,
             undecided_since: None,
             majority_at: None,
             born_at: now,
@@ -302,10 +305,10 @@ impl Node {
         match frame {
             Frame::Ping { sent_at } => {
                 let majority_age = self.majority_at(now).map_or(Millis::MAX, |at| now.saturating_sub(at));
-                self.outbox.frames.push((from, Frame::Pong { pinged_at: sent_at, majority_age }));
+                self.outbox.frames.push((from, Frame::Pong { pinged_at: sent_at, majority_age, grace: self.grace }));
             }
             Frame::Pong { .. } if era != self.cluster_history.era() => {}
-            Frame::Pong { pinged_at, majority_age } => {
+            Frame::Pong { pinged_at, majority_age, .. } => {
                 let known_at = pinged_at.min(now).saturating_sub(majority_age.saturating_add(HOP_AGE));
                 // News of a majority counts only with its log entries, or a job would resume by a stale view.
                 self.majority_news = self.majority_news.filter(|_| view > self.pool.view).or(Some((view, known_at)));

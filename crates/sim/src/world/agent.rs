@@ -40,6 +40,7 @@ impl World<'_> {
             processor: Default::default(),
         };
         let mut machine = Machine::new(spec, scenario.patience, self.clock(site));
+        machine.ask_for_grace(scenario.grace);
         scenario.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
         for (job, folder) in &self.sites[site].disk.folders {
             machine.load(*job, folder.records.clone(), folder.parcels.keys().copied().collect());

@@ -218,3 +218,19 @@ fn a_large_job_spreads_no_piggybacks_and_waits_for_no_piggyback_collection() {
     assert!(violation.is_none() && marks.contains_key("a job completes") && marks.contains_key("decree ReportReplica"));
     assert!(!marks.contains_key("a rumour is sent") && !marks.contains_key("decree PiggybacksCollected"));
 }
+
+#[test]
+fn a_machine_under_strain_may_stand_still_for_seconds_and_is_given_up_if_it_is_gone() {
+    let losses = |grace, fault: fn(Target) -> Fault| {
+        let draw = |seed| {
+            let scenario = Scenario { grace, ..Scenario::plain(seed, 8, 7) };
+            scenario.with(When::At(5_000 + 37 * seed), fault(Target::HostOf(seed as u32 % 7)))
+        };
+        let campaign = run_seeds(0..14, THREADS, draw);
+        assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+        assert_eq!(campaign.marks.get("a job pauses"), None);
+        campaign.marks.get("decree Lost").copied().unwrap_or(0)
+    };
+    let standstill = |target| Fault::Pause(target, 3_700);
+    assert_eq!([losses(0, standstill), losses(4_000, standstill), losses(4_000, Fault::Destroy)], [14, 0, 14]);
+}

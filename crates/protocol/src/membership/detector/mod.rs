@@ -36,6 +36,8 @@ const CASE_LINGERS: Millis = 3_000;
 const ACCUSATION_STANDS: Millis = 15_000;
 /// A holder is busiest just after a loss, when giving it up is dearest. It has so much longer if its kernel answers.
 const REPAIR_GRACE: Millis = 2_000;
+/// The most silence that a machine under strain may ask for.
+const LONGEST_GRACE: Millis = 4_000;
 
 /// After a seat has been on the wrong side of a cut, its links get this long to come back before it judges again.
 const RECESS: Millis = 2_500;
@@ -69,6 +71,11 @@ pub(crate) fn overlay(me: MachineId, members: &Members) -> Vec<MachineId> {
     peers
 }
 
+fn tell_judges_of_reaching(node: &mut Node, peer: MachineId) {
+    let judges = node.pool.members.judges().filter(|judge| *judge != peer);
+    node.outbox.frames.extend(judges.map(|judge| (judge, Frame::Reached(peer))));
+}
+
 #[derive(Default)]
 struct Watch {
     often: bool,
@@ -84,6 +91,8 @@ struct Watch {
     accused_at: Millis,
     called_deaf: bool,
     has_answered: bool,
+    /// What its last pong has asked for.
+    grace: Millis,
 }
 
 /// A seat's own look at an accused machine.
@@ -178,8 +187,7 @@ impl Detector {
         }
         if self.reached(peer) {
             // As in SWIM's indirect probe: the other judges may have only a dead link to it.
-            let judges = node.pool.members.judges().filter(|judge| *judge != peer);
-            node.outbox.frames.extend(judges.map(|judge| (judge, Frame::Reached(peer))));
+            tell_judges_of_reaching(node, peer);
         }
         self.mute_judges.remove(&peer);
         self.blackouts.heard(peer);
@@ -192,9 +200,11 @@ impl Detector {
     }
 
     /// The peer has answered a ping, so it hears this machine too.
-    pub fn answered(&mut self, peer: MachineId) {
+    pub fn answered(&mut self, peer: MachineId, grace: Millis) {
         self.accusers.answered(peer);
-        self.watches.entry(peer).and_modify(|watch| (watch.unanswered, watch.awaits_pong) = (0, false));
+        if let Some(watch) = self.watches.get_mut(&peer) {
+            (watch.unanswered, watch.awaits_pong, watch.grace) = (0, false, grace.min(LONGEST_GRACE));
+        }
     }
 
     /// Nobody of that id seems to be at the peer's address, so it is accused at once. A probe still takes its time: these
@@ -202,9 +212,9 @@ impl Detector {
     pub fn refused(&mut self, peer: MachineId, now: Millis) {
         let long_ago = Some(now.saturating_sub(self.patience.max(SLUGGISH_FACTOR * self.sluggishness.get())));
         // The silence must still grow while refusals keep coming, or seats that all refuse would never be given up.
-        self.watches
-            .entry(peer)
-            .and_modify(|watch| watch.unanswered_since = watch.unanswered_since.or(long_ago).min(long_ago));
+        if let Some(watch) = self.watches.get_mut(&peer) {
+            (watch.unanswered_since, watch.grace) = (watch.unanswered_since.or(long_ago).min(long_ago), 0);
+        }
         self.cases.entry(peer).and_modify(|case| case.has_refused = true);
     }
 
@@ -273,8 +283,8 @@ impl Detector {
     fn name_the_deaf(&mut self, node: &mut Node, network: &dyn Network) {
         // A little less than an eighth, so that by default it is said at the first tick after a ping.
         let after = (self.patience / 9).max(SLUGGISH_FACTOR * self.sluggishness.get());
-        for (&peer, watch) in self.watches.iter_mut().filter(|(_, watch)| watch.silence >= after && !watch.called_deaf)
-        {
+        let is_due = |watch: &Watch| watch.silence >= after.max(watch.grace) && !watch.called_deaf;
+        for (&peer, watch) in self.watches.iter_mut().filter(|(_, watch)| is_due(watch)) {
             watch.called_deaf = network.is_deaf(peer);
             let judges = node.pool.members.seats.iter().filter(|seat| watch.called_deaf && **seat != peer);
             node.outbox.frames.extend(judges.map(|judge| (*judge, Frame::Deaf(peer))));
@@ -292,7 +302,11 @@ impl Detector {
                 watch.unanswered_since.get_or_insert(now);
                 node.ping(peer, now);
             }
-            if silence >= (self.patience / 2).max(SLUGGISH_FACTOR * self.sluggishness.get())
+            // Those that ping it seldom may not have heard its request, and accuse it.
+            if watch.often && (PING_OFTEN / 2..watch.grace).contains(&silence) {
+                tell_judges_of_reaching(node, peer);
+            }
+            if silence >= (self.patience / 2).max(SLUGGISH_FACTOR * self.sluggishness.get()).max(watch.grace)
                 && now >= watch.accused_at + ACCUSE_AGAIN
             {
                 watch.accused_at = now;
