@@ -9,6 +9,7 @@ use clap::builder::RangedU64ValueParser;
 use holdfast_agent::{Config, Store, host_name};
 use holdfast_protocol::LOG_ENTRIES_KEPT;
 use rustix::process::{Signal, getpid, kill_process};
+use tracing_appender::non_blocking::NonBlockingBuilder;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -99,7 +100,9 @@ pub struct Agent {
 impl Agent {
     pub fn run(self) -> Result<()> {
         let ours = Targets::new().with_target("holdfast", self.log_level);
-        let log = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
+        // An event loop that waited for a busy disk or a full pipe would answer no ping.
+        let (stderr, _flush) = NonBlockingBuilder::default().buffered_lines_limit(4_096).finish(std::io::stderr());
+        let log = tracing_subscriber::fmt::layer().with_writer(stderr).log_internal_errors(false);
         let log = if self.log_json { log.json().flatten_event(true).boxed() } else { log.boxed() };
         tracing_subscriber::registry().with(log.with_filter(ours)).init();
         let secret = self.token.read()?;
