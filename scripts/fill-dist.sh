@@ -26,6 +26,11 @@ set_soname() { scripts/lower-glibc.py "$1" && patchelf --set-soname "$soname" "$
 # linker_script NAME LIBRARIES
 linker_script() { echo "INPUT($2)" >"dist/lib/$1.$$" && mv -f "dist/lib/$1.$$" "dist/lib/$1"; }
 
+# MPICH 4.0's mpif.h lacks these, so their results would be cut to 32 bits. The lines suit both forms of source.
+declare_address_arithmetic() {
+  for call in {P,}MPI_AINT_{ADD,DIFF}; do printf '       INTEGER*8 %s\n       EXTERNAL %s\n' "$call" "$call"; done >>"$1"
+}
+
 link() { [[ -L dist/$2 ]] || ln -s "$1" "dist/$2"; }
 
 portable "$built/holdfast" bin/holdfast
@@ -60,7 +65,11 @@ link mpiexec bin/mpirun
 for name in mpicc mpicxx mpic++ mpifort mpif90 mpif77; do put scripts/commands/mpicc "bin/$name"; done
 for header in "/usr/include/$(gcc -print-multiarch)"/mpich/*; do
   name=${header##*/}
-  put "$header" "include/${name/#mpi_f08.mod/mpi_f08_stock.mod}"
+  case $name in
+    mpi_f08.mod) put "$header" include/mpi_f08_stock.mod ;;
+    mpif.h) put "$header" include/mpif.h declare_address_arithmetic ;;
+    *) put "$header" "include/$name" ;;
+  esac
 done
 
 scripts/link-bindings.py dist/lib

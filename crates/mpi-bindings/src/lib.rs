@@ -63,8 +63,8 @@ enum Form {
     Persistent,
 }
 
-/// The types of the parameters that have an error handler.
-const HANDLER_OWNERS: [&str; 4] = ["Comm", "Win", "Opened", "Rc < Session >"];
+/// The types of the parameters that have or are an error handler.
+const HANDLER_OWNERS: [&str; 5] = ["Comm", "Win", "Opened", "Rc < Session >", "Rc < Errhandler >"];
 
 fn is_generic(function: &ItemFn) -> bool {
     !function.sig.generics.params.is_empty()
@@ -89,7 +89,8 @@ fn entry_point(function: &ItemFn, name: &str, form: Form) -> Tokens {
     let mut raws: Vec<Ident> = (0..types.len()).map(|index| format_ident!("raw_{index}")).collect();
     let mut raw_types: Vec<Tokens> = types.iter().map(|ty| quote!(<#ty as Argument>::Raw)).collect();
     let comm = types.iter().position(|ty| HANDLER_OWNERS.contains(&&*ty.to_string())).map(|index| &raws[index]);
-    let comm = comm.map_or(quote!(crate::abi::COMM_WORLD), Ident::to_token_stream);
+    let comm = comm
+        .map_or(quote!(<crate::communicator::Communicator as crate::handles::Object>::NULL), Ident::to_token_stream);
 
     let count = if name.ends_with("_c") || name.ends_with("_x") { quote!(i64) } else { quote!(i32) };
     let (alias, width) =

@@ -27,17 +27,20 @@ fn handler_of(owner: i32) -> Option<Rc<Errhandler>> {
         File::NULL => file::default_handler(),
         _ => handles::find(owner).map(|file: Rc<File>| file.errhandler.borrow().clone()),
     };
-    of_comm.or_else(of_file).or_else(of_window).or_else(of_session).ok()
+    of_comm.or_else(of_file).or_else(of_window).or_else(of_session).or_else(|_| handles::find(owner)).ok()
 }
 
-/// Gives a failure to the handler of a communicator, window, file or session, or else the world's, and returns the code for
-/// the caller.
+/// Gives a failure to the handler of a communicator, window, file or session, or to the one that the call was given, and returns
+/// the code for the caller.
 #[cold]
 pub fn raise(call: &str, owner: i32, error: Error) -> i32 {
     let (mut code, detail) = (error.code(), format!("{call}: {}", error.detail()));
-    let owners = [error.comm().unwrap_or(owner), abi::COMM_WORLD];
+    // MPI-4.0 names the first for an error without an object. Programs for earlier versions set only the world's.
+    let default = if returns_errors(abi::COMM_SELF) { abi::COMM_SELF } else { abi::COMM_WORLD };
+    let owners = [error.comm().unwrap_or(owner), default];
     let found = owners.into_iter().find_map(|owner| Some((owner, handler_of(owner)?))).filter(|_| is_running());
     let Some((owner, errhandler)) = found else { holdfast_rank::abort(1, &detail) };
+    let owner = if handles::find::<Errhandler>(owner).is_ok() { Communicator::NULL } else { owner };
     // A file's handler reads a whole `MPI_File`, and any other the first half of this.
     let mut handle = [if owner == File::NULL { 0 } else { owner }, 0];
     let (reaction, handle) = (errhandler.reaction.get(), handle.as_mut_ptr());
