@@ -2,35 +2,29 @@
 
 mod comparison;
 mod outputs;
+mod workplace;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
-use std::io::Read;
-use std::os::unix::fs::PermissionsExt;
-use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_launcher::event::unix_time;
-use holdfast_sandbox::{Access, resolved};
 use holdfast_wire::Program;
-use indicatif::HumanBytes;
 use tempfile::TempDir;
 
 use self::comparison::Finding;
 use self::outputs::{ByRank, Outputs, Product};
-use crate::confinement;
 use crate::job_options::JobOptions;
 use crate::launch::Output;
 use crate::local::mischief::{Fault, Mischief};
-use crate::local::pool::{private_folder, systems_cp};
+use crate::local::pool::private_folder;
 use crate::progress::Progress;
 use crate::report::{Footprint, Story};
 use crate::tally::{Tally, read_events};
 use crate::units::{count, seconds};
 
 const MACHINES: u32 = 4;
-const COPY_MAX: u64 = 8 << 30;
 const NEVER: Duration = Duration::from_secs(365 * 24 * 3600);
 const DIFFERENCES_SHOWN: usize = 5;
 const CAUSES: &str = "Look for uninitialised memory, a race between threads, the processor's own counter or random \
@@ -52,6 +46,8 @@ pub struct Trial {
     workplace: TempDir,
     /// Where the first run leaves its clock readings and seeds for the others: see `rank/src/rerun.rs`.
     readings: TempDir,
+    /// Where stdin stood before the first run.
+    input_at: u64,
     /// The seconds of an undisturbed run with protection and without, once they are known.
     pub times: Option<[f64; 2]>,
     pub footprint: Option<Footprint>,
@@ -71,16 +67,7 @@ struct Attempt {
 impl Trial {
     pub fn new(mut job: JobOptions, program: Program) -> Result<Trial> {
         job.spread_for_losses(MACHINES)?;
-        let (directory, mut size) = (&program.directory, 0);
-        for file in walkdir::WalkDir::new(directory).into_iter().flatten() {
-            size += file.metadata().map_or(0, |metadata| metadata.len());
-            ensure!(
-                size < COPY_MAX,
-                "each run gets a copy of {}, which holds over {}; start from a folder with only the inputs, or links to them",
-                directory.display(),
-                HumanBytes(COPY_MAX)
-            );
-        }
+        let directory = &program.directory;
         let beside = |prefix| {
             let made = directory.parent().and_then(|parent| private_folder(prefix, parent).ok());
             made.map_or_else(|| private_folder(prefix, &std::env::temp_dir()), Ok)
@@ -90,6 +77,7 @@ impl Trial {
             folder: beside("holdfast-check-")?,
             workplace: beside(".holdfast-check-")?,
             readings: private_folder("holdfast-readings-", &std::env::temp_dir())?,
+            input_at: rustix::fs::tell(rustix::stdio::stdin()).unwrap_or(0),
             job,
             program,
             times: None,
@@ -189,13 +177,9 @@ impl Trial {
     fn attempt(&self, name: &str, job: &JobOptions, harm: Option<Harm>) -> Result<Attempt> {
         let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
-        copy(&self.program.directory, workplace)?;
-        remove_hidden(&self.program, workplace)?;
-        redirect_links(&self.program.directory, workplace)?;
+        let mut program = workplace::prepare(&self.program, workplace)?;
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
-        rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(0)).ok();
-        let mut program = Program { directory: workplace.into(), ..self.program.clone() };
-        close_original(&resolved(&self.program.directory), &mut program);
+        rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(self.input_at)).ok();
         program.environment.insert("PWD".into(), workplace.into());
         program.environment.insert("HOLDFAST_READINGS".into(), self.readings.path().into());
         let events = outputs.0.with_extension("events");
@@ -214,6 +198,7 @@ impl Trial {
             ensure!(!is_stuck, "the job does not end");
             Ok(())
         });
+        workplace::make_removable(workplace);
         let code = if is_stuck { None } else { Some(code?) };
         drop(pool);
         ensure!(
@@ -325,81 +310,6 @@ fn verdict(
             count(tally.ranks as usize, "rank")
         ))
     }
-}
-
-fn copy(from: &Path, to: &Path) -> Result<()> {
-    let mut copy = systems_cp();
-    let copied = copy.args(["--archive", "--reflink=auto", "--no-target-directory"]).args([from, to]).output()?;
-    let complaint = String::from_utf8_lossy(&copied.stderr);
-    ensure!(copied.status.success(), "cannot copy the directory: {}", complaint.lines().next().unwrap_or_default());
-    Ok(())
-}
-
-/// Has the links in the `copy` that lead into the `original` lead to the same place in the copy.
-fn redirect_links(original: &Path, copy: &Path) -> Result<()> {
-    let original = resolved(original);
-    for link in walkdir::WalkDir::new(copy).min_depth(1).into_iter().flatten().filter(|it| it.path_is_symlink()) {
-        let link = link.path();
-        if let Ok(rest) = resolved(link).strip_prefix(&original) {
-            let folder = link.parent().unwrap_or(copy);
-            let mode = folder.metadata()?.permissions();
-            fs::set_permissions(folder, fs::Permissions::from_mode(0o700))
-                .and_then(|()| fs::remove_file(link))
-                .and_then(|()| std::os::unix::fs::symlink(PathBuf::from_iter(copy.iter().chain(rest)), link))
-                .and_then(|()| fs::set_permissions(folder, mode))
-                .with_context(|| format!("cannot keep {} from leading into the original", link.display()))?;
-        }
-    }
-    Ok(())
-}
-
-fn is_script(path: &Path) -> bool {
-    let mut start = [0; 2];
-    fs::File::open(path).and_then(|mut file| file.read_exact(&mut start)).is_ok() && start == *b"#!"
-}
-
-/// Leaves the job of a run no way to write in the `original` of its directory, unless that is the temporary folder itself.
-fn close_original(original: &Path, program: &mut Program) {
-    let copy = program.directory.clone();
-    let in_copy = |path: &Path| Some(PathBuf::from_iter(copy.iter().chain(path.strip_prefix(original).ok()?)));
-    // A script may go to the folder that it lies in.
-    for app in program.apps.iter_mut().filter(|app| is_script(&app.path)) {
-        app.path = in_copy(&app.path).filter(|path| path.exists()).unwrap_or(app.path.clone());
-    }
-    let temporary = resolved(&std::env::temp_dir());
-    if original == temporary || original.parent().is_none() {
-        return;
-    }
-    let writable = program.grants.0.iter_mut().filter(|(path, access)| *access == Access::Write && *path != temporary);
-    for path in writable.map(|(path, _)| path).chain(program.apps.iter_mut().flat_map(|app| &mut app.working_directory))
-    {
-        *path = in_copy(path).unwrap_or(path.clone());
-    }
-    // A grant only widens, but of two for one path the narrower comes first.
-    program.grants.0.extend([Access::Hidden, Access::Read].map(|access| (original.into(), access)));
-}
-
-/// Takes out of the `copy` of the job's directory what the job may not read in the original, such as a token file.
-fn remove_hidden(program: &Program, copy: &Path) -> Result<()> {
-    let policy = confinement::policy(&program.all_grants(), None)?;
-    let is_granted_in = |folder: &Path| {
-        program.grants.0.iter().any(|(path, access)| *access > Access::Hidden && path.starts_with(folder))
-    };
-    let mut entries = walkdir::WalkDir::new(copy).min_depth(1).into_iter();
-    while let Some(entry) = entries.next() {
-        let Ok(entry) = entry else { continue };
-        let original = program.directory.join(entry.path().strip_prefix(copy)?);
-        if policy.access(&original) > Access::Hidden || is_granted_in(&original) {
-            continue;
-        }
-        if entry.file_type().is_dir() {
-            entries.skip_current_dir();
-            fs::remove_dir_all(entry.path())?;
-        } else {
-            fs::remove_file(entry.path())?;
-        }
-    }
-    Ok(())
 }
 
 fn list(findings: &BTreeMap<Product, Finding>, place: impl Fn(&Finding) -> Option<&String>) -> String {
