@@ -441,7 +441,7 @@ Determinant logs and messages do not queue behind them. Seeds draw no rates, so 
 | 20 GB | none | 5 | 346 s |
 | 20 GB | one in 70 s | **0** | 237 s, when the checker of promise 7 stopped it: a recovery had said `running` for 31 s |
 
-Any change of placement breaks a generation off, and three images of 20 GB take a disk 60 s. That is H802.
+Any change of placement broke a generation off, and three images of 20 GB take a disk 60 s. That was [H802](bugs/h802-losses-break-off-every-commit.md).
 
 ## With own copies required, and seats that wait
 

@@ -196,7 +196,9 @@ impl ArchivePublisher {
     ) -> io::Result<()> {
         starts.into_iter().for_each(|start| self.starts.hold(start));
         // An earlier launcher may have let one start.
-        self.starts.follows_next |= self.seen.is_none() && files.has_had_children();
+        if let Some((_, job)) = launcher.job().filter(|_| self.seen.is_none() && files.has_had_children()) {
+            self.starts.follows_next.extend(job.ranks().map(|(rank, _)| rank));
+        }
         let begun = self.begin_set(launcher, files, tapes);
         let released = self.starts.release(self.seen.unwrap_or(0), self.is_due, self.delay.is_some(), Instant::now());
         released.iter().for_each(|start| launcher.answer_child(start, now));
@@ -207,7 +209,7 @@ impl ArchivePublisher {
     fn begin_set(&mut self, launcher: &Launcher, files: &mut FileService, tapes: &MemoryTapes) -> io::Result<()> {
         let Some((id, job)) = launcher.job() else { return Ok(()) };
         let is_new = self.seen.replace(job.generation).is_some_and(|seen| seen != job.generation);
-        is_new.then(|| self.starts.handle_commit());
+        is_new.then(|| self.starts.handle_commit(job.left_out().collect()));
         if !self.is_due || !is_new && self.delay.is_none() || !self.starts.allow_set() || self.must_wait(files) {
             return Ok(());
         }

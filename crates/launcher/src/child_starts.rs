@@ -3,10 +3,11 @@
 //! A snapshot is taken only of a rank without children. So if no rank has started one between its snapshot and the set, each child
 //! is either wholly before the set, or is undone and starts afresh. While a set is due, such starts wait for it.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::Generation;
 use holdfast_protocol::io::frame::{ChildRequest, Unsaved};
+use holdfast_protocol::{Generation, Rank};
 
 /// A rank that is held back may be one that another's child waits for, so the wait is limited. Each that is in vain doubles the
 /// limit, since a large generation takes long.
@@ -18,9 +19,11 @@ pub(crate) struct ChildStarts {
     held: Vec<ChildRequest>,
     held_since: Option<Instant>,
     doublings: u32,
-    /// Whether a child has started since a snapshot of the last generation, and of the next.
-    follows_last: bool,
-    pub follows_next: bool,
+    /// The ranks that may have started a child since their last committed snapshot, and since that of the next generation.
+    follows_last: BTreeSet<Rank>,
+    pub follows_next: BTreeSet<Rank>,
+    /// The ranks that the last commit left out.
+    left_out: BTreeSet<Rank>,
 }
 
 impl ChildStarts {
@@ -28,9 +31,12 @@ impl ChildStarts {
         self.held.push(start);
     }
 
-    /// A generation has been committed.
-    pub fn handle_commit(&mut self) {
-        self.follows_last = std::mem::take(&mut self.follows_next);
+    /// A generation has been committed. A rank that it has `left_out` keeps its earlier checkpoint, and may give the next
+    /// generation the snapshot that it had for this one.
+    pub fn handle_commit(&mut self, left_out: BTreeSet<Rank>) {
+        self.follows_last.retain(|rank| left_out.contains(rank) || self.left_out.contains(rank));
+        self.follows_last.append(&mut self.follows_next);
+        self.left_out = left_out;
         if self.held_since.is_some_and(|since| 4 * since.elapsed() < self.patience()) {
             self.doublings = self.doublings.saturating_sub(1);
         }
@@ -38,7 +44,7 @@ impl ChildStarts {
 
     /// Whether a set may be made of the last generation.
     pub fn allow_set(&self) -> bool {
-        !self.follows_last
+        self.follows_last.is_empty()
     }
 
     fn patience(&self) -> Duration {
@@ -57,12 +63,12 @@ impl ChildStarts {
         self.doublings = (self.doublings + u32::from(is_late && !is_delayed)).min(DOUBLINGS_MAX);
         let is_after_next = |start: &ChildRequest| start.generation == generation && start.unsaved != Unsaved::Nothing;
         let waits = |start: &ChildRequest| match is_after_next(start) {
-            true => start.unsaved == Unsaved::InGeneration && !self.follows_next,
-            false => is_delayed && !self.follows_last,
+            true => start.unsaved == Unsaved::InGeneration && self.follows_next.is_empty(),
+            false => is_delayed && self.follows_last.is_empty(),
         };
         let released = Vec::from_iter(self.held.extract_if(.., |start| !is_due || is_late || !waits(start)));
-        self.follows_last |= !released.is_empty();
-        self.follows_next |= released.iter().any(is_after_next);
+        self.follows_last.extend(released.iter().map(|start| start.rank));
+        self.follows_next.extend(released.iter().filter(|start| is_after_next(start)).map(|start| start.rank));
         self.held_since = self.held_since.or(Some(now)).filter(|_| !self.held.is_empty());
         released
     }
@@ -70,7 +76,7 @@ impl ChildStarts {
 
 #[test]
 fn a_set_is_allowed_only_if_every_start_since_its_snapshots_has_waited() {
-    use holdfast_protocol::{Epoch, Rank};
+    use holdfast_protocol::Epoch;
     for (unsaved, is_due, seconds, waits, is_allowed) in [
         (Unsaved::Nothing, true, 0, false, true),
         (Unsaved::InGeneration, true, 1, true, true),
@@ -88,7 +94,17 @@ fn a_set_is_allowed_only_if_every_start_since_its_snapshots_has_waited() {
             bytes: [].as_slice().into(),
         });
         let released = [0, seconds].map(|it| starts.release(5, is_due, false, now + Duration::from_secs(it)));
-        starts.handle_commit();
+        starts.handle_commit(BTreeSet::new());
         assert_eq!((released.concat().is_empty(), starts.allow_set()), (waits, is_allowed), "{unsaved:?}");
     }
+}
+
+#[test]
+fn no_set_is_allowed_until_a_rank_that_was_left_out_has_a_snapshot_from_after_its_child() {
+    let mut starts = ChildStarts { follows_next: [Rank(3)].into(), ..ChildStarts::default() };
+    let allowed = [0, 3, 4, 4, 3].map(|left_out| {
+        starts.handle_commit([Rank(left_out)].into());
+        starts.allow_set()
+    });
+    assert_eq!(allowed, [false, false, false, true, true]);
 }

@@ -9,6 +9,7 @@ mod campaign;
 mod check;
 mod disk;
 mod host;
+mod large_ranks;
 mod planted;
 mod program;
 mod random;

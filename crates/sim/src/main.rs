@@ -28,6 +28,9 @@ struct Arguments {
     /// Gives the jobs of the usual, chatty and blackout runs a core for each rank, and frequent messages.
     #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven"])]
     direct: bool,
+    /// Draws sizes and rates at which checkpoints take about as long as the time between losses.
+    #[arg(long, global = true, conflicts_with_all = ["chatty", "blackout", "stores", "uneven", "direct"])]
+    large: bool,
     /// Lets the programs see the order in which their waits end.
     #[arg(long, global = true)]
     ordered: bool,
@@ -71,13 +74,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, bug, chatty, blackout, stores, uneven, direct, ordered } = Arguments::parse();
+    let Arguments { command, bug, chatty, blackout, stores, uneven, direct, large, ordered } = Arguments::parse();
     let draw = match () {
         _ if chatty => Scenario::chatty,
         _ if blackout => Scenario::blackout,
         _ if stores => Scenario::stores,
         _ if uneven => Scenario::uneven,
         _ if direct => Scenario::direct,
+        _ if large => Scenario::large,
         _ => Scenario::random,
     };
     let draw = |seed| {

@@ -7,7 +7,7 @@ use holdfast_protocol::cluster::Protect;
 use crate::program::Program;
 use crate::scenario::*;
 
-const KINDS: u32 = 18;
+pub(crate) const KINDS: u32 = 18;
 
 /// The moments that faults are aimed at.
 const CUES: [&str; 17] = [
@@ -36,7 +36,7 @@ fn syncs_and_limits_wait(seed: u64) -> (bool, bool) {
     (seed % 3 == 1, seed / 3 % 3 == 1)
 }
 
-fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
     choices[rng.usize(..choices.len())]
 }
 
@@ -345,7 +345,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
 }
 
 /// Strikes a rank's machine and both of its holders, at once or within moments. Most of them come back.
-fn copyset_faults(rng: &mut Rng, at: Millis) -> Vec<(When, Fault)> {
+pub(crate) fn copyset_faults(rng: &mut Rng, at: Millis) -> Vec<(When, Fault)> {
     let (rank, kinds) = (rng.u32(..10), pick(rng, &[[6, 6, 6, 6], [6, 6, 8, 8], [3, 3, 3, 3], [6, 6, 3, 1]]));
     let strike = |target| {
         let lasting = rng.u64(2_000..12_000);
@@ -427,7 +427,7 @@ fn target(rng: &mut Rng) -> Target {
     }
 }
 
-fn fault(rng: &mut Rng, kind: u32) -> Fault {
+pub(crate) fn fault(rng: &mut Rng, kind: u32) -> Fault {
     let longest = pick(rng, &[500, 1_500, 1_500, 4_000, 4_000, 9_000]);
     let (one, lasting) = (target(rng), if rng.u32(..25) == 0 { 20_000 } else { rng.u64(50..longest) });
     match kind {

@@ -52,6 +52,9 @@ pub struct Scenario {
     pub calm_at: Millis,
     /// By when every job must be over.
     pub deadline: Millis,
+    /// For how many seconds in all a job may be said to be running between two steps forward. Several recoveries may follow
+    /// each other in that time.
+    pub silent_seconds: u32,
     /// A mistake that is planted, to show that some checker finds it.
     pub bug: Option<Bug>,
 }
@@ -297,6 +300,7 @@ impl Scenario {
             faults: Vec::new(),
             calm_at: 20_000,
             deadline: 400_000,
+            silent_seconds: 30,
             bug: None,
         }
     }

@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use super::{Streams, is_checked, sent_by};
+use crate::cluster::Job;
 use crate::io::frame::StreamFrame;
 use crate::io::host::Tapes;
 use crate::membership::context::Context;
@@ -56,6 +57,7 @@ impl Streams {
     /// The checksums for the last snapshot of `rank`, counting on `generation` if given. None while there is more to read.
     pub fn checksums_for_snapshot(
         &mut self,
+        job: &Job,
         tapes: &mut dyn Tapes,
         rank: Rank,
         received: &[(Stream, Offset)],
@@ -66,6 +68,7 @@ impl Streams {
             let Some((inbound, last)) = self.inbound.get(&stream).and_then(|it| Some((it, it.at_snapshot?))) else {
                 continue;
             };
+            let generation = generation.filter(|it| !job.leaves_out(*it, stream.from));
             let covered = inbound.senders_snapshot.filter(|(of, _)| Some(*of) == generation).map_or(0, |it| it.1);
             let start = covered.max(inbound.replayable);
             if inbound.shared && !self.sum_shared(tapes, stream, (start, last.at), SEGMENT, &mut budget) {

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::inbound::REPORT_EVERY;
 use super::{Streams, is_between_ranks, sent_by};
+use crate::cluster::Job;
 use crate::io::frame::StreamFrame;
 use crate::io::host::Tapes;
 use crate::membership::context::Context;
@@ -14,11 +15,13 @@ impl Streams {
     /// kept until [`Streams::unpin`].
     pub fn pin_owed(
         &mut self,
+        job: &Job,
         sent: &[(Stream, Offset)],
         generation: Option<Generation>,
     ) -> Vec<(Stream, Range<Offset>)> {
         let owed = |&(stream, end): &(Stream, Offset)| {
             let out = self.outbound.get_mut(&stream).expect("a log is reported before a snapshot that has it");
+            let generation = generation.filter(|it| !job.leaves_out(*it, stream.to));
             let covered = out.cover.filter(|(of, _)| Some(*of) == generation).map_or(0, |(_, offset)| offset);
             let start = out.saved.max(covered).min(out.unchecked_from()).max(out.start).min(end);
             out.pinned.get_or_insert(start);

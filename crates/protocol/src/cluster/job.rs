@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use super::commits::Commits;
 use super::disk_limits::DiskLimits;
 use super::{
     Ending, JobLogEntry, JobSpec, LauncherState, Members, Origin, Place, Post, Posts, Protect, ReplayFailure, Stall,
@@ -52,8 +53,7 @@ pub struct Job {
     pub images: ImageSizes,
     /// The most of a machine's memory that its ranks have taken at a commit, in millionths.
     pub(super) fullest: u32,
-    /// The view in which the last generation was committed.
-    pub(super) committed_in: View,
+    pub(super) commits: Commits,
     /// The last view in which ranks could be rebalanced, and how much time the machines have lately had to spare.
     pub(super) rebalanced_in: View,
     pub(super) slacks: Slacks,
@@ -130,7 +130,7 @@ impl Job {
             generation: 0,
             images: ImageSizes::default(),
             fullest: 0,
-            committed_in: 0,
+            commits: Commits::default(),
             rebalanced_in: 0,
             slacks: Slacks::default(),
             offloaded: BTreeMap::new(),
@@ -266,6 +266,7 @@ impl Job {
     pub(super) fn end(&mut self, ending: Ending) {
         self.ending.get_or_insert(ending);
         self.images.forget_ranks();
+        self.commits.forget_ranks();
         (self.posts, self.roster, self.unavailable, self.halt, self.tree_versions) = Default::default();
         (self.determinant_recoveries, self.unsynced_tails, self.disk_recovery, self.global_rollback) =
             Default::default();
@@ -323,11 +324,10 @@ impl Job {
                 ranks.iter().filter_map(|(rank, epoch)| self.running(*rank, *epoch).map(arrive)).count() > 0
             }
             JobLogEntry::Secured(ref ranks) => {
-                ranks
-                    .iter()
-                    .filter(|(rank, replica_set_version, saved)| self.secure(*rank, *replica_set_version, *saved))
-                    .count()
-                    > 0
+                ranks.iter().filter(|(rank, version, saved)| self.secure(*rank, *version, *saved)).count() > 0
+            }
+            JobLogEntry::LeaveOut { generation, layout, ref ranks } => {
+                layout == self.layout && self.leave_out(generation, ranks, view)
             }
             JobLogEntry::Repair => self.begin_repairs(members),
             JobLogEntry::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members),
@@ -401,13 +401,9 @@ impl Job {
             }
             JobLogEntry::Stable { tree_version, settled } => self.stabilise(tree_version, settled, members),
             JobLogEntry::Commit { generation, settled, closed, layout, ref images }
-                if layout == self.layout && generation > self.generation =>
+                if layout == self.layout && self.is_open(generation) =>
             {
-                (self.generation, self.images, self.unsynced_tails) =
-                    (generation, images.clone(), UnsyncedTails::default());
-                self.committed_below = (settled, closed);
-                self.piggybacked_below = self.piggybacked_below.map(|_| 0);
-                self.committed_in = view;
+                self.commit(generation, (settled, closed), images, view);
             }
             JobLogEntry::Rebalance { layout, ref slacks, logs_are_short } if layout == self.layout => {
                 (self.rebalanced_in, self.slacks) = (if logs_are_short { view } else { 0 }, slacks.clone());
@@ -471,7 +467,7 @@ impl Job {
         if self.roster.len() > MOST_PIGGYBACKING && self.tree_version == view {
             self.piggybacked_below.get_or_insert(if started { first_stamp(view) } else { 0 });
         }
-        if self.committed_in == view {
+        if self.commits.view == view && self.is_commit_whole() {
             self.unsynced.clear();
         }
         self.unsynced

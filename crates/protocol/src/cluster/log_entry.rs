@@ -329,7 +329,7 @@ pub enum JobLogEntry {
     Unfit { machine: MachineId, rank: Option<(Rank, Epoch)>, reason: String },
     /// The machine may be able to run the program by now.
     Fit(MachineId),
-    /// Every rank's checkpoint of this generation is at its holders, so together they are saved. All were taken
+    /// Every rank's checkpoint of this generation is at its holders, unless it is left out, so together they are saved. All were taken
     /// in rounds below `closed`, and those rounds are over. All of their determinants are stamped below `settled`.
     Commit { generation: Generation, settled: Stamp, closed: Stamp, layout: View, images: ImageSizes },
     /// How idle the machines have been. A rank takes its sender log along, so they migrate only if `logs_are_short`.
@@ -370,4 +370,6 @@ pub enum JobLogEntry {
     Switch { switches: u32, suspended: bool },
     /// Whether nobody reads what this launcher prints.
     Unread { launcher: MachineId, is_unread: bool },
+    /// The generation goes on without these ranks, and no checkpoint may count on their snapshots.
+    LeaveOut { generation: Generation, layout: View, ranks: Vec<Rank> },
 }

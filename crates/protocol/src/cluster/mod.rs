@@ -3,6 +3,7 @@
 //! Every node folds the same log entries with the same code, placement included. So there is no leader to lose, and the
 //! update that a loss spreads is a few bytes.
 
+pub(crate) mod commits;
 pub(crate) mod disk_limits;
 pub(crate) mod history;
 pub(crate) mod job;
@@ -224,7 +225,7 @@ impl Pool {
             return;
         }
 
-        if job.committed_in == self.view {
+        if job.commits.view == self.view {
             job.note_fullest(members, &loads);
         }
         let was_unavailable = std::mem::take(&mut job.unavailable);

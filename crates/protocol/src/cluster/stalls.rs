@@ -44,9 +44,11 @@ impl Job {
                 format!("{by} waits for {} to confirm what the job has done; see that agent's log", members.name(of))
             }
             (by, Stall::RollCall(None)) => format!("{by} waits for a recovery or a write to end; see its agent's log"),
-            (_, Stall::Recovery) => "no rank computes or sends, and a restore or replay has yet to end".into(),
             (_, Stall::LaunchersStorage) => {
                 "the launcher waits for its storage, which is busy or does not answer".into()
+            }
+            (_, Stall::Recovery) => {
+                "no rank computes or sends anything new, and a restore or replay has yet to end".into()
             }
             (by, Stall::Spawn) => {
                 format!("{by} is still starting a rank; if a mount hangs there, repair that or stop the machine")

@@ -47,9 +47,9 @@ impl WriteNumbers {
         self.told.clear();
     }
 
-    /// After a commit no rank needs the disk of a machine that had departed before.
+    /// After a commit of all ranks, none needs the disk of a machine that had departed before.
     pub fn forget_departed(&mut self, context: &Context) {
-        self.known.retain(|machine, _| context.members.is_live(*machine));
+        self.known.retain(|machine, _| context.members.is_live(*machine) || !context.job.is_commit_whole());
     }
 
     pub fn of_mates(&self) -> Writes {

@@ -266,7 +266,7 @@ pub enum HostFrame {
     /// Start on this image, which a seal will name.
     Offer(Parcel),
     /// Get the parcels from `source`, and make them and the manifest durable. With a generation, the checkpoint may be
-    /// used only once that is committed.
+    /// used only once a commit saves what was sealed under that number (`cluster/commits.rs`).
     Seal { number: u32, manifest: Box<Manifest>, source: MachineId, generation: Option<Generation> },
     /// Keep these messages to the rank in memory, until its checkpoint is past them.
     /// Each comes with the epoch of its sender.
@@ -313,15 +313,19 @@ pub enum Reply {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Order {
     pub generation: Generation,
-    /// Every rank has its snapshot, so what is still owed is known.
+    /// The layout in which it was given. Ranks join in no other, so only one process of each does.
+    pub layout: View,
+    /// Every rank has its snapshot or is left out, so what is still owed is known.
     pub pack: bool,
+    /// It waits no longer for ranks that losses or moves have struck, and once packed it outlasts its layout.
+    pub is_late: bool,
 }
 
 /// Goes down the tree of a job's machines.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Call {
     pub number: Stamp,
-    /// The layout in which it was made. Its order holds in no other.
+    /// The layout in which it was made.
     pub layout: View,
     /// Holders have every outcome stamped below this, and are to put them on disk.
     pub settled: Stamp,
@@ -344,6 +348,8 @@ pub struct Call {
     pub backlogged: bool,
     /// Likewise: a rank has failed to take a snapshot, and has none for a generation.
     pub unsavable: bool,
+    /// Likewise: ranks are being restored or replay, and none does anything new.
+    pub awaits_recovery: bool,
     /// What the last round found going on.
     pub activity: Activity,
     /// Each machine is to say how idle it has been.
@@ -367,6 +373,8 @@ pub struct RoundReply {
     pub insecure: bool,
     /// A rank is being restored from the only replica of its determinant log, which it will give to a second.
     pub unreplicated: bool,
+    /// The ranks that a late generation should leave out. They count as neither `unpledged` nor `unsealed`.
+    pub absent: Vec<Rank>,
     /// A rank has no snapshot for the ordered generation.
     pub unpledged: bool,
     /// And has failed to take one.
@@ -377,6 +385,8 @@ pub struct RoundReply {
     pub wants_generation: bool,
     /// A rank needs no other for now, or is being restored or repaired. So the job is not deadlocked.
     pub computing: bool,
+    /// A rank that has nothing to replay computes, or has sent something since the last call of a recovery.
+    pub advancing: bool,
     /// A rank that computes has much to read, so full logs may be waiting for it.
     pub backlogged: bool,
     pub urgency: Urgency,
@@ -414,11 +424,13 @@ impl RoundReply {
         self.unsettled |= other.unsettled;
         self.insecure |= other.insecure;
         self.unreplicated |= other.unreplicated;
+        self.absent.extend(&other.absent);
         self.unpledged |= other.unpledged;
         self.unsavable |= other.unsavable;
         self.unsealed |= other.unsealed;
         self.wants_generation |= other.wants_generation;
         self.computing |= other.computing;
+        self.advancing |= other.advancing;
         self.backlogged |= other.backlogged;
         self.urgency = self.urgency.max(other.urgency);
         self.cost = self.cost.max(other.cost);

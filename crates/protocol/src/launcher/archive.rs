@@ -36,7 +36,7 @@ pub struct Cut {
 
 impl Cut {
     /// `relied_on` is the launcher's. None if its output depends on determinants that a rollback has discarded,
-    /// or if the job has ended, since it then has no ranks and an empty set would count as whole.
+    /// or if the job has ended, since it then has no ranks and an empty set would count as whole; or if the commit is unfit.
     pub fn new(
         job: &Job,
         relied_on: Stamp,
@@ -45,7 +45,7 @@ impl Cut {
     ) -> Option<Cut> {
         let (settled, closed) = job.committed_below;
         let stamp = settled.max(relied_on);
-        (job.ending.is_none() && !job.has_voided(relied_on)).then_some(Cut {
+        (job.ending.is_none() && job.is_commit_archivable() && !job.has_voided(relied_on)).then_some(Cut {
             stamp,
             closed: closed.max(stamp),
             global_rollbacks: job.global_rollbacks(),

@@ -99,7 +99,7 @@ impl LocalRank {
         }
         self.drop_draft(around);
         // Receivers say that they are saved only a moment after the commit.
-        let sent = around.streams.pin_owed(&ends, Some(context.job.generation));
+        let sent = around.streams.pin_owed(context.job, &ends, Some(context.job.generation));
         let log_heads = around.streams.log_heads(around.host, &sent);
         let log = Manifest { log_heads, owed: self.publish_owed(around, &sent), sent, ..Manifest::default() };
         let number = self.next_parcel().serial;
@@ -112,11 +112,12 @@ impl LocalRank {
     fn hand_over(&mut self, context: &mut Context, around: &mut ShardContext) {
         let mut moving = self.moving.take().expect("a move is under way");
         let draft = moving.draft.as_ref().expect("the rank has halted");
-        let checksums = around.streams.checksums_for_snapshot(around.host, self.rank, &draft.snapshot.received, None);
+        let checksums =
+            around.streams.checksums_for_snapshot(context.job, around.host, self.rank, &draft.snapshot.received, None);
         let Some(checksums) = checksums.filter(|_| around.streams.sum_before_leaving(around.host, self.rank)) else {
             return self.moving = Some(moving);
         };
-        let mut sent = around.streams.pin_owed(&draft.snapshot.sent, None);
+        let mut sent = around.streams.pin_owed(context.job, &draft.snapshot.sent, None);
         for (stream, range) in &mut sent {
             // Pinned all along, so the log goes on from where the first part ended, even if that is no longer owed.
             range.start = moving.manifests[0].range_of(*stream).map_or(range.start, |first| first.end);

@@ -3,6 +3,7 @@
 pub(crate) mod admission;
 pub(crate) mod copies;
 pub(crate) mod failure;
+mod generation;
 mod last_crash;
 pub(crate) mod migration;
 pub(crate) mod restore;
@@ -27,6 +28,7 @@ use crate::types::ids::*;
 use crate::types::manifest::{Manifest, Parcel, Snapshot};
 use crate::types::piggyback::Entry;
 use copies::Copies;
+use generation::Pledge;
 use migration::Move;
 use save::Packed;
 
@@ -120,8 +122,7 @@ pub(crate) struct LocalRank {
     /// None while a snapshot has been asked for; otherwise, when one may be.
     snapshot_after: Option<Millis>,
     draft: Option<Draft>,
-    /// The generation that this rank has a snapshot for, and whether that is at its holders.
-    pledge: Option<(Generation, bool)>,
+    pledge: Option<Pledge>,
     moving: Option<Move>,
     /// The machine to which a move has last failed, and when that one may be tried again.
     failed_move: Option<(MachineId, Millis)>,
@@ -132,6 +133,8 @@ pub(crate) struct LocalRank {
     /// Until then that size is the one of the last commit.
     has_snapshotted: bool,
     warned: Option<String>,
+    /// What it had sent at the last roll call, if others were recovering then and it was not.
+    sent_at_call: Option<u64>,
 }
 
 impl LocalRank {
@@ -169,6 +172,7 @@ impl LocalRank {
             image_bytes: context.job.images.of(rank),
             has_snapshotted: false,
             warned: None,
+            sent_at_call: None,
         };
         if manifest.exited {
             local_rank.handle_running(context, 0);
@@ -248,17 +252,7 @@ impl LocalRank {
 
     pub fn follow_layout(&mut self, context: &Context, around: &mut ShardContext) {
         self.copies.follow_layout(context, around.gate);
-        self.break_off_generation(context, around);
-    }
-
-    /// No generation outlasts a change of layout, but the snapshot is kept for the next.
-    pub fn break_off_generation(&mut self, context: &Context, around: &mut ShardContext) {
-        self.pledge = None;
-        self.saved_away &= self.destination(context).is_some();
-        if !self.is_sealing_alone() {
-            self.unpack(around);
-            self.draft.iter_mut().for_each(|draft| draft.waiting_since = context.now);
-        }
+        self.follow_generation(context, around);
     }
 
     pub fn close(mut self, around: &mut ShardContext) {
@@ -433,11 +427,18 @@ impl LocalRank {
         }
     }
 
+    fn is_unreplayed(&self, around: &mut ShardContext) -> bool {
+        self.keeps_to_turn
+            && (!around.host.has_replayed(self.rank) || around.streams.lagging(around.host, self.rank).is_some())
+    }
+
     /// This rank's answer to the roll call.
-    pub fn reply(&self, context: &Context, around: &mut ShardContext) -> RoundReply {
+    pub fn reply(&mut self, context: &Context, around: &mut ShardContext) -> RoundReply {
         let post = context.post(self.rank);
         let starting = matches!(self.life, Life::Starting(..));
-        let pledge = self.pledge.filter(|(of, _)| around.call.order.is_some_and(|order| order.generation == *of));
+        let sent = (around.call.activity >= Activity::Replay && self.caught_up)
+            .then(|| around.streams.log_ends(around.host, self.rank).iter().map(|(_, end)| end).sum());
+        let advancing = std::mem::replace(&mut self.sent_at_call, sent).is_some_and(|before| sent > Some(before));
         let activity = match self.life {
             Life::Starting(Origin::Failure | Origin::GlobalRollback, _) | Life::Crashed(..) => Activity::Restore,
             _ if !self.caught_up => Activity::Replay,
@@ -451,19 +452,16 @@ impl LocalRank {
             progress: Progress { activity, ..Progress::default() },
             outcomes_below: self.journal.outcomes_below(),
             replaying: !self.caught_up && (starting || around.streams.lagging(around.host, self.rank).is_some()),
-            unreplayed: self.keeps_to_turn
-                && (!around.host.has_replayed(self.rank) || around.streams.lagging(around.host, self.rank).is_some()),
+            unreplayed: self.is_unreplayed(around),
             owes_messages: self.keeps_to_turn && around.streams.owes_messages(around.host, self.rank),
+            advancing,
             unsettled: starting || self.has_crashed() || self.moving.is_some(),
             insecure: !post.is_secure() && !self.needs_generation(context, around),
-            unpledged: pledge.is_none(),
-            unsavable: pledge.is_none() && self.warned.is_some(),
-            unsealed: pledge.is_none_or(|(_, kept)| !kept),
             wants_generation: self.needs_generation(context, around)
                 || self.needs_trim(context, around)
-                || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none()),
-            images: Vec::from_iter(pledge.filter(|(_, kept)| *kept).map(|_| (self.rank, self.image_bytes))),
-            ..RoundReply::default()
+                || self.draft.as_ref().is_some_and(|draft| draft.packed.is_none())
+                    && !self.has_left_over_draft(context),
+            ..self.readiness(context, around)
         }
     }
 }

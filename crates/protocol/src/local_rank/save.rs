@@ -6,6 +6,7 @@
 //! by one log entry. A rank that is kept waiting by a generation goes on alone, so none depends on another to be saved.
 
 use super::copies::Target;
+use super::generation::Pledge;
 use super::{Draft, Life, LocalRank, ShardContext};
 use crate::cluster::{COPIES, Holder, Origin, Protect};
 use crate::io::event::RankEvent;
@@ -22,18 +23,20 @@ const REPAIR_TRIES: u32 = 4;
 const SOURCE_TURN: Millis = 5_000;
 /// That copy waits no longer for the rank to be at rest, since a replay or a pause may last for hours.
 const OWN_COPY_WITHIN: Millis = 10_000;
+/// Within so long of a commit, receivers have said that they are saved. A snapshot that was left out then owes them little.
+const SAVES_HEARD: Millis = 1_000;
 
 /// On what terms a draft is being sealed.
 pub(super) struct Packed {
     pub manifest: Manifest,
-    /// None if alone.
-    pub generation: Option<Generation>,
+    /// Its [`seal_number`](crate::cluster::Job::seal_number) in a generation. None if alone.
+    pub number: Option<Generation>,
 }
 
 impl LocalRank {
     pub fn unsaved(&self, context: &Context) -> Unsaved {
         match self.pledge {
-            Some((generation, _)) if generation > context.job.generation => Unsaved::InGeneration,
+            Some(pledge) if pledge.generation > context.job.generation => Unsaved::InGeneration,
             _ if self.draft.is_some() => Unsaved::Alone,
             _ => Unsaved::Nothing,
         }
@@ -80,12 +83,16 @@ impl LocalRank {
             is_due,
             is_overdue,
             image: draft.and_then(|draft| draft.image),
-            sealing: draft.and_then(|draft| draft.packed.as_ref()).map(|packed| (&packed.manifest, packed.generation)),
+            sealing: self.packed().map(|packed| (&packed.manifest, packed.number)),
         }
     }
 
+    pub(super) fn packed(&self) -> Option<&Packed> {
+        self.draft.as_ref()?.packed.as_ref()
+    }
+
     pub fn is_sealing_alone(&self) -> bool {
-        self.draft.as_ref().and_then(|draft| draft.packed.as_ref()).is_some_and(|packed| packed.generation.is_none())
+        self.packed().is_some_and(|packed| packed.number.is_none())
     }
 
     /// Has the holders that lack it fetch the saved checkpoint: from the others, or else from the machine with its `own_copy`.
@@ -108,9 +115,9 @@ impl LocalRank {
         }
     }
 
-    pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut ShardContext) {
+    /// Says whether only a fresh checkpoint can give the rank holders again, and whether its process is all that there is of it.
+    fn advance_repair(&mut self, context: &mut Context, around: &mut ShardContext) -> (bool, bool) {
         let post = context.post(self.rank);
-        let may_go_alone = context.job.spec.protect != Protect::Global;
         let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context, around);
         let exposed = unrepaired && !self.can_repair(context, around);
         // A fresh snapshot takes an MPI call, which may be hours away. Until then an own copy is passed on.
@@ -118,11 +125,18 @@ impl LocalRank {
         if unrepaired && (!exposed || own_copy.is_some()) {
             self.repair(context, around, own_copy);
         }
+        (exposed, exposed && (own_copy.is_none() || self.copies.most_failures() >= REPAIR_TRIES))
+    }
+
+    pub(super) fn advance_save(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let may_go_alone = context.job.spec.protect != Protect::Global;
+        self.follow_order(context, around);
+        let (exposed, is_last_copy) = self.advance_repair(context, around);
         if self.moving.is_some() {
             return;
         }
         let order = around.call.order;
-        let ordered = order.is_some_and(|order| self.pledge.is_none_or(|(of, _)| of != order.generation));
+        let ordered = order.is_some_and(|order| order.layout == context.job.layout && self.pledge_to(&order).is_none());
         let interval = around.call.interval;
         // Going alone takes a log entry, which every machine must hear, so the ranks of a large job wait longer.
         let grace = context.job.turn_at_cluster_log();
@@ -131,18 +145,23 @@ impl LocalRank {
         let is_awaited = self.review_wait(context, around);
         let overdue =
             (is_late || is_awaited) && (self.caught_up || around.streams.lagging(around.host, self.rank).is_none());
+        let is_left_over = self.has_left_over_draft(context) && context.post(self.rank).is_secure();
+        let is_owed = order.and_then(|order| self.pledge_to(&order)).map_or(ordered, |pledge| !pledge.is_kept);
         let Some(draft) = &mut self.draft else {
-            if ordered && !around.replaying || overdue && may_go_alone || exposed {
+            // A replay on this machine comes first, until the generation is late.
+            let is_free = !around.replaying || order.is_some_and(|it| it.is_late) && !self.is_recovering(around);
+            if ordered && is_free || overdue && may_go_alone || exposed {
                 self.request_snapshot(context, around);
             }
-            let is_last_copy = exposed && (own_copy.is_none() || self.copies.most_failures() >= REPAIR_TRIES);
             return self.snapshot_despite_pause(context, around, is_last_copy && may_go_alone);
         };
 
         if let Some(order) = order.filter(|_| ordered) {
             around.streams.announce_sent(context, &draft.snapshot.sent, order.generation);
             around.streams.announce_cover(context, &draft.snapshot.received, order.generation);
-            (self.pledge, draft.pledged) = (Some((order.generation, false)), Some(order.generation));
+            let (generation, replica_set_version) = (order.generation, context.post(self.rank).replica_set_version);
+            self.pledge = Some(Pledge { generation, replica_set_version, is_kept: false });
+            draft.pledged = Some(generation);
         }
         if let Some(image) = draft.image {
             self.copies.offer(context, image);
@@ -152,11 +171,12 @@ impl LocalRank {
             around.hurry = true;
             return;
         }
-        if !around.call.all_caught_up && draft.packed.is_none() {
+        if !around.call.all_caught_up && draft.packed.is_none() && !is_left_over {
             draft.waiting_since = context.now;
         }
         let waited = (context.now - draft.waiting_since).saturating_sub(grace);
         let impatient = match &draft.packed {
+            None if is_left_over => waited >= SAVES_HEARD,
             None => waited >= interval.max(2_000) || overdue && (order.is_none() || !around.call.all_caught_up),
             Some(_) => draft.sealed && waited >= (2 * interval).max(10_000),
         };
@@ -170,9 +190,7 @@ impl LocalRank {
                 _ => mark("a rank stops waiting for its generation"),
             }
             self.pack(context, around, None);
-        } else if let Some(order) =
-            order.filter(|order| order.pack && unpacked && self.pledge == Some((order.generation, false)))
-        {
+        } else if let Some(order) = order.filter(|order| order.pack && unpacked && is_owed) {
             self.pack(context, around, Some(order.generation));
         }
         self.seal_draft(context, around);
@@ -197,13 +215,16 @@ impl LocalRank {
 
     fn pack(&mut self, context: &Context, around: &mut ShardContext, generation: Option<Generation>) {
         self.unpack(around);
-        let id = CheckpointId(self.base.id.0 + 1);
+        let (job, id) = (context.job, CheckpointId(self.base.id.0 + 1));
         let mut draft = self.draft.take().expect("only a draft is packed");
         let Snapshot { sent, received, .. } = &draft.snapshot;
-        if let Some(checksums) = around.streams.checksums_for_snapshot(around.host, self.rank, received, generation) {
-            let sent = around.streams.pin_owed(sent, generation);
+        if let Some(checksums) =
+            around.streams.checksums_for_snapshot(job, around.host, self.rank, received, generation)
+        {
+            let sent = around.streams.pin_owed(job, sent, generation);
             let manifest = Manifest { checksums, ..self.manifest(context, around, &draft, id, sent) };
-            draft.packed = Some(Packed { manifest, generation });
+            let number = generation.map(|generation| job.seal_number(generation, &manifest));
+            draft.packed = Some(Packed { manifest, number });
             self.copies.forget_seals();
         }
         self.draft = Some(draft);
@@ -224,15 +245,15 @@ impl LocalRank {
         self.unpack(around);
         let draft = self.draft.take()?;
         draft.image.into_iter().for_each(|image| around.host.withdraw(image));
-        self.pledge = self.pledge.filter(|(_, kept)| *kept);
+        self.pledge = self.pledge.filter(|pledge| pledge.is_kept);
         Some(draft)
     }
 
     fn seal_draft(&mut self, context: &mut Context, around: &mut ShardContext) {
         let post = context.post(self.rank);
         let Some(draft) = &mut self.draft else { return };
-        let Some(Packed { manifest, generation }) = &draft.packed else { return };
-        let target = Target { manifest, sources: &[], generation: *generation };
+        let Some(Packed { manifest, number }) = &draft.packed else { return };
+        let target = Target { manifest, sources: &[], generation: *number };
         if !self.copies.seal(context, around.gate, post.wanted_holders(), target)
             || !draft.sealed && around.keep.awaits_own_copy(context, self.rank, manifest)
         {
@@ -242,10 +263,10 @@ impl LocalRank {
         if !std::mem::replace(&mut draft.sealed, true) {
             draft.waiting_since = context.now;
         }
-        if let Some((_, kept)) = self.pledge.as_mut().filter(|(of, _)| draft.pledged == Some(*of)) {
-            *kept = true;
+        if let Some(pledge) = self.pledge.as_mut().filter(|pledge| draft.pledged == Some(pledge.generation)) {
+            pledge.is_kept = true;
         }
-        match generation {
+        match number {
             // A holder that is on its way out has an older checkpoint, and must be struck off first. And the cluster log
             // must know, or an old disk could pass for a current one.
             None if !post.is_secure() || post.saved < manifest.generation => {
@@ -256,9 +277,11 @@ impl LocalRank {
         }
     }
 
-    pub fn committed(&mut self, context: &mut Context, around: &mut ShardContext, generation: Generation) {
-        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
-        if packed.is_some_and(|packed| packed.generation == Some(generation)) {
+    pub fn committed(&mut self, context: &mut Context, around: &mut ShardContext) {
+        let is_saved = |it: &Packed| it.number.is_some_and(|at| context.job.has_committed(self.rank, at, &it.manifest));
+        if self.has_left_over_draft(context) && self.packed().is_none() {
+            self.draft.iter_mut().for_each(|draft| draft.waiting_since = context.now);
+        } else if self.packed().is_some_and(is_saved) {
             let post = context.post(self.rank);
             let has_it = |holder| self.draft.as_ref().is_some_and(|draft| draft.sealed_at.contains(&holder));
             self.committed_in = post.wanted_holders().all(has_it).then_some(post.replica_set_version);
@@ -267,8 +290,7 @@ impl LocalRank {
     }
 
     fn saved(&mut self, context: &mut Context, around: &mut ShardContext) {
-        let packed = self.draft.as_ref().and_then(|draft| draft.packed.as_ref());
-        self.base = packed.expect("only what is packed is saved").manifest.clone();
+        self.base = self.packed().expect("only what is packed is saved").manifest.clone();
         let Draft { snapshot, demands, taken_at, sealed_at: mut holders, .. } =
             self.drop_draft(around).expect("seen above");
         self.journal.trim(self.base.journal, self.base.stamp);

@@ -477,7 +477,7 @@ impl Machine {
             pool.running().for_each(|(id, _)| _ = self.shares.entry(id).or_default());
         }
         for (id, share) in &mut self.shares {
-            pool.jobs.get(id).into_iter().for_each(|job| share.keep.commit(job.generation));
+            pool.jobs.get(id).into_iter().for_each(|job| share.keep.commit(job));
         }
         self.delete_ended_jobs(host);
         if is_member {

@@ -14,6 +14,8 @@ use crate::types::ids::*;
 const STALLED_AFTER: Millis = 8_000;
 /// A roll call that does not end is reported this much later, so that a machine which knows the cause comes first.
 const CAUSE_WITHIN: Millis = 4_000;
+/// A job that only recovers is reported this much later, since a short replay is no reason to pause.
+const RECOVERY_WITHIN: Millis = 16_000;
 /// A launcher pings once a second. After this long without, a standby may take over.
 const SILENT_AFTER: Millis = 5_000;
 /// No more than this counts of the time between two ticks, since this machine may have stood still itself.
@@ -45,6 +47,8 @@ struct Waits {
     reader: (bool, Millis),
     /// At the root: the last roll call, while the job has no reason to pause.
     roll_call: (Option<Stamp>, Millis),
+    /// Whether the job does nothing but recover, however many losses follow each other.
+    recovery: (bool, Millis),
 }
 
 #[derive(Default)]
@@ -84,6 +88,9 @@ impl Waits {
         let (call, awaited) = share.last_call();
         let call = (is_tree_root && job.pause(members).is_none()).then_some(call);
         let unanswered = prolong(&mut self.roll_call, call, elapsed).saturating_sub(CAUSE_WITHIN);
+        let recovers = share.awaits_recovery();
+        let unpaused = if recovers && job.pause(members).is_none() { elapsed } else { 0 };
+        let recovering = prolong(&mut self.recovery, recovers, unpaused).saturating_sub(RECOVERY_WITHIN);
         [
             Some(prolong(&mut self.start, share.quota.start, elapsed)).zip(share.quota.start),
             Some((prolong(&mut self.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
@@ -93,7 +100,7 @@ impl Waits {
             Some((prolong(&mut self.reader, share.awaits_reader, elapsed), Stall::Reader))
                 .filter(|_| share.awaits_reader),
             call.and(Some((unanswered, Stall::RollCall(awaited)))),
-            share.is_recovery_stalled().then_some((Millis::MAX, Stall::Recovery)),
+            (recovers && is_tree_root).then_some((recovering, Stall::Recovery)),
         ]
     }
 }

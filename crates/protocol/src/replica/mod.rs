@@ -307,10 +307,12 @@ impl ReplicaStore {
         self.reshaped = true;
     }
 
-    pub fn commit(&mut self, generation: Generation) {
+    pub fn commit(&mut self, job: &Job) {
         let mut has_changed = false;
-        for stored_replica in self.all_stored_replicas() {
-            if let Some((_, manifest)) = stored_replica.checkpoints.provisional.take_if(|(of, _)| *of == generation) {
+        let own = self.own_copies.iter_mut().map(|(rank, copy)| (rank, &mut copy.stored_replica));
+        for (&rank, stored_replica) in own.chain(&mut self.stored_replicas) {
+            let provisional = &mut stored_replica.checkpoints.provisional;
+            if let Some((_, manifest)) = provisional.take_if(|(number, it)| job.has_committed(rank, *number, it)) {
                 stored_replica.adopt(manifest);
                 has_changed = true;
             }

@@ -1,6 +1,7 @@
 //! The rounds that go down a tree of a job's machines and back, and what they decide.
 
 pub(crate) mod cost;
+pub(crate) mod generation;
 pub(crate) mod piggyback_collection;
 pub(crate) mod schedule;
 pub(crate) mod stuck_replay;

@@ -21,7 +21,7 @@ pub(crate) const JOURNALS_MAX: u64 = 128 << 20;
 /// across a slow network.
 const SPREAD_EFFICIENCY: f64 = 0.8;
 
-/// Whether to order a generation, `age` after the last.
+/// Whether a generation is due, `age` after the last.
 ///
 /// While lost ranks replay, all others stand still and their cores are idle, so a checkpoint costs less then. Not
 /// so where transfers cannot hide: they would slow the replay, and its hosts would still hold the job up afterwards.
@@ -29,12 +29,13 @@ const SPREAD_EFFICIENCY: f64 = 0.8;
 /// unless those have been rolled back too.
 pub(crate) fn is_due(job: &Job, age: Millis, interval: Millis, reply: &RoundReply) -> bool {
     let wait = match (reply.replaying, reply.wants_haste) {
+        _ if !job.is_commit_whole() => interval,
         (true, _) if reply.ranks_a_core <= 1 && job.spec.protect != Protect::Global => interval / 4,
         (true, false) => interval / 2,
         (true, true) => interval * 3 / 2,
         (false, _) => interval,
     };
-    !reply.unsettled && (reply.wants_generation || age >= wait)
+    reply.wants_generation || age >= wait
 }
 
 /// Whether transfers compete with the ranks at once. A rank with a core of its own loses as much to transfers on idle

@@ -2,7 +2,6 @@
 //!
 //! Whatever a replay from whole logs waits for is in a sender's log or is about to be written again, and a poll that is
 //! replayed does not count as waiting. So until it is over, some rank computes or some bytes are on their way.
-//! Any other recovery in which that ceases to be so is only reported, whatever the cause.
 
 use crate::cluster::{LauncherState, ReplayFailure, Stall};
 use crate::io::frame::RoundReply;
@@ -11,24 +10,17 @@ use crate::types::ids::*;
 
 /// Any other cause of a wait has been reported well before this (`machine/stalls.rs`).
 const STANDSTILL_MAX: Millis = 20_000;
-const REPORTED_AFTER: Millis = STANDSTILL_MAX + 4_000;
 /// No more than this counts of the time between two roll calls, since the job may have been held up as a whole.
-const CALL_MAX: Millis = 1_000;
+pub(super) const CALL_MAX: Millis = 1_000;
 
 /// For how long the tree root's roll calls have found every rank waiting.
 #[derive(Default)]
 pub(crate) struct Standstill {
     lasted: Millis,
     seen_at: Millis,
-    /// What the last call found of a recovery, and for how long that has not changed.
-    recovery: (Option<(u64, bool, bool)>, Millis),
 }
 
 impl Standstill {
-    pub fn is_recovery_stalled(&self) -> bool {
-        self.recovery.1 >= REPORTED_AFTER
-    }
-
     pub fn note_round(&mut self, context: &mut Context, reply: &RoundReply) {
         let job = context.job;
         let is_still = job.is_unverified()
@@ -40,9 +32,6 @@ impl Standstill {
             && job.stall.is_none_or(|(_, stall)| stall == Stall::Recovery);
         let elapsed = (context.now - std::mem::replace(&mut self.seen_at, context.now)).min(CALL_MAX);
         self.lasted = if is_still { self.lasted + elapsed } else { 0 };
-        let is_idle = (reply.replaying || reply.unreplayed) && !reply.computing && job.pause(context.members).is_none();
-        let found = is_idle.then_some((reply.progress.sent, reply.unsettled, reply.owes_messages));
-        self.recovery = (found, if is_idle && found == self.recovery.0 { self.recovery.1 + elapsed } else { 0 });
         if self.lasted >= STANDSTILL_MAX {
             let failure = ReplayFailure::Differs("a replay waits for a message that no rank sends".into());
             job.report(&failure).into_iter().for_each(|log_entry| context.propose(log_entry));

@@ -12,8 +12,9 @@ use std::collections::BTreeSet;
 
 use crate::cluster::{Job, JobLogEntry, Protect};
 use crate::io::event::{Activity, Event, Progress};
-use crate::io::frame::{Call, JobFrame, Order, RoundReply, Urgency};
+use crate::io::frame::{Call, JobFrame, RoundReply, Urgency};
 use crate::membership::context::Context;
+use crate::round::generation::{Pacing, Round};
 use crate::round::schedule;
 use crate::round::stuck_replay::Standstill;
 use crate::types::ids::*;
@@ -44,7 +45,8 @@ struct TreeRoot {
     closed: Stamp,
     /// When the next call is due; none while one is out, or while none may be made.
     due: Option<Millis>,
-    commit: Option<JobLogEntry>,
+    /// The generation's next step, until the layout changes.
+    proposal: Option<JobLogEntry>,
     /// The `settled` of the tree version's second call, once that is complete. All that restored ranks need is stable then.
     stable: Option<Stamp>,
     /// Set once a call has found every replay to be over.
@@ -96,6 +98,7 @@ pub(crate) struct RollCall {
     pub fresh_order: bool,
     /// When the launcher was last told of the job's progress, and what was going on.
     reported: (Millis, Activity),
+    pacing: Pacing,
     rebalancing: schedule::Rebalancing,
     replays: schedule::Replays,
 }
@@ -113,26 +116,29 @@ impl RollCall {
         self.tree_root.as_ref()?.due
     }
 
-    /// Whether this is the tree root, and its calls have long found no rank advancing amid a recovery.
-    pub fn is_recovery_stalled(&self) -> bool {
-        self.tree_root.as_ref().is_some_and(|tree_root| tree_root.standstill.is_recovery_stalled())
-    }
-
     pub fn tree_version(&mut self, context: &Context) {
         let roster = &context.job.roster;
         let position = roster.iter().position(|machine| *machine == context.me);
         self.parent = position.filter(|at| *at > 0).map(|at| roster[(at - 1) / FAN_OUT]);
         let children = position.into_iter().flat_map(|at| roster.iter().skip(at * FAN_OUT + 1).take(FAN_OUT));
         self.children = children.copied().collect();
-        let Call { interval, haste, .. } = self.call;
-        self.call = Call { number: first_stamp(context.job.tree_version), interval, haste, ..Call::default() };
+        let Call { interval, haste, awaits_recovery, .. } = self.call;
+        let order = self.call.order.filter(|order| position.is_some() && order.survives(context));
+        self.call = Call {
+            number: first_stamp(context.job.tree_version),
+            interval,
+            haste,
+            awaits_recovery: awaits_recovery && position.is_some(),
+            order,
+            ..Call::default()
+        };
         (self.open, self.hurried) = (None, Urgency::Nobody);
         let due = || (!context.job.has_outcomes_in_doubt(context.members)).then_some(context.now);
         let tree_root = || TreeRoot {
             next: self.call,
             closed: 0,
             due: due(),
-            commit: None,
+            proposal: None,
             stable: None,
             is_verified: false,
             none_replaying: false,
@@ -148,28 +154,29 @@ impl RollCall {
         }
     }
 
-    /// No generation outlasts a change of layout.
-    pub fn follow_minor(&mut self, moved: bool) {
+    pub fn follow_minor(&mut self, context: &Context, moved: bool) {
         self.tree_root.iter_mut().for_each(|tree_root| tree_root.may_have_missed |= moved);
-        self.drop_order();
+        self.review_order(context);
     }
 
     /// The generation has held the job up for `cost`.
-    pub fn committed(&mut self, now: Millis, cost: Millis) {
+    pub fn committed(&mut self, context: &Context, cost: Millis) {
         if self.tree_root.is_some() {
-            self.replays.committed((now - self.ordered_at).saturating_sub(cost));
+            self.replays.committed((context.now - self.ordered_at).saturating_sub(cost));
         }
-        self.uncommitted = false;
+        (self.uncommitted, self.pacing) = (false, Pacing::default());
         // Logs have just been trimmed, so ranks are light.
         self.rebalancing = schedule::Rebalancing::default();
         self.tree_root.iter_mut().for_each(|tree_root| tree_root.has_committed = true);
-        self.drop_order();
+        self.review_order(context);
     }
 
-    fn drop_order(&mut self) {
-        self.call.order = None;
+    /// The layout or the generation has changed.
+    fn review_order(&mut self, context: &Context) {
+        self.call.order = self.call.order.filter(|order| order.survives(context));
         if let Some(tree_root) = &mut self.tree_root {
-            (tree_root.next.order, tree_root.commit) = (None, None);
+            // The other machines judge by the last call, too.
+            (tree_root.next.order, tree_root.proposal) = (tree_root.next.order.and(self.call.order), None);
         }
     }
 
@@ -178,12 +185,14 @@ impl RollCall {
         if call.number <= self.call.number {
             return;
         }
-        call.order = call.order.filter(|order| order.generation > context.job.generation);
-        call.order = call.order.filter(|_| call.layout == context.job.layout);
+        call.order = call.order.filter(|order| context.job.is_open(order.generation));
+        // Within a layout only the root may end an order, since its commit may be on its way.
+        call.order = call.order.filter(|order| call.layout == context.job.layout || order.survives(context));
         // An order that takes up a generation which a loss broke off reuses its snapshots, and so is no newer.
         if call.order.is_some() && !std::mem::replace(&mut self.uncommitted, true) {
             (self.ordered_at, self.fresh_order) = (context.now, true);
         }
+        self.pacing.note_call(context, &call);
         (self.call, self.durable) = (call, self.durable.max(call.durable));
         self.children.iter().for_each(|child| context.send(*child, JobFrame::Call(call)));
         self.open = Some(Open {
@@ -259,24 +268,12 @@ impl RollCall {
         }
         let until_due = (self.ordered_at + interval).saturating_sub(context.now);
         let wants_slacks = self.rebalancing.advance(context, &reply, until_due);
-        let order = match root.next.order {
-            None => {
-                let due = schedule::is_due(job, context.now - self.ordered_at, interval, &reply);
-                due.then_some(Order { generation: number + 1, pack: false })
-            }
-            Some(order) => {
-                if order.pack && !reply.unsealed {
-                    root.commit.get_or_insert_with(|| JobLogEntry::Commit {
-                        generation: order.generation,
-                        settled: self.call.settled,
-                        closed: root.closed,
-                        layout: job.layout,
-                        images: reply.images.iter().copied().collect(),
-                    });
-                }
-                Some(Order { pack: order.pack || !reply.unpledged && !reply.insecure, ..order })
-            }
-        };
+        let mut order = root.next.order;
+        if root.proposal.is_none() {
+            let is_due = schedule::is_due(job, context.now - self.ordered_at, interval, &reply);
+            let round = Round { call: self.call, reply: &reply, closed: root.closed, interval, is_due };
+            (order, root.proposal) = self.pacing.conclude(context, order, round);
+        }
         // One call is not enough: a sender may have answered it just before it heard that it is behind.
         let all_caught_up = std::mem::replace(&mut root.none_replaying, !reply.replaying) && !reply.replaying;
         let all_replayed = std::mem::replace(&mut root.none_unreplayed, !reply.unreplayed) && !reply.unreplayed;
@@ -314,6 +311,7 @@ impl RollCall {
             // A rank that waits to be saved will be, unless a replay must end first. That may itself wait for the logs.
             computing: reply.computing || reply.unsettled || reply.insecure && !reply.replaying && !reply.unreplayed,
             backlogged: reply.backlogged || reply.unsettled || reply.insecure,
+            awaits_recovery: reply.progress.activity >= Activity::Replay && !reply.advancing,
             unsavable: reply.unsavable,
             activity: reply.progress.activity,
             wants_slacks,
@@ -325,7 +323,7 @@ impl RollCall {
     /// The tree root's own work.
     pub fn advance(&mut self, context: &mut Context) {
         let Some(tree_root) = &mut self.tree_root else { return };
-        tree_root.commit.iter().for_each(|commit| context.propose(commit.clone()));
+        tree_root.proposal.iter().for_each(|proposal| context.propose(proposal.clone()));
         if let Some(settled) = tree_root.stable.filter(|_| context.job.has_unstable()) {
             context.propose(JobLogEntry::Stable { tree_version: context.job.tree_version, settled });
         }

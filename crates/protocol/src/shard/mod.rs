@@ -202,7 +202,7 @@ impl JobShard {
     pub fn follow_minor(&mut self, context: &mut Context, host: &mut dyn JobHost, moved: bool) {
         let is_new = self.layout != context.job.layout;
         if is_new {
-            self.roll_call.follow_minor(moved);
+            self.roll_call.follow_minor(context, moved);
         }
         if self.is_concerned(context) || is_new && self.local_ranks.values().any(LocalRank::is_saving) {
             self.follow(context, host);
@@ -218,7 +218,7 @@ impl JobShard {
         self.streams.differing.retain(|_, _| !context.job.is_reviving());
         let generation = context.job.generation;
         if std::mem::replace(&mut self.generation, generation) != generation {
-            self.roll_call.committed(context.now, self.meter.cost(|| 0));
+            self.roll_call.committed(context, self.meter.cost(|| 0));
             self.quota.committed();
             self.write_numbers.forget_departed(context);
             if !context.job.roster.contains(&context.me) {
@@ -226,7 +226,7 @@ impl JobShard {
                 host.warm(LOG_TO_IMAGE * context.job.images.largest() * u64::from(slots));
             }
             self.with_local_ranks(context, host, |local_ranks, context, around| {
-                local_ranks.values_mut().for_each(|local_rank| local_rank.committed(context, around, generation));
+                local_ranks.values_mut().for_each(|local_rank| local_rank.committed(context, around));
             });
             self.meter.committed(reading(&self.streams, context, host));
         }
@@ -246,7 +246,7 @@ impl JobShard {
         self.meter.disturbed(|| reading(&self.streams, context, host));
         if self.launcher.replace(context.job.launcher) == self.launcher && !self.is_concerned(context) {
             self.with_local_ranks(context, host, |local_ranks, context, around| {
-                local_ranks.values_mut().for_each(|local_rank| local_rank.break_off_generation(context, around));
+                local_ranks.values_mut().for_each(|local_rank| local_rank.follow_generation(context, around));
             });
             return self.gate.forget_departed(context);
         }

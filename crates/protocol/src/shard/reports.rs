@@ -79,8 +79,8 @@ impl JobShard {
         (self.roll_call.call.number, self.roll_call.awaited())
     }
 
-    pub fn is_recovery_stalled(&self) -> bool {
-        self.roll_call.is_recovery_stalled()
+    pub fn awaits_recovery(&self) -> bool {
+        self.roll_call.call.awaits_recovery
     }
 
     /// A rank that has not been restored at the first try.
@@ -131,10 +131,12 @@ impl JobShard {
         let slack = self.slack.with(context.job.posts.residents_of(context.me).len()).filter(|_| is_asked);
         let is_outgrown = self.is_outgrown(context, host);
         let is_global = context.job.spec.protect == Protect::Global;
+        let restored = self.restores.keys().copied();
         let mut reply = RoundReply {
             outcomes_below: self.streams.depends.max(self.keep.outcomes_below()).max(self.gate.recorded_below),
             replaying: !self.restores.is_empty() || self.streams.has_unconfirmed(),
             unsettled: !self.restores.is_empty(),
+            absent: self.roll_call.call.order.map(|it| it.absent(context.job, restored)).unwrap_or_default(),
             unreplicated: self.has_unreplicated(context),
             wants_generation: is_outgrown
                 || self.journal_bytes() > schedule::JOURNALS_MAX
@@ -159,8 +161,9 @@ impl JobShard {
             ..RoundReply::default()
         };
         self.with_local_ranks(context, host, |local_ranks, context, around| {
-            local_ranks.values().for_each(|local_rank| reply.merge(&local_rank.reply(context, around)));
+            local_ranks.values_mut().for_each(|local_rank| reply.merge(&local_rank.reply(context, around)));
         });
+        reply.advancing |= self.quota.is_computing && !reply.unreplayed && !reply.unsettled;
         // A disk recovery asks for disks that reach what has been inherited, even if nothing has been recorded since.
         reply.outcomes_below = context.job.past_voids(reply.outcomes_below.max(context.job.inherited_below));
         self.roll_call.answer(context, &reply);

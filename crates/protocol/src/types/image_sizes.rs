@@ -1,17 +1,15 @@
 //! How large each of a job's ranks is, in a form that stays short in any job.
 
-use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::types::extended::Extended;
 use crate::types::ids::Rank;
 
 /// Neighbours count as alike if they differ by no more than this and an eighth. That doubles until the runs are few enough.
 const ALIKE_BYTES: u64 = 2 << 20;
 const RUNS_MAX: usize = 1_024;
-/// Up to format 3, only the largest size was stored. No image has this one, so it announces the runs.
-const HAS_RUNS: u64 = u64::MAX;
 
-/// The sizes of the images of one generation.
+/// The sizes of the images of one generation. Up to format 3, only the largest was stored.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct ImageSizes {
     largest: u64,
@@ -81,34 +79,21 @@ fn runs(sizes: &[(Rank, u64)], coarseness: u64) -> Vec<(Rank, u64)> {
 impl Serialize for ImageSizes {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         match self.are_known() {
-            true => (HAS_RUNS, &self.runs).serialize(serializer),
-            false => (self.largest,).serialize(serializer),
+            true => Extended::More(&self.runs),
+            false => Extended::Number(self.largest),
         }
+        .serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for ImageSizes {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<ImageSizes, D::Error> {
-        deserializer.deserialize_tuple(2, Encoded)
-    }
-}
-
-struct Encoded;
-
-impl<'de> Visitor<'de> for Encoded {
-    type Value = ImageSizes;
-
-    fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        formatter.write_str("the sizes of images")
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ImageSizes, A::Error> {
-        let largest = parts.next_element()?.ok_or_else(|| Error::invalid_length(0, &self))?;
-        if largest != HAS_RUNS {
-            return Ok(ImageSizes { largest, runs: Vec::new() });
-        }
-        let runs: Vec<(Rank, u64)> = parts.next_element()?.ok_or_else(|| Error::invalid_length(1, &self))?;
-        Ok(ImageSizes { largest: runs.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0), runs })
+        Ok(match Extended::<Vec<(Rank, u64)>>::deserialize(deserializer)? {
+            Extended::Number(largest) => ImageSizes { largest, runs: Vec::new() },
+            Extended::More(runs) => {
+                ImageSizes { largest: runs.iter().map(|(_, bytes)| *bytes).max().unwrap_or(0), runs }
+            }
+        })
     }
 }
 

@@ -3,6 +3,7 @@
 pub mod checksum;
 pub mod determinant_log;
 pub mod envelope;
+pub(crate) mod extended;
 pub mod idle_time;
 pub(crate) mod ids;
 pub mod image_sizes;

@@ -206,6 +206,7 @@ pub(crate) enum Sight<'a> {
         job: JobId,
         status_says_running: bool,
         launcher_says_running: bool,
+        silent_seconds: u32,
     },
     Survey {
         overdue: bool,

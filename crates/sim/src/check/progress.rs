@@ -8,10 +8,6 @@ use rustc_hash::FxHashMap;
 
 use super::{Sight, Verdict};
 
-/// For how many seconds a job may be said to be running between two steps forward. Several recoveries may follow
-/// each other in that time.
-const SECONDS_MAX: u32 = 30;
-
 #[derive(Default)]
 pub(super) struct Progress {
     furthest: FxHashMap<(JobId, Rank), u64>,
@@ -32,12 +28,12 @@ impl Progress {
                 }
             }
             Sight::Published { job, bytes: [_, ..], .. } => _ = self.said_running.remove(&job),
-            Sight::Asked { job, status_says_running, launcher_says_running } => {
+            Sight::Asked { job, status_says_running, launcher_says_running, silent_seconds } => {
                 let answers = [("status", status_says_running), ("its launcher", launcher_says_running)];
                 for (seconds, (who, says_running)) in self.said_running.entry(job).or_default().iter_mut().zip(answers)
                 {
                     *seconds += u32::from(says_running);
-                    if *seconds > SECONDS_MAX {
+                    if *seconds > silent_seconds {
                         return Err(format!(
                             "job {job} makes no progress, and {who} has said for {seconds} s that it runs"
                         ));

@@ -373,6 +373,7 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
             JobLogEntry::Unfit { .. } => "decree Unfit",
             JobLogEntry::Fit(_) => "decree Fit",
             JobLogEntry::Commit { .. } => "decree Commit",
+            JobLogEntry::LeaveOut { .. } => "decree LeaveOut",
             JobLogEntry::DiskRecovery { .. } => "decree DiskRecovery",
             JobLogEntry::Relied(_) => "decree Relied",
             JobLogEntry::Counted { .. } => "decree Counted",

@@ -1,6 +1,8 @@
 //! Checkpoints that take long against the time between losses.
 
-use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When, When::At, run};
+use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When, When::At, run, run_seeds};
+
+use crate::THREADS;
 
 const GB: u64 = 1_000_000_000;
 
@@ -34,11 +36,41 @@ fn large_ranks_are_committed_in_a_calm_pool() {
     assert!(commits(10 * GB, 0) >= 3);
 }
 
-/// H802, among the known issues.
+/// Bug H802.
 #[test]
-#[should_panic = "no generation was committed"]
 fn large_ranks_are_committed_between_losses() {
-    commits(10 * GB, 12);
+    assert!(commits(10 * GB, 12) >= 5);
+}
+
+#[test]
+fn large_ranks_are_archived_between_losses_and_restart_from_each_set() {
+    const ARCHIVED: &str = "a generation is archived";
+    let rates = Rates {
+        image_bytes: 10 * GB,
+        bytes_a_logged_byte: 100_000,
+        link_bytes_a_second: 3 * GB,
+        disk_bytes_a_second: GB,
+    };
+    let scenario = Scenario::losing(0, (30, 2), rates, 8, 70_000);
+    let outcome = run(&scenario, false);
+    assert_eq!(outcome.violation, None);
+    let sets = outcome.marks[ARCHIVED];
+    assert!(sets >= 3, "{:#?}", outcome.marks);
+    let restarted = |count| scenario.clone().with(When::After { mark: ARCHIVED, count, delay: 20 }, Cancel(0));
+    let campaign = run_seeds(1..4, THREADS, restarted);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks["a job completes after a restart from its archive"], 3);
+}
+
+#[test]
+fn every_promise_holds_while_generations_leave_ranks_out() {
+    const PARTIAL: &str = "a generation is committed without some ranks";
+    const AGAIN: &str = "a checkpoint is sealed again, since a peer is left out";
+    let campaign = run_seeds(0..200, THREADS, Scenario::large);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    for mark in [PARTIAL, AGAIN] {
+        assert!(campaign.marks.get(mark) >= Some(&20), "{mark}: {:?}", campaign.marks.get(mark));
+    }
 }
 
 #[test]

@@ -234,7 +234,7 @@ impl Job {
 
     /// A checkpoint of an earlier generation is from before the rank's last saved one.
     pub(crate) fn saved_generation(&self, rank: Rank) -> Generation {
-        self.generation.max(self.posts[rank.0 as usize].saved)
+        self.committed_generation(rank).max(self.posts[rank.0 as usize].saved)
     }
 
     pub(crate) fn has_saved_checkpoint(&self, claim: &Claim) -> bool {

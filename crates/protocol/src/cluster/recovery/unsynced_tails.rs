@@ -20,7 +20,7 @@ pub(crate) struct Stretch {
     pub outcomes: Journal,
 }
 
-/// Both are forgotten at the next commit, when every holder's disk is current.
+/// Both are forgotten at the rank's next commit, when every holder's disk is current.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(in crate::cluster) struct UnsyncedTails {
     /// From holders that have yet to be reinstated.
@@ -29,6 +29,11 @@ pub(in crate::cluster) struct UnsyncedTails {
 }
 
 impl UnsyncedTails {
+    pub fn retain(&mut self, keeps: impl Fn(Rank) -> bool) {
+        self.offered.retain(|(rank, ..), _| keeps(*rank));
+        self.accepted.retain(|rank, _| keeps(*rank));
+    }
+
     pub fn offer(&mut self, holder: MachineId, unsynced_tails: &[UnsyncedTail]) {
         for unsynced_tail in unsynced_tails {
             self.offered
