@@ -104,6 +104,15 @@ RESCUES = 200
 rescue-check: dist
 	first=$$(date +%s); tests/bugs/power/rescues.py $$(seq $$first $$((first + $(RESCUES) - 1)))
 
+# Random file calls of ranks and the processes around them, against stock MPICH, from the seed FIRST on.
+FIRST := $(shell date +%s)
+COUNT = 2000
+DIST = dist
+.PHONY: files-check
+files-check: $(DIST)
+	end=$$(($(FIRST) + $(COUNT))); for first in $$(seq $(FIRST) 20 $$((end - 1))); do echo $$first $$((end - first < 20 ? end - first : 20)); done | \
+	  HOLDFAST=$(DIST)/bin/holdfast xargs -L 1 -P $$((($$(nproc) + 1) / 2)) tests/bugs/process/file-oracle.py $(CHECK)
+
 # Packaged codes on their own MPI, and through two losses. It needs micromamba and 9 GB. CHECK may name some of them.
 codes-check: dist
 	@scripts/install-packages.sh codes-packages.txt

@@ -34,3 +34,13 @@ No byte was stale. Locks on a mapped file showed [M301](m301-lock-copies-mapping
 **Attacked again** with a mapping of a removed file that two ranks write in turn, through the faults of [M470](m470-removed-file-has-a-link.md). No byte was stale.
 
 **Now** what cannot be followed [stops the job](../current-or-refused.md#m40), and the rest is a limit.
+
+## Writes from outside the job
+
+- **Found by** a review of the documented limits, and by the [file oracle](../file-oracle.md).
+- **How it showed.** A rank wrote its mapped file, another program overwrote a part, and the mapping and `pread` kept the old bytes.
+- **Cause.** The launcher took the new time for that of the rank's write. It had the kernel watch mapped files only once a command had run.
+- **Fix.** It always does, and reads the watch before and after each request on such a file, so any other event is another process's (`files/src/service/mappings.rs`).
+- **Test.** `tests/bugs/process/mapping-misses-outside-write.py`.
+- **Cost.** An `inotify` instance for a job with shared mappings, and a read of it for each reply.
+- **Left.** A rank that only watches the memory sees nothing (`watched-mapping-stays-stale.py`). Nor does the watch see another computer's writes.

@@ -25,3 +25,7 @@ For a command without a mount namespace, the launcher keeps the folder open, and
 before any rank gets a command's or script's result. If it has moved, whoever did that, the job stops (`service/job_directory.rs`, `unwatched-command-renames-jobs-directory.py`).
 If that happens before an `attach` has opened the command's record, it leaves with code 75 and calls the command cut short.
 Not covered: what such a command has left in the background, until the next result.
+
+**Another rank's rename (M473).** A thread without MPI still got the old path in a rank that had had no process. It now asks if its machine shows that the path no longer leads to the working directory.
+That finding is recorded under the call's number, and a replay makes none of its own. The cost is a `stat` for each such `getcwd`. The test is `threads-getcwd-misses-others-rename.py`.
+A machine that lacks the job's directory shows nothing, so the path stays the old one there.

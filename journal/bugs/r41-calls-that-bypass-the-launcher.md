@@ -53,3 +53,8 @@ and at a file that a slower rank has replaced. Those jobs were right before, sin
 and more of M346. A Python that is saved as it joins gave the same bytes throughout.
 
 **Later** the [seccomp filter](../seccomp-filter.md) came to report what was unseen here.
+
+## A tracer's log is named
+
+A review found that a replay silently repeats appends without libc to a temporary file that is older than the job. Stopping there would end the jobs of tracers, which the manual allows, and no call tells a log from a result.
+So stderr now names each such file that has changed since the checkpoint (`files/src/service/rank_supervisor/logs.rs`). The lines are still doubled. `replay-meets-raw-files.py` demands the notice.

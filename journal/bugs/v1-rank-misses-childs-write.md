@@ -7,4 +7,5 @@
 - **Test.** `tests/bugs/process/rank-misses-what-its-child-wrote.py`.
 - **Cost.** A determinant and a wait for each read while a child lives.
 - **Not taken.** Doubting caches at `waitpid` and at reads of pipes misses signals and shared memory.
-- **Left.** A mapping stays stale until the next file call or message, if a living child answers by a way that no transcript covers.
+- **Later.** Without a transcript, any thread's `read`, `readv` or `recv` beside a living child now refreshes them too. The test's way for that is `mapping-beside-shared-memory`.
+- **Left.** A mapping stays stale until the next file call or message, if a living child answers by a signal, a semaphore or shared memory.

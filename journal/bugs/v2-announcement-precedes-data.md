@@ -7,4 +7,5 @@
 - **Test.** `flag-precedes-data.py` and `child-misses-other-ranks-write.py` in `tests/bugs/process`.
 - **Cost.** Such a call asks the machine of each owner, and so waits while any owner replays.
 - **Not taken.** Waiting at each write made 500 flushed lines take 3 to 6 s instead of 0.05 s. That, or waiting before each message, would also stop any job with a log while its launcher is away.
-- **Left.** A reader outside the job may still see a line on stdout, or in a file that was already open, before another rank's data. To order those without a wait, messages would have to carry a logical clock.
+- **Printed lines.** The launcher holds stdout and stderr until a round of flush barriers has brought all owners' earlier writes (`launcher/src/session/held_output.rs`). No rank waits. Rounds are a millisecond apart for each owner, and 2 s at most. The test is `printed-line-precedes-data.py`, where a reader found 4 bytes of 32 million.
+- **Left.** Lines are not held for an owner that is lost or replays, on a full disk or in a failing job, since the user would see nothing of the survivors. A line in a file that was already open may still come first (`line-precedes-data.py`). Holding those back alike does not work: each of two ranks' writes may announce the other's, and only a logical clock in every message could tell which.

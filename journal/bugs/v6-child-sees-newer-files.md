@@ -7,4 +7,12 @@
 - **Test.** `tests/bugs/process/child-sees-newer-files.py`. Eight older scripts had a child tell a replay by `test -e holding`, which is this bug. They now look in `__pycache__`, which is not compared.
 - **Cost.** While a child lives, each message, print and file request makes one call to the supervisor. More losses amid a child stop the job: those of a child that has waited for a file, or that looks at its output before it writes that, as `cp` and Fortran do.
 - **Tried in vain.** Comparing every listing stopped any Python child whose script's folder had gained a file, since `import` lists that. That listing is now told by the three `stat`s before it, and left out. The modules that it leads to are compared. At first that missed `PYTHONPATH` and `python -W ignore`, as independent testing of the fix found (V30). A folder that the script itself adds to `sys.path` is still compared, and may stop the job.
-- **Left.** Nothing is recorded while the rank only waits. A child that has itself removed a name, made a folder or added to one that it lists then finds that in its second run, unnoticed. A record before each of a child's changes would close this. A static child's first looks are not heard, so its second are judged by times.
+
+## A child's own changes
+
+- **How it showed.** Nothing was recorded while the rank only waited. So `cat input; rm input`, `test -d out; mkdir out` and a plain `mkdir lock` each had another result in their second run, with code 0. The [file oracle](../file-oracle.md) found the last in 3 of 80 seeds.
+- **Fix.** The supervisor keeps each first look at a name, and counts a change as a look. Before a child makes or removes a name, it appends the looks that depend on that to a file: among the launcher's records, or in a local pool's folder (`files/src/service/first_sights.rs`). A second run that finds something else stops the job. A `mkdir` or `unlink` that succeeded at first just succeeds again.
+- **Test.** `tests/bugs/process/child-finds-its-own-removal.py`, with a killed rank and a lost machine.
+- **Cost.** An append of 40 bytes or more for each name that a child makes or removes, kept until the job ends. A loss amid a child that has tested for a folder and then made it, or has run `mkdir -p a/b`, may now stop the job.
+- **Not taken.** Judging unrecorded looks by their folder's time would stop any child that has sought a missing file in the job's directory. The agent cannot add a determinant, since the rank counts its journal's offsets. Telling the launcher would hold children up while there is none.
+- **Left.** That file is not synced, so a power cut may keep the change and lose the look. None is written on a named pool whose machine lacks the launcher's records, or may not write them. A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.

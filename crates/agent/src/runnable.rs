@@ -107,6 +107,11 @@ impl Runnable {
         })
     }
 
+    /// On a named pool, the launcher has this folder in the job's directory.
+    pub fn launchers_records(&self) -> PathBuf {
+        self.program.directory.join(format!("{}{:016x}", holdfast_sandbox::OWN_PREFIX, self.submitter.0))
+    }
+
     /// Checks before any rank comes, so that a spare does not first read the files while a job waits for it. Only a pass is
     /// remembered from that: a newcomer's files may yet arrive.
     pub fn check_early(self: &Arc<Self>) {

@@ -40,6 +40,8 @@ pub(crate) struct Spawn {
     pub runnable: Arc<Runnable>,
     pub process_slot: ProcessSlotId,
     pub scratch: PathBuf,
+    /// A folder that lasts as long as the job, and that all machines have which share its files.
+    pub records: PathBuf,
     /// What it inherits as [`descriptors::ALL`].
     pub inherited: [OwnedFd; descriptors::ALL.len()],
     pub output: [OwnedFd; 2],
@@ -74,8 +76,8 @@ pub(crate) struct Spawner {
     installation: Arc<Installation>,
     stock: Arc<Stock>,
     confinement: Confinement,
-    /// The pool ends with its launcher.
-    pub is_local: bool,
+    /// The folder of a pool that ends with its launcher.
+    pub local_pool: Option<PathBuf>,
 }
 
 impl Spawner {
@@ -98,7 +100,10 @@ impl Spawner {
             installation: Arc::new(installation.clone()),
             stock,
             confinement: confinement.clone(),
-            is_local: matches!(config.store, crate::Store::Embedded(_)),
+            local_pool: match &config.store {
+                crate::Store::Embedded(socket) => socket.parent().map(PathBuf::from),
+                _ => None,
+            },
         };
         std::thread::spawn(move || {
             if let Err(error) = check_confinement(&installation, &confinement) {
@@ -170,6 +175,7 @@ fn sandbox(
         process_slot: spawn.process_slot,
         directory: holdfast_sandbox::resolved(&program.directory),
         scratch: holdfast_sandbox::resolved(&spawn.scratch),
+        sights_file: spawn.records.join(format!("sights-{}", spawn.rank)),
         temporary: program.temporary.clone(),
         local_paths: local_paths.filter(|it| it.is_absolute()).collect(),
         repeats_since: spawn.replays.then(|| Duration::try_from_secs_f64(program.launched).unwrap_or_default()),

@@ -41,6 +41,7 @@ pub(crate) struct Supervised {
     pub process_slot: ProcessSlotId,
     pub directory: PathBuf,
     pub scratch: PathBuf,
+    pub sights_file: PathBuf,
     pub temporary: TemporaryFolders,
     pub local_paths: Vec<PathBuf>,
     pub repeats_since: Option<Duration>,
@@ -82,6 +83,10 @@ impl SupervisedRank for Supervised {
 
     fn scratch(&self) -> &Path {
         &self.scratch
+    }
+
+    fn sights_file(&self) -> &Path {
+        &self.sights_file
     }
 
     fn temporary_folders(&self) -> &TemporaryFolders {

@@ -195,6 +195,11 @@ interpose! {
         real(name)
     };
 
+    fn inotify_add_watch(queue: c_int, name: *const c_char, events: u32) -> c_int = |real| {
+        (!name.is_null()).then(|| files::report_watch(std::ffi::CStr::from_ptr(name).to_bytes()));
+        real(queue, name, events)
+    };
+
     // Not redirected, because libc opens sockets to look names up, or not, depending on the machine.
     fn socket(domain: c_int, kind: c_int, protocol: c_int) -> c_int = |real| {
         if matches!(domain, libc::AF_INET | libc::AF_INET6) {

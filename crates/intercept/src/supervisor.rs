@@ -1,6 +1,6 @@
 //! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
 
-use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, RESTORED, START, VERIFY};
+use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, REPEATED_LOGS, RESTORED, START, VERIFY};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
 use rustix::fs::{Mode, OFlags};
@@ -108,8 +108,28 @@ pub(crate) fn before_output() {
         match holdfast_rank::has_raw_inputs() {
             Some(true) => _ = request(VERIFY, 0),
             Some(false) => {}
-            None => watch_inputs(false),
+            None => {
+                watch_inputs(false);
+                name_repeated_logs();
+            }
         }
+    }
+}
+
+pub(crate) fn has_replayed() -> bool {
+    HAS_REPLAYED.load(Relaxed)
+}
+
+pub(crate) fn name_repeated_logs() {
+    if has_replayed() {
+        take_entries(REPEATED_LOGS, |paths| {
+            for path in paths.into_iter().map(String::from_utf8_lossy) {
+                crate::files::children::say(&format!(
+                    "holdfast: a restored rank has appended to {path} by a system call without libc, so that file may have some \
+                     lines twice. If it is a result, and not a tracer's log, write it through libc\n"
+                ));
+            }
+        });
     }
 }
 

@@ -18,6 +18,7 @@ pub(crate) struct Chronicle {
     view: Option<View>,
     live: BTreeSet<MachineId>,
     accounting: Accounting,
+    replaying: BTreeSet<Rank>,
     /// What seats have said since the last log entry.
     awaiting: BTreeSet<String>,
 }
@@ -29,8 +30,14 @@ impl Chronicle {
             view: None,
             live: BTreeSet::new(),
             accounting: Accounting::new(unix_time()),
+            replaying: BTreeSet::new(),
             awaiting: BTreeSet::new(),
         }
+    }
+
+    /// Whether the rank has been replaced under this launcher, and has not caught up yet.
+    pub fn is_replaying(&self, rank: Rank) -> bool {
+        self.replaying.contains(&rank)
     }
 
     pub fn note(&self, event: Event) {
@@ -87,6 +94,9 @@ impl Chronicle {
             protocol::Event::Rank { rank, epoch, machine, what } => {
                 if what == RankEvent::Replaced {
                     self.accounting.handle_lost_ranks(unix_time());
+                    self.replaying.insert(rank);
+                } else if matches!(what, RankEvent::CaughtUp | RankEvent::Moved { .. } | RankEvent::Saved { .. }) {
+                    self.replaying.remove(&rank);
                 }
                 self.note(of_rank(rank, epoch, members.name(machine), what, members));
             }

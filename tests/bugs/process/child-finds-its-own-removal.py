@@ -1,19 +1,31 @@
 #!/usr/bin/env -S python3 -B
-# Bug V6. Expected to fail.
-"""A child that runs again must not act on what its own first run has removed, while its rank only waited."""
-from harness import Job, build, fresh, main
+# Bug V6.
+"""A child that runs again must not act on the names that its own first run has removed or made, while its rank only waited."""
+from harness import Job, Pool, build, fresh, main
 
-LOOK = "cat input || echo new; rm -f input; while test -e hold; do sleep 0.02; done"
+# Each with whether the job may stop.
+LOOKS = [("cat input || echo new; rm -f input", True), ("test -d out && echo new || echo old; mkdir -p ./out", True),
+         ("set -- parts/*; test -e $1 && echo new || echo old; : > parts/1", True),
+         ("mkdir lock && echo old || echo new", False), ("unlink input && echo old || echo new", False)]
+
+
+def outcome(cwd, program, look, pool):
+    (cwd / "hold").touch(), (cwd / "parts").mkdir(), (cwd / "input").write_text("old\n")
+    job = Job(cwd, "-n", 1, program, f"{look}; : > holding; while test -e hold; do sleep 0.02; done", "true", pool=pool)
+    job.until("the child has made its change", (cwd / "holding").exists)
+    pool.crash(job.where(0)["machine"]) if pool else job.kill_rank(0)
+    job.until("the rank is restored", lambda: job.where(0)["epoch"])
+    (cwd / "hold").unlink()
+    return "stopped" if job.wait() == 1 and "changed since" in job.stderr else (job.wait(0), job.stdout)
 
 
 def test(folder):
-    (hold := (cwd := fresh(folder, "job")) / "hold").touch()
-    (cwd / "input").write_text("old\n")
-    job = Job(cwd, "-n", 1, build(folder, "second_look.c"), LOOK, "true")
-    job.until("the child has removed its input", lambda: not (cwd / "input").exists())
-    job.kill_rank(0)
-    hold.unlink()
-    return job.wait() == 1 or job.stdout == "holding\nold\n", f"code {job.wait(0)} and {job.stdout!r}"
+    program, wrong = build(folder, "second_look.c"), []
+    for index, ((look, may_stop), pool) in enumerate([(it, None) for it in LOOKS] + [(LOOKS[3], Pool(folder, 3, 1))]):
+        found = outcome(fresh(folder, f"job{index}"), program, look, pool)
+        if found != (0, "holding\nold\n") and not (may_stop and found == "stopped"):
+            wrong.append(f"{look}: {found}")
+    return not wrong, "; ".join(wrong) or "each second run found what the first had, or stopped the job"
 
 
 main(test)

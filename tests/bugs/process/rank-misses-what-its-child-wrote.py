@@ -4,4 +4,4 @@
 from harness import main
 from views import none_stale
 
-main(lambda folder: none_stale(folder, {"rank-reads-child": "wait pipe mapping"}))
+main(lambda folder: none_stale(folder, {"rank-reads-child": "wait pipe mapping mapping-beside-shared-memory"}))

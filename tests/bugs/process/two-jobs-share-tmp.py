@@ -15,6 +15,7 @@ def test(folder):
     program, name, found = build(folder, "per_node_file.c"), fresh(folder, "tmp") / "draft", {}
     pool = Pool(folder, machines=3, slots=1)
     ways = {"rank": [program, "appended", name], "command": [program, "sh printf x >> $FILE", name],
+            "child": [program, "child printf x >> $FILE", name],
             "script": ["sh", "-c", f"rm -f {name}; exec {program} appended own"]}
 
     def holding(label, *words, **options):

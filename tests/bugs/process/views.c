@@ -8,6 +8,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/inotify.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -72,7 +73,9 @@ static void rank_reads_child(void) {
     if (rank) return;
     put(0);
     int file = open("state", O_RDONLY), found;
-    volatile int *mapped = by("mapping") ? mmap(0, sizeof found, PROT_READ, MAP_SHARED, file, 0) : NULL;
+    volatile int *mapped = strstr(way, "mapping") ? mmap(0, sizeof found, PROT_READ, MAP_SHARED, file, 0) : NULL;
+    /* As with a pool of workers, no transcript covers such a child. */
+    if (by("mapping-beside-shared-memory")) mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     for (int step = 1; step <= STEPS; step++) {
         start(step, step, put);
         MUST(pread(file, &found, sizeof found, 0) > 0);
@@ -186,6 +189,15 @@ static void polls(void) {
     }
 }
 
+static void watches(void) {
+    put(0), barrier();
+    if (by("inotify")) return MUST(inotify_add_watch(inotify_init(), "state", IN_MODIFY) >= 0);
+    volatile int *mapped = mmap(0, sizeof(int), PROT_READ, MAP_SHARED, open("state", O_RDONLY), 0);
+    barrier();
+    if (rank) usleep(300000), put(1);
+    for (int tries = 0; !*mapped && !(stale = ++tries > 600);) usleep(5000);
+}
+
 /* Each of these calls must fail. */
 static void refused(void) {
     put(0);
@@ -208,6 +220,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "appends-are-whole")) appends_are_whole();
     else if (!strcmp(argv[1], "one-is-first")) one_is_first();
     else if (!strcmp(argv[1], "polls")) polls();
+    else if (!strcmp(argv[1], "watches")) watches();
     else if (!strcmp(argv[1], "refused")) refused();
     else MUST(!strcmp(argv[1], "outsider-reads")), outsider_reads();
     MPI_Allreduce(MPI_IN_PLACE, &stale, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);

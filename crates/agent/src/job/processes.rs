@@ -134,6 +134,7 @@ impl Job {
                 serial,
                 rank: rank.0,
                 size: self.size,
+                records: self.services.spawner.local_pool.clone().unwrap_or_else(|| runnable.launchers_records()),
                 runnable,
                 process_slot: process.process_slot,
                 scratch: ticket.scratch,
@@ -141,7 +142,7 @@ impl Job {
                 output: [stdout?, stderr?],
                 replays: start.replays,
                 restored: start.manifest.image.is_some(),
-                is_durable: self.protected && !self.services.spawner.is_local,
+                is_durable: self.protected && self.services.spawner.local_pool.is_none(),
                 replay: Replay { arena, tape: process.replay, journal: start.replay.clone() },
             });
             self.spawning += 1;

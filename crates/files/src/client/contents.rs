@@ -187,6 +187,11 @@ impl<L: Link> Client<L> {
         self.handles[&handle].id
     }
 
+    /// Whether it is a folder.
+    pub fn is_folder(&self, handle: Handle) -> bool {
+        self.files[&self.id_of(handle)].status.is_folder()
+    }
+
     /// Whether this rank has the file open for writing.
     pub fn writes(&self, id: FileId) -> bool {
         self.handles.values().any(|opened| opened.id == id && opened.writable)

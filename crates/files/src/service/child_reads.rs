@@ -55,6 +55,10 @@ impl ChildReads {
         self.untold.extend(reads.split_inclusive(|byte| *byte == 0).map(Vec::from));
     }
 
+    pub fn add(&mut self, entry: &[u8]) {
+        self.untold.insert([entry, &[0]].concat());
+    }
+
     /// Answers [`READS`](crate::wire::supervisor::READS).
     pub fn tell(&mut self, call: &seccomp_notif, maker: &Maker, address: u64) -> Result<i32> {
         let memory = File::options().read(true).write(true).open(format!("/proc/{}/mem", call.pid));

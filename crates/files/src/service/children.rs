@@ -57,8 +57,7 @@ impl FileService {
                 return false;
             }
             Ok(ChildNews::Settle) => {
-                self.now += 1;
-                self.stream(rank).children_asked_at = Some(self.now);
+                self.stream(rank).children_asked_at = Some(self.new_moment());
                 return false;
             }
             Ok(ChildNews::Ended) => Event::Ended,

@@ -378,9 +378,7 @@ impl FileService {
         notices.extend(self.files.take_over_locks()?);
         self.actions.extend(notices.into_iter().map(Action::Notice));
         self.files.mappings.state = mapped;
-        if mapped == Mapped::Watched {
-            self.files.watch_mapped_files();
-        }
+        self.files.watch_mapped_files();
         if self.errands.inherited().next().is_some() {
             self.files.doubt_mapped_files();
         }

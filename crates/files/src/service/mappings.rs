@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use serde::{Deserialize, Serialize};
 
-use super::open_files::{OpenFiles, Opened, Usage};
+use super::open_files::{Key, OpenFiles, Opened, Usage};
 use crate::wire::{FileId, Timestamp};
 
 /// A mapped file up to this size is read again at every lock.
@@ -20,10 +20,10 @@ const QUIET_TIME: Duration = Duration::from_secs(3);
 /// What the launcher's records keep of that.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub(super) enum Mapped {
-    /// Only a rank could have changed one, and none has opened one for writing.
+    /// No rank has opened one for writing, and the kernel has told of no other writer.
     #[default]
     Untouched,
-    /// A command has been started, so the kernel watches them.
+    /// Likewise, but a command has been started.
     Watched,
     Changed,
 }
@@ -38,30 +38,43 @@ pub(super) struct Mappings {
 }
 
 impl OpenFiles {
-    /// For when a command starts, or a launcher goes on from one that has started any.
-    pub(super) fn watch_mapped_files(&mut self) {
+    /// For when a command starts. A watch that has failed is no longer done without.
+    pub(super) fn expect_other_writers(&mut self) {
         if self.mappings.state != Mapped::Changed {
             self.mappings.state = Mapped::Watched;
-            let mapped = self.files.iter().filter(|(_, usage)| usage.is_mapped()).map(|(id, _)| *id);
-            Vec::from_iter(mapped).into_iter().for_each(|id| self.watch_mapped_file(id));
+            self.watch_mapped_files();
         }
     }
 
+    pub(super) fn watch_mapped_files(&mut self) {
+        let mapped = self.files.iter().filter(|(_, usage)| usage.is_mapped()).map(|(id, _)| *id);
+        Vec::from_iter(mapped).into_iter().for_each(|id| self.watch_mapped_file(id));
+    }
+
     pub(super) fn watch_mapped_file(&mut self, id: FileId) {
-        if self.mappings.state != Mapped::Watched {
-            return;
-        }
         if self.mappings.inotify.is_none() {
             self.mappings.inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
         }
         let path = self.handles_of(id).next().map(|opened| format!("/proc/self/fd/{}", opened.file.as_raw_fd()));
         // Stores through a mapping show only when the file is closed.
-        let add =
-            |(inotify, path)| inotify::add_watch(inotify, path, WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE).ok();
+        let has_commands = self.mappings.state == Mapped::Watched;
+        let events = if has_commands { WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE } else { WatchFlags::MODIFY };
+        let add = |(inotify, path)| inotify::add_watch(inotify, path, events).ok();
         match self.mappings.inotify.as_ref().zip(path).and_then(add) {
             Some(watch) => _ = self.mappings.watches.insert(watch, id),
-            None => self.mappings.state = Mapped::Changed,
+            None if has_commands => self.mappings.state = Mapped::Changed,
+            None => {}
         }
+    }
+
+    /// Runs a rank's `request` on one of its handles, so that the watch does not take it for another process's.
+    pub(super) fn unwatched<T>(&mut self, key: Key, request: impl FnOnce(&mut Self) -> T) -> T {
+        let id = self.handles.get(&key).filter(|_| !self.mappings.watches.is_empty()).map(|opened| opened.id);
+        let Some(id) = id.filter(|id| self.files[id].is_mapped()) else { return request(self) };
+        self.read_watches(None);
+        let result = request(self);
+        self.read_watches(Some(id));
+        result
     }
 
     /// For a lock. Whether it is a large mapped file that nothing has written since the last, which is too slow to copy again.
@@ -82,25 +95,31 @@ impl OpenFiles {
         let mut mapped = self.handles.values().filter(is_mapped).peekable();
         match (mapped.peek().is_some(), mapped.all(is_read_only)) {
             (false, _) => {}
-            (true, true) => self.watch_mapped_files(),
+            (true, true) => self.expect_other_writers(),
             (true, false) => self.mappings.state = Mapped::Changed,
         }
     }
 
     pub(super) fn may_mapped_file_have_changed(&mut self) -> bool {
-        let Mappings { state, inotify, watches, .. } = &mut self.mappings;
-        if let Some(inotify) = inotify.as_ref().filter(|_| *state == Mapped::Watched) {
-            let mut buffer = [MaybeUninit::uninit(); 1024];
-            let mut events = inotify::Reader::new(inotify, &mut buffer);
-            while let Ok(event) = events.next() {
-                let usage = watches.get(&event.wd()).and_then(|id| self.files.get(id));
-                if event.events().contains(ReadFlags::IGNORED) {
-                    watches.remove(&event.wd());
-                } else if usage.is_some_and(Usage::is_mapped) || event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
-                    *state = Mapped::Changed;
-                }
+        self.read_watches(None);
+        self.mappings.state == Mapped::Changed
+    }
+
+    pub(super) fn read_watches(&mut self, ignored: Option<FileId>) {
+        let Mappings { state, inotify: Some(inotify), watches, .. } = &mut self.mappings else { return };
+        let mut buffer = [MaybeUninit::uninit(); 1024];
+        let mut events = inotify::Reader::new(inotify, &mut buffer);
+        while let Ok(event) = events.next() {
+            let id = watches.get(&event.wd()).copied().filter(|id| Some(*id) != ignored);
+            let usage = id.and_then(|id| self.files.get_mut(&id)).filter(|it| it.is_mapped());
+            if event.events().contains(ReadFlags::IGNORED) {
+                watches.remove(&event.wd());
+            } else if let Some(usage) = usage {
+                (*state, usage.changes) = (Mapped::Changed, usage.changes + 1);
+                self.unrecorded.files.extend(id.filter(|_| self.records.is_some()));
+            } else if event.events().contains(ReadFlags::QUEUE_OVERFLOW) {
+                *state = Mapped::Changed;
             }
         }
-        *state == Mapped::Changed
     }
 }

@@ -14,6 +14,7 @@ mod disk;
 mod disk_errors;
 mod episode;
 mod errands;
+mod first_sights;
 mod grants;
 mod guards;
 mod handover;
@@ -408,7 +409,7 @@ impl FileService {
             self.name_shortfalls();
         }
         match request {
-            Request::Run { .. } | Request::OpenFilter { .. } => self.files.watch_mapped_files(),
+            Request::Run { .. } | Request::OpenFilter { .. } => self.files.expect_other_writers(),
             Request::BeforeChild => self.files.doubt_mapped_files(),
             _ => {}
         }

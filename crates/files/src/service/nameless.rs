@@ -56,6 +56,10 @@ impl OpenFiles {
         })
     }
 
+    fn has_own_name(&self, opened: &Opened) -> bool {
+        matches!(self.name_of(opened), Ok(Name::At(path)) if path == opened.path())
+    }
+
     /// What ranks are told of a file. The launcher's own names for it do not count: programs take a count of 0 to
     /// mean that their lock file has been removed.
     pub fn as_job_sees(&self, real: Status, opened: Option<&Opened>) -> Status {
@@ -176,13 +180,17 @@ impl OpenFiles {
     pub fn keep_through(&mut self, path: &[u8], act: impl FnOnce(&mut Self) -> Result<Answer>) -> Result<Answer> {
         let named = |files: &Self| files.found_at(path).map(|it| it.id);
         let Some(id) = named(self).filter(|id| self.files.contains_key(id)) else { return act(self) };
-        let copy = self.link_or_copy(id)?;
+        let (was_kept, copy) = (self.kept.contains(&id), self.link_or_copy(id)?);
         let outcome = act(self);
         self.doubt_path(id);
         match copy {
             Some((_, mode)) if named(self) == Some(id) => {
                 self.handles_of(id).take(1).for_each(|opened| _ = fs::fchmod(&opened.file, mode));
                 self.kept_path(id).map(std::fs::remove_file);
+            }
+            // Other programs would count the link.
+            None if !was_kept && self.handles_of(id).all(|it| self.has_own_name(it)) => {
+                self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
             }
             copy => self.use_copy(id, copy)?,
         }

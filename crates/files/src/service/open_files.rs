@@ -77,7 +77,7 @@ pub(super) struct Opened {
 pub(super) struct Usage {
     users: HashMap<u32, User>,
     /// The rank that may have writes on their way here although it has since sent messages.
-    owner: Option<u32>,
+    pub owner: Option<u32>,
     pub changes: u64,
     /// The value of `changes` at the last view, and the file's time of modification then.
     last_seen: Option<(u64, Timestamp)>,
@@ -332,7 +332,9 @@ impl OpenFiles {
                 self.undo_log.iter_mut().for_each(UndoLog::retract);
             }),
             _ => match request.handle() {
-                Some(handle) => self.carry_out_on_handle(rank, handle, request),
+                Some(handle) => {
+                    self.unwatched((rank, handle), |files| files.carry_out_on_handle(rank, handle, request))
+                }
                 None => disk::carry_out(&mut self.paths, request).map(|answer| match answer {
                     Answer::Status(status) => Answer::Status(self.as_job_sees(status, None)),
                     other => other,

@@ -31,6 +31,23 @@ impl FileService {
         waits
     }
 
+    /// The ranks whose writes may be on their way although they have since sent messages or printed.
+    pub fn owners(&self) -> BTreeSet<u32> {
+        self.files.files.values().filter_map(|usage| usage.owner).collect()
+    }
+
+    /// A moment after all that has happened so far.
+    pub fn new_moment(&mut self) -> u64 {
+        self.now += 1;
+        self.now
+    }
+
+    /// Whether the files have all that these `owners` wrote before `moment`. If not, they are asked for it.
+    pub fn has_writes_before(&mut self, owners: BTreeSet<u32>, moment: u64) -> bool {
+        let is_queued = self.awaiting_turn.iter().any(|rank| owners.contains(rank));
+        self.awaited_owner(owners, moment).is_none() && !is_queued
+    }
+
     /// Asks these `owners` for all that they wrote before `moment`, and gives one that has yet to answer.
     fn awaited_owner(&mut self, owners: BTreeSet<u32>, moment: u64) -> Option<u32> {
         let mut awaited = None;

@@ -5,6 +5,7 @@
 
 #![expect(unsafe_code, reason = "no crate wraps these calls")]
 
+mod logs;
 mod looks;
 
 use std::ffi::OsString;
@@ -27,7 +28,8 @@ use super::bpf::Steps;
 use super::child_reads::ChildReads;
 use super::child_writers::ChildWriters;
 use super::episode::Episode;
-use super::guards::{Guards, LOOK};
+use super::first_sights::FirstSights;
+use super::guards::{Guards, LOOK, mark_of};
 use super::lent_positions::Positioned;
 use super::making::Maker;
 use super::raw_calls::{self, RawCalls};
@@ -77,6 +79,8 @@ impl RankSupervisor {
                     writers: ChildWriters::default(),
                     reads: ChildReads::default(),
                     sights: ChildReads::default(),
+                    first_sights: FirstSights::default(),
+                    repeated_logs: ChildReads::default(),
                     searches: ModuleSearches::default(),
                     repeated: RepeatedWrites::default(),
                     raw_calls,
@@ -150,6 +154,8 @@ struct Server<Rank> {
     writers: ChildWriters,
     reads: ChildReads,
     sights: ChildReads,
+    first_sights: FirstSights,
+    repeated_logs: ChildReads,
     searches: ModuleSearches,
     repeated: RepeatedWrites,
     /// None in the rank's first process.
@@ -225,6 +231,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
             _ => {}
         }
+        if self.is_done_already(&call) {
+            return self.maker.respond(&call, Some(Ok(0)));
+        }
         let question = self.note_sight(call);
         if !self.guards.pass_on(&question, &self.maker) {
             let is_routine = is_noted && !is_exec(&call) && may_be_jobs(self.rank.directory().as_os_str().as_bytes());
@@ -288,7 +297,12 @@ impl<Rank: SupervisedRank> Server<Rank> {
             SIGHTS => {
                 return self.sights.tell(call, &self.maker, value).inspect(|it| self.rank.set_has_sights(*it > 0));
             }
-            JOIN => return self.guards.add(call, &self.maker),
+            REPEATED_LOGS => return self.repeated_logs.tell(call, &self.maker, value),
+            JOIN => {
+                let mark = mark_of(call.pid).ok_or(Errno::SRCH)?;
+                self.first_sights.before_second_run(self.rank.sights_file(), mark, value);
+                return self.guards.add(call, &self.maker);
+            }
             RESTORED => self.after_restore(call, Duration::from_nanos(value)),
             MOVED => self.raw_calls.iter_mut().for_each(|it| it.is_moved = true),
             INPUT => {
@@ -298,8 +312,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
             SETTLE => super::episode::await_ranks_writes(&self.rank),
             VERIFY => self.verify_inputs(),
-            START => self.episode.before_start(&self.rank)?,
+            START => self.episode.before_start(&self.rank).map(|()| self.first_sights.before_start())?,
             END => {
+                self.first_sights.end_episode();
                 self.rank.outlives_power_cuts().then(|| self.sync());
                 self.episode.end(&self.rank, |process| is_thread_of(process, call.pid))?;
             }
@@ -311,12 +326,12 @@ impl<Rank: SupervisedRank> Server<Rank> {
 
     /// The library leaves no descriptor of a job's file in a snapshot. No call on any other is picked, so those are judged now.
     fn after_restore(&mut self, call: &seccomp_notif, checkpoint: Duration) {
+        self.raw_calls.iter_mut().for_each(|it| it.checkpoint = checkpoint);
         let outputs = Vec::from_iter(raw_calls::outputs_of(call.pid).filter_map(|(name, flags)| {
             let path = self.jobs_path((&self.agents_name(name.as_os_str().as_bytes()), true));
-            path.filter(|path| !self.is_machines_log(path, flags))
+            path.filter(|path| !self.admit_machines_log(path, flags))
         }));
         let Some(raw_calls) = &mut self.raw_calls else { return };
-        raw_calls.checkpoint = checkpoint;
         if let Some(path) = outputs.iter().find(|path| !raw_calls.may_change(path, true)) {
             self.stop_for_raw("has opened", path);
         }
@@ -338,16 +353,6 @@ impl<Rank: SupervisedRank> Server<Rank> {
             raw_calls.changed_input(is_replaying).inspect(|path| self.stop_for_raw("has opened", path));
             self.rank.set_has_raw_inputs(self.has_inputs());
         }
-    }
-
-    /// Tracers keep such a log on their machine. It is the job's output if the job has made it or would, unless the user says otherwise.
-    fn is_machines_log(&self, path: &Path, flags: OFlags) -> bool {
-        let is_anothers = |launched| !flags.contains(OFlags::CREATE) && raw_calls::was_made_before(path, launched);
-        flags.contains(OFlags::WRONLY | OFlags::APPEND)
-            && raw_calls::is_temporary(path, self.rank.directory())
-            && (self.raw_calls.as_ref().is_none_or(|it| it.is_moved)
-                || self.rank.is_declared_local(path)
-                || self.rank.repeats_since().is_some_and(is_anothers))
     }
 
     /// Where it leads and its flags, if it opens a file of the job.
@@ -420,7 +425,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         let mut paths = Vec::from_iter(change.names().into_iter().filter_map(|name| self.jobs_path(name)));
         paths.retain(|path| match &change {
             Change::Make(_) | Change::Open(..) if path.is_dir() => false,
-            Change::Open(_, flags) => !self.is_machines_log(path, *flags) || self.as_raw(call).is_none(),
+            Change::Open(_, flags) => self.as_raw(call).is_none() || !self.admit_machines_log(path, *flags),
             _ => true,
         });
         if let Some((is_replaying, raw_calls)) = self.as_raw(call).zip(self.raw_calls.as_mut())
@@ -430,6 +435,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         }
         if !paths.is_empty() && self.as_raw(call).is_none() {
             self.writers.before_change(&self.rank, &change);
+            self.save_first_sights(&change, &paths);
         }
         if paths.is_empty() { Ok(()) } else { self.episode.before_change(&self.rank, change, &paths) }
     }

@@ -20,14 +20,16 @@ pub(super) struct RawCalls {
     own: HashSet<PathBuf>,
     /// The files that it has had open while it replays. No `read` is picked, so they must stay as they are to the replay's end.
     pub inputs: HashSet<PathBuf>,
+    /// The logs of which the user is told that they may have lines twice.
+    pub named_logs: HashSet<PathBuf>,
     /// It goes on where the last process has stopped, and so repeats nothing.
     pub is_moved: bool,
 }
 
 impl RawCalls {
     pub fn new(launched: Duration) -> RawCalls {
-        let (started, (own, inputs)) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Default::default());
-        RawCalls { checkpoint: launched, started, own, inputs, is_moved: false }
+        let (started, (own, inputs, named_logs)) = (UNIX_EPOCH.elapsed().unwrap_or_default(), Default::default());
+        RawCalls { checkpoint: launched, started, own, inputs, named_logs, is_moved: false }
     }
 
     /// When the file last changed, or if there is none, the nearest folder from which it may have gone.

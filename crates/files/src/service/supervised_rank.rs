@@ -15,6 +15,8 @@ pub trait SupervisedRank: Send + 'static {
     fn directory(&self) -> &Path;
     /// The rank's private folder, which has no files of the job.
     fn scratch(&self) -> &Path;
+    /// Where all of its processes keep what their children have found, as far as their machines share that.
+    fn sights_file(&self) -> &Path;
     /// What those mean to the job.
     fn temporary_folders(&self) -> &TemporaryFolders;
     /// Whether `HOLDFAST_LOCAL_PATHS` covers this.

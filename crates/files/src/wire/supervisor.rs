@@ -6,7 +6,7 @@ use rustix::fs::{FileType, Mode, Stat};
 use serde::{Deserialize, Serialize};
 
 /// From a child that runs again, once it has set its [`GUARD_MARK`]. It gets a socket, which it passes to its guard. That is
-/// sent a [`Question`] for each call, and answers with one byte.
+/// sent a [`Question`] for each call, and answers with one byte. The next argument is the time of the child's first start.
 pub const JOIN: u32 = u32::from_be_bytes(*b"join");
 /// From a restored rank. The next argument is the time of its snapshot, in nanoseconds of the Unix epoch.
 pub const RESTORED: u32 = JOIN + 1;
@@ -52,6 +52,8 @@ pub const WAS_SOUGHT: u32 = BEGIN + 6;
 pub const SETTLE: u32 = BEGIN + 10;
 /// As [`READS`], for what its children have found among the job's files. An entry is a [`Sight`] in hexadecimal, and a zero.
 pub const SIGHTS: u32 = READS + 1;
+/// Likewise, for the paths of the logs to which it may have appended a second time, without libc.
+pub const REPEATED_LOGS: u32 = READS + 2;
 
 /// The hashes of a look at a name, and of what that finds.
 pub type Sight = [u64; 2];
@@ -66,6 +68,8 @@ pub struct Question {
     pub sight: Sight,
     /// If no first run's look can be on record: when that name last changed, in nanoseconds of the Unix epoch. Otherwise zero.
     pub changed_at: u64,
+    /// One if an earlier run has found something else there, and has then changed that itself.
+    pub differs: u64,
 }
 
 /// The launcher's file that a rank is about to lend.

@@ -325,6 +325,7 @@ impl Files {
                 Ok(0)
             }
             Operation::Fail(error) => Err(error),
+            Operation::Map { .. } if description.flags & libc::O_ACCMODE == libc::O_WRONLY => Err(Errno::ACCESS),
             Operation::Advise => Ok(0),
             Operation::CountUnread(into) => {
                 let Backing::Job { handle, .. } = description.backing else { return Err(Errno::NOTTY) };
@@ -364,6 +365,7 @@ impl Files {
             Operation::Resize { size, grow_only } => {
                 return self.resize(handle, unsigned(size)?, grow_only).map(|()| 0);
             }
+            Operation::Map { .. } if self.client.is_folder(handle) => return Err(Errno::NODEV),
             Operation::Map { access, flags, .. } if is_shared_and_writable(access, flags) => {
                 return Err(self.refuse_mapping(path));
             }

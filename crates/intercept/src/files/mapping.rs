@@ -30,6 +30,8 @@ const WAITS_UNSAID: u64 = 4096;
 
 /// Whether any mapping has ever been one of [`Unfollowed`].
 static HAS_UNFOLLOWED: AtomicBool = AtomicBool::new(false);
+/// Whether any has ever been [`Followed`].
+pub(super) static HAS_FOLLOWED: AtomicBool = AtomicBool::new(false);
 /// Whether a reply has said that a mapped file may have changed. Unlike a marked message, that has its place among file calls.
 pub(super) static IS_MARKED_BY_REPLY: AtomicBool = AtomicBool::new(false);
 
@@ -131,6 +133,7 @@ impl Files {
             self.unfollowed.push((addresses, id));
             HAS_UNFOLLOWED.store(true, Relaxed);
         }
+        HAS_FOLLOWED.fetch_or(followed.is_some(), Relaxed);
         self.mappings.extend(followed);
     }
 

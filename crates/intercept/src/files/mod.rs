@@ -51,7 +51,7 @@ use names::Verdict;
 use places::Places;
 
 pub(crate) use descriptors::{borrowed, is_ours};
-pub(crate) use names::SHARED_MEMORY_NOTICE;
+pub(crate) use names::{SHARED_MEMORY_NOTICE, report_watch};
 pub(crate) use order::enter;
 
 pub(crate) struct Launcher;
@@ -302,7 +302,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::Lock(descriptor, call), files)) => return locks::carry_out(files, descriptor, call),
         Some((Call::WorkingFolder(into), mut files)) => {
-            files.asks_for_working_folder().then(|| files.follow_working_folder());
+            files.is_in_order.then(|| files.follow_working_folder());
             return structures::put_path(&files.folder, into);
         }
         Some((Call::Replacing(descriptors), mut files)) => {
@@ -322,7 +322,9 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         return Ok(result);
     }
     // SAFETY: the caller says so.
-    unsafe { carry_out(verdict, number, arguments).inspect(|_| first_seen::after_call(number, arguments)) }
+    let result =
+        unsafe { carry_out(verdict, number, arguments).inspect(|_| first_seen::after_call(number, arguments)) };
+    result.inspect(|_| children::after_call(number))
 }
 
 /// # Safety
@@ -365,6 +367,7 @@ pub(crate) fn refresh_mappings() {
 /// The code to end with, once the script that started the program has run to its end.
 pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     crate::supervisor::before_output();
+    crate::supervisor::name_repeated_logs();
     // A thread that fails must not wait for another, which may be blocked in MPI for ever.
     let ends_well = code == 0 || holdfast_rank::is_finalized();
     if !ends_well && !holdfast_rank::recording() {

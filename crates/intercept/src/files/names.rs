@@ -385,6 +385,18 @@ impl Files {
     }
 }
 
+/// For `inotify_add_watch`.
+pub(crate) fn report_watch(text: &[u8]) {
+    let name = Name { folder: libc::AT_FDCWD, text, argument: 0 };
+    if super::order::enter_out_of_turn().is_some_and(|files| files.job_path(name).is_ok()) {
+        super::report(|| {
+            "watches the job's files by inotify, which sees only what happens on its machine, and is not replayed; poll with stat \
+             instead"
+                .into()
+        });
+    }
+}
+
 pub(super) fn put_link(text: &[u8], into: &mut [u8]) -> usize {
     let length = text.len().min(into.len());
     into[..length].copy_from_slice(&text[..length]);

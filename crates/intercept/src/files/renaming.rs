@@ -1,8 +1,9 @@
 //! Requests name files by their paths. So a descriptor that stands for a path must follow its file when that is renamed.
 
-use holdfast_files::wire::{AS_ENTERED, Request};
+use holdfast_files::wire::{AS_ENTERED, Handle, Request};
 use libc::c_int;
 use rustix::io::{Errno, Result};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Files;
 use super::names::{Name, NameOperation};
@@ -10,9 +11,20 @@ use super::places::{Place, is_within, tidy};
 
 impl Files {
     /// Whether this thread's `getcwd` asks the launcher. A thread without MPI may call that as often as timing has it, which a
-    /// replay could not repeat. So it asks only once the rank has had a process of its own, which may rename the folder.
+    /// replay could not repeat. So it asks only once the rank has had a process of its own, which may rename the folder,
+    /// or if its machine shows that somebody has.
     pub(super) fn asks_for_working_folder(&self) -> bool {
-        self.entered.is_some() && (self.has_had_process || !super::is_other_thread())
+        self.entered.is_some_and(|it| self.has_had_process || !super::is_other_thread() || self.finds_renamed(it))
+    }
+
+    /// Only a finding is recorded, under the number of its call.
+    fn finds_renamed(&self, entered: Handle) -> bool {
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 58);
+        let (key, own) = (NEXT_KEY.fetch_add(1, Relaxed), self.client.id_of(entered).inode);
+        let is_own = |path: &[u8]| holdfast_rank::marked::stat(path).is_ok_and(|it| it.st_ino == own);
+        let is_renamed = !is_own(&self.folder) && is_own(b".");
+        let live = || (is_renamed && !holdfast_rank::may_be_repeating()).then(Vec::new);
+        (is_renamed || crate::supervisor::has_replayed()) && holdfast_rank::keyed_outcome(key, live).is_some()
     }
 
     /// For before a child or command starts. What that leaves in the background may outlast it.
@@ -28,7 +40,8 @@ impl Files {
             _ => None,
         };
         for relative in source.iter().chain([&name]).filter(|it| !it.text.starts_with(b"/")) {
-            if self.handle_of(relative.folder).is_some() {
+            if let Some(handle) = self.handle_of(relative.folder) {
+                self.client.is_folder(handle).then_some(()).ok_or(Errno::NOTDIR)?;
                 self.follow_renaming(relative.folder).ok_or(Errno::NOENT)?;
             } else if relative.folder == libc::AT_FDCWD && self.leads_to_launcher(name) && !self.follow_working_folder()
             {

@@ -26,7 +26,10 @@ impl Session {
         }
     }
 
-    fn take_stdout(&mut self, stream: Stream, bytes: Vec<u8>) {
+    pub(super) fn print(&mut self, stream: Stream, bytes: Vec<u8>) {
+        if stream.lane == Lane::Stderr {
+            return self.stderr.lines.push(stream.from.0, &bytes);
+        }
         let sifted = match &mut self.archive_publisher {
             Some(archive_publisher) => archive_publisher.sift(stream, bytes),
             None => Ok((0, bytes)),
@@ -49,8 +52,7 @@ impl Session {
                 Lane::Files if self.files.no_room().is_some() || self.writing.is_none() => {
                     self.shortage.requests.push((stream, bytes))
                 }
-                Lane::Stdout => self.take_stdout(stream, bytes),
-                Lane::Stderr => self.stderr.lines.push(stream.from.0, &bytes),
+                Lane::Stdout | Lane::Stderr => self.held_output.chunks.push_back((stream, bytes)),
                 Lane::Files => {
                     self.files.feed(stream.from.0, &bytes);
                     self.tapes.publish(stream, bytes.len() as u64);

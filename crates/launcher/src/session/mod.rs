@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod ending;
+mod held_output;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -148,6 +149,7 @@ pub struct Session {
     tapes: MemoryTapes,
     stdout: Printer,
     stderr: Printer,
+    held_output: held_output::HeldOutput,
     files: FileService,
     rank_command: RankCommand,
     seats: SeatAddresses,
@@ -226,6 +228,7 @@ impl Session {
             tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
+            held_output: Default::default(),
             remote,
             files,
             rank_command: settings.rank_command,
@@ -267,6 +270,7 @@ impl Session {
             self.wait(&mut events, due)?;
         };
         if let Parting::Ended(ending) = &parting {
+            self.print_held(self.held_output.chunks.len());
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
         }
@@ -406,7 +410,8 @@ impl Session {
             self.scout.search(self.launcher.pool(), self.launcher.pool().view);
         }
         let others = [self.uplink.0.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
-        others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
+        let others = others.into_iter().flatten().chain(self.held_output.deadline());
+        others.fold(self.began + Duration::from_millis(due), Instant::min)
     }
 
     fn read_mail(&mut self) {

@@ -21,6 +21,7 @@ impl Session {
     pub(super) fn serve_files(&mut self) -> Vec<u32> {
         let mut scripts = Vec::new();
         if self.writing.is_none() || !self.is_on_record() {
+            self.release_output();
             return scripts;
         }
         self.shortage.retry(&mut self.files);
@@ -33,6 +34,7 @@ impl Session {
         if !self.exits.done.is_empty() {
             (&self.files.unflushed() & &self.exits.done).into_iter().for_each(|rank| self.files.flushed(rank));
         }
+        self.release_output();
         while self.is_on_record()
             && self.writing.is_some()
             && let Some(action) = self.files.poll()

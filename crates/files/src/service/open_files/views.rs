@@ -36,6 +36,7 @@ impl OpenFiles {
         length: u32,
         if_changed: bool,
     ) -> Result<Answer> {
+        self.read_watches(None);
         let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
         let has_had_children = self.has_had_children();
         has_had_children.then(|| disk::revalidate_open(&opened.file));

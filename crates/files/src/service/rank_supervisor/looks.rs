@@ -1,8 +1,9 @@
 //! Notes and judges the calls that only look at a name.
 
+use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use holdfast_image_format::supervision::LOADER;
 use holdfast_sandbox::Access;
@@ -11,15 +12,17 @@ use rustix::fs;
 use rustix::io::Result;
 
 use super::Server;
+use crate::service::first_sights::{Entry, Kind};
+use crate::service::guards::mark_of;
 use crate::service::supervised_rank::SupervisedRank;
-use crate::service::system_calls::name_read_by;
+use crate::service::system_calls::{Change, name_read_by};
 use crate::service::{disk, rank_filter, raw_calls, sights};
-use crate::wire::supervisor::Question;
+use crate::wire::supervisor::{Question, Sight};
 
 impl<Rank: SupervisedRank> Server<Rank> {
     /// Notes what a child is about to find among the job's files, for its rank to record and its guard to compare.
     pub(super) fn note_sight(&mut self, call: seccomp_notif) -> Question {
-        let mut question = Question { call, sight: [0; 2], changed_at: 0 };
+        let mut question = Question { call, sight: [0; 2], changed_at: 0, differs: 0 };
         let is_childs = self.rank.process().is_some() && self.as_raw(&call).is_none();
         let Some((name, opens)) = is_childs.then(|| sights::name_seen_by(&call)).flatten() else { return question };
         let (agents, directory) = (self.agents_name(&name), self.rank.directory());
@@ -28,13 +31,52 @@ impl<Rank: SupervisedRank> Server<Rank> {
             (self.maker.paths.access(path) == Access::Write).then(|| disk::revalidate(&agents));
             let opens = !self.searches.is_search(call.pid, &name, opens) && opens;
             question.sight = sights::sight(&name, path, opens);
-            self.sights.extend(format!("{:016x}{:016x}\0", question.sight[0], question.sight[1]).as_bytes());
+            self.sights.add(format!("{:016x}{:016x}", question.sight[0], question.sight[1]).as_bytes());
+            let earlier = self.note_first_sight(&call, question.sight, path, opens);
+            question.differs = earlier.is_some_and(|it| it.sight != question.sight).into();
             self.rank.set_has_sights(true);
             if rank_filter::is_static(&call) && (opens || !path.is_dir()) {
-                question.changed_at = sights::last_change(path, directory).as_nanos() as u64;
+                question.changed_at = sights::last_change(path, self.rank.directory()).as_nanos() as u64;
             }
         }
         question
+    }
+
+    /// If it is the first such look, gives what an earlier run has found by it.
+    fn note_first_sight(&mut self, call: &seccomp_notif, sight: Sight, path: &Path, opens: bool) -> Option<Entry> {
+        self.first_sights.is_first(sight).then_some(())?;
+        let [own, target] = [false, true].map(|follow| self.jobs_path((path.as_os_str().as_bytes(), follow)));
+        let is_listing = opens && path.is_dir();
+        let paths = [own, target, Some(path.into())].into_iter().flatten().map(|path| (path, is_listing));
+        self.first_sights.note(sight, Kind::at(path), BTreeSet::from_iter(paths));
+        self.first_sights.take_earlier(|| mark_of(call.pid), sight)
+    }
+
+    /// Whether a child's call makes a folder or removes a file, as its first run did with success. Any change of a name counts as
+    /// a look at it.
+    pub(super) fn is_done_already(&mut self, call: &seccomp_notif) -> bool {
+        let Ok(Some(change)) = Change::of(call) else { return false };
+        let mut is_done = false;
+        for (name, _) in self.as_raw(call).map_or_else(|| change.names(), |_| Vec::new()) {
+            let agents = self.agents_name(name);
+            let path = Path::new(OsStr::from_bytes(&agents));
+            let earlier = self.note_first_sight(call, sights::sight(name, path, false), path, false);
+            is_done = match earlier.map(|it| (it.kind, Kind::at(path))) {
+                Some((Kind::Nothing, Kind::Folder)) => {
+                    matches!(call.data.nr.into(), libc::SYS_mkdir | libc::SYS_mkdirat)
+                }
+                Some((Kind::Other, Kind::Nothing)) => matches!(change, Change::Remove(_)),
+                _ => false,
+            };
+        }
+        is_done
+    }
+
+    /// `paths` are where the names of the `change` lead. A guard tells by a file's time whether its contents have changed.
+    pub(super) fn save_first_sights(&mut self, change: &Change, paths: &[PathBuf]) {
+        for path in paths.iter().filter(|path| !matches!(change, Change::Open(..)) || !path.exists()) {
+            self.first_sights.save(self.rank.sights_file(), path);
+        }
     }
 
     /// The rank notes by itself what it reads through libc, and what the loader maps for it.

@@ -38,7 +38,7 @@ pub(super) struct Guard {
     process: pid_t,
     places: Places,
     /// When the child was first started, in nanoseconds of the Unix epoch.
-    first_start: u64,
+    pub first_start: u64,
     standing: Standing,
     /// An earlier run went on until the rank had no child left, so the files have had all its changes.
     is_done: bool,
@@ -99,9 +99,9 @@ pub(super) fn socket_pair() -> Result<(OwnedFd, OwnedFd)> {
 }
 
 /// Puts this process and all that it will start under the guard at the other end of `socket`. Only makes system calls.
-pub(super) fn submit(socket: RawFd, monitor: pid_t) {
+pub(super) fn submit(socket: RawFd, monitor: pid_t, first_start: u64) {
     on_placeholder(libc::SYS_prctl, [libc::PR_SET_PTRACER, monitor, 0]).ok();
-    let listener = join_supervisor(monitor).and_then(|it| borrowed(it as RawFd));
+    let listener = join_supervisor(monitor, first_start).and_then(|it| borrowed(it as RawFd));
     let mut room = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let (mut rights, listeners) = (SendAncillaryBuffer::new(&mut room), listener.as_ref().map(std::slice::from_ref));
     listeners.into_iter().for_each(|listeners| _ = rights.push(SendAncillaryMessage::ScmRights(listeners)));
@@ -114,11 +114,11 @@ pub(super) fn submit(socket: RawFd, monitor: pid_t) {
 }
 
 /// Returns the socket on which the supervisor passes the calls on.
-fn join_supervisor(monitor: pid_t) -> Result<usize> {
+fn join_supervisor(monitor: pid_t, first_start: u64) -> Result<usize> {
     let mark = [holdfast_rank::tree::Tree::own_limit_with(monitor); 2];
     // SAFETY: the kernel only reads the limit.
     unsafe { kernel::call(libc::SYS_setrlimit, [GUARD_MARK as usize, mark.as_ptr() as usize, 0, 0, 0, 0]) }?;
-    crate::supervisor::request(JOIN, 0)
+    crate::supervisor::request(JOIN, first_start)
 }
 
 /// Judges one call that the agent has passed on. False if it has hung up.
@@ -231,7 +231,8 @@ impl Guard {
     }
 
     /// Why the call must not learn what it would, for the user.
-    fn judge_look(&mut self, &Question { call, sight: sight @ [look, _], changed_at }: &Question) -> Option<String> {
+    fn judge_look(&mut self, question: &Question) -> Option<String> {
+        let &Question { call, sight: sight @ [look, _], changed_at, .. } = question;
         if look == 0 {
             return None;
         }
@@ -240,6 +241,7 @@ impl Guard {
         let (number, [a, b, ..]) = (call.data.nr.into(), call.data.args);
         let has_folder = matches!(number, libc::SYS_openat | libc::SYS_openat2) || LOOKS.contains(&(number, 1));
         let path = if has_folder { path_of(call.pid, a as c_int, b) } else { path_of(call.pid, libc::AT_FDCWD, a) };
+        let differs = differs || question.differs != 0;
         let is_stale = differs || (self.first_start + 1..=self.second_start).contains(&changed_at);
         let Some(path) = path else { return is_stale.then(|| "but a file that it reads has changed since".into()) };
         // The first run may have made it after a look that has no record.

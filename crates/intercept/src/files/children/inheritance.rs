@@ -234,10 +234,11 @@ impl Inventory {
             output.file = Some(file.as_raw_fd());
             monitors_ends.push(file);
         }
+        let first_start = guard.as_ref().map_or(0, |guard| guard.first_start);
         let guard = guard.zip(sockets.as_ref().map(|(ours, _)| ours.as_raw_fd()));
         let monitor = (guard.is_some() || !outputs.is_empty()).then(|| Monitor::start(outputs, guard)).transpose()?;
         let socket = sockets.map(|(_, childs)| set_aside(childs)).transpose()?;
-        Ok((Setup::Run { replacements, guard: socket.zip(monitor.as_ref().map(|it| it.pid)) }, monitor))
+        Ok((Setup::Run { replacements, guard: socket.zip(monitor.as_ref().map(|it| (it.pid, first_start))) }, monitor))
     }
 }
 
@@ -289,7 +290,7 @@ pub(super) enum Setup {
     Run {
         replacements: Vec<(OwnedFd, Vec<RawFd>)>,
         /// A socket to the monitor, and its id.
-        guard: Option<(OwnedFd, pid_t)>,
+        guard: Option<(OwnedFd, (pid_t, u64))>,
     },
 }
 
@@ -342,7 +343,7 @@ impl Setup {
             }
             monitor::close(new.as_raw_fd());
         }
-        guard.iter().for_each(|(socket, monitor)| guard::submit(socket.as_raw_fd(), *monitor));
+        guard.iter().for_each(|(socket, (monitor, start))| guard::submit(socket.as_raw_fd(), *monitor, *start));
     }
 }
 

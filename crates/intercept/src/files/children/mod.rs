@@ -61,6 +61,7 @@ pub(super) use others_writes::before_notice;
 pub(crate) use others_writes::expect_offers;
 pub(crate) use refusals::{before_seek, note_result};
 pub(super) use sights::record_sights;
+pub(super) use telling::after_call;
 pub(crate) use unwatched::before_snapshot;
 pub(super) use writes::{Closed, before_call, before_process};
 
@@ -486,6 +487,6 @@ pub(super) fn note_request() {
     note_end();
 }
 
-pub(super) fn say(text: &str) {
+pub(crate) fn say(text: &str) {
     super::borrowed(2).and_then(|stderr| super::write_all(stderr, text.as_bytes())).ok();
 }

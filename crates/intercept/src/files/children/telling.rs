@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use super::guard::is_changed_since;
 use super::starts::nanoseconds;
+use crate::files::mapping::HAS_FOLLOWED;
 use crate::files::order::enter_out_of_turn;
-use crate::files::{Entered, enter, is_entered, is_ours};
+use crate::files::{enter, is_entered, is_ours};
 use crate::kernel::interpose;
 
 const NO_CHILD: u64 = u64::MAX;
@@ -29,6 +30,11 @@ interpose! {
     fn send(socket: c_int, bytes: *const c_void, length: usize, flags: c_int) -> isize = |real| {
         before_telling();
         real(socket, bytes, length, flags)
+    };
+    fn recv(socket: c_int, bytes: *mut c_void, length: usize, flags: c_int) -> isize = |real| {
+        let length = real(socket, bytes, length, flags);
+        (length >= 0).then(|| after_call(libc::SYS_read));
+        length
     };
     fn sem_post(semaphore: *mut libc::sem_t) -> c_int = |real| {
         (semaphore.byte_add(SEMAPHORES_SHARING).cast::<c_int>().read() != 0).then(before_telling);
@@ -55,6 +61,15 @@ pub(super) fn before_call(number: c_long, first: c_int) {
     }
 }
 
+/// Without a transcript, any thread may have heard from a child by any descriptor.
+#[inline]
+pub(in crate::files) fn after_call(number: c_long) {
+    let may_have_heard = matches!(number, libc::SYS_read | libc::SYS_readv) && super::HAS_UNENDED.load(Relaxed);
+    if may_have_heard && HAS_FOLLOWED.load(Relaxed) && !super::IS_TRANSCRIBING.load(Relaxed) {
+        after_hearing();
+    }
+}
+
 #[inline]
 fn before_telling() {
     let (heard, settled) = (holdfast_rank::heard(), SETTLED_AT.load(Relaxed));
@@ -71,8 +86,7 @@ fn before_telling() {
 /// A child may have said that it has written a file which the rank has mapped. Only then is the launcher asked: any request
 /// bars a second run from writing, and timing decides how often a pipe is read.
 pub(super) fn after_hearing() {
-    let has_mappings = |files: &Entered| holdfast_rank::recording() && !files.mappings.is_empty();
-    let Some(files) = enter_out_of_turn().filter(has_mappings) else { return };
+    let Some(files) = enter_out_of_turn().filter(|files| !files.mappings.is_empty()) else { return };
     let looked_at = LOOKED_AT.fetch_max(nanoseconds(ClockId::RealtimeCoarse) - 1, Relaxed);
     let is_changed = files.has_mapped_file(|status| is_changed_since(status, looked_at));
     drop(files);

@@ -1,0 +1,136 @@
+//! Keeps what children first found at the names that they go on to make or remove, for a second run of theirs.
+//!
+//! Their rank records sights only before it does something itself, and mostly it only waits. So the supervisor appends these to a
+//! file before the change. Whichever machine finds the change finds that file too.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::fs::File;
+use std::io::{Read, Write};
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use rustix::fs::{self, Mode, OFlags};
+
+use crate::wire::supervisor::Sight;
+
+/// What has a name, if a link there is not followed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    Nothing,
+    Folder,
+    Other,
+}
+
+impl Kind {
+    pub fn at(path: &Path) -> Kind {
+        path.symlink_metadata().map_or(Kind::Nothing, |it| if it.is_dir() { Kind::Folder } else { Kind::Other })
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub sight: Sight,
+    pub kind: Kind,
+    /// The start of its episode, and its own time. The child that looked was first started between the two.
+    times: [u64; 2],
+}
+
+impl Entry {
+    const WORDS: usize = 5;
+
+    fn encode(self) -> [[u8; 8]; Self::WORDS] {
+        [self.sight[0], self.sight[1], self.kind as u64, self.times[0], self.times[1]].map(u64::to_le_bytes)
+    }
+
+    fn decode(words: &[[u8; 8]; Self::WORDS]) -> Option<Entry> {
+        let [look, found, kind, began, time] = words.map(u64::from_le_bytes);
+        let kind = *[Kind::Nothing, Kind::Folder, Kind::Other].get(kind as usize)?;
+        Some(Entry { sight: [look, found], kind, times: [began, time] })
+    }
+}
+
+/// Times are in nanoseconds of the Unix epoch.
+#[derive(Default)]
+pub(super) struct FirstSights {
+    episode_began: Option<u64>,
+    /// The looks since the last start of a child.
+    taken: HashSet<u64>,
+    /// Those that the file lacks, by each path on which they depend, and whether only as its listing.
+    unsaved: BTreeMap<(PathBuf, bool), Vec<Entry>>,
+    /// What the file had when the first child ran again, by look.
+    past: Option<HashMap<u64, Vec<Entry>>>,
+    /// By the mark of each guard, when its child was first started.
+    first_starts: HashMap<u64, u64>,
+}
+
+fn now() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
+/// The folder may lie in the job's directory, so no link is followed.
+fn open(file: &Path, flags: OFlags) -> Option<File> {
+    let plain = OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let folder = fs::open(file.parent()?, plain | OFlags::PATH | OFlags::DIRECTORY, Mode::empty()).ok()?;
+    let file = fs::openat(folder, file.file_name()?, plain | OFlags::NONBLOCK | flags, Mode::RUSR | Mode::WUSR).ok()?;
+    let status = fs::fstat(&file).ok()?;
+    (fs::FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink == 1).then(|| file.into())
+}
+
+fn read(file: &Path) -> HashMap<u64, Vec<Entry>> {
+    let (mut bytes, mut by_look) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+    open(file, OFlags::RDONLY).map(|mut file| file.read_to_end(&mut bytes));
+    for entry in bytes.as_chunks().0.as_chunks().0.iter().filter_map(Entry::decode) {
+        by_look.entry(entry.sight[0]).or_default().push(entry);
+    }
+    by_look
+}
+
+impl FirstSights {
+    pub fn before_start(&mut self) {
+        self.episode_began.get_or_insert_with(now);
+        self.taken.clear();
+    }
+
+    pub fn before_second_run(&mut self, file: &Path, mark: u64, first_start: u64) {
+        self.past.get_or_insert_with(|| read(file));
+        self.first_starts.insert(mark, first_start);
+        self.episode_began = self.episode_began.map(|it| it.min(first_start));
+    }
+
+    pub fn end_episode(&mut self) {
+        *self = FirstSights { past: self.past.take(), ..Default::default() };
+    }
+
+    /// Whether this is the first such look.
+    pub fn is_first(&mut self, [look, _]: Sight) -> bool {
+        self.episode_began.is_some() && self.taken.insert(look)
+    }
+
+    /// Takes a first look, which depends on these `paths`.
+    pub fn note(&mut self, sight: Sight, kind: Kind, paths: impl IntoIterator<Item = (PathBuf, bool)>) {
+        let entry = Entry { sight, kind, times: [self.episode_began.unwrap_or_default(), now()] };
+        paths.into_iter().for_each(|path| self.unsaved.entry(path).or_default().push(entry));
+    }
+
+    /// What that look found in an earlier run of the child whose guard has this `mark`.
+    pub fn take_earlier(&mut self, mark: impl FnOnce() -> Option<u64>, [look, _]: Sight) -> Option<Entry> {
+        let entries = self.past.as_mut()?.get_mut(&look)?;
+        let start = self.first_starts.get(&mark()?)?;
+        let own = entries.iter().filter(|it| (it.times[0]..=it.times[1]).contains(start));
+        let earliest = *own.min_by_key(|it| it.times[1])?;
+        entries.retain(|it| it.times != earliest.times);
+        Some(earliest)
+    }
+
+    /// For before the name at `path` is made or removed. A machine that lacks the file's folder shares no files with others.
+    pub fn save(&mut self, file: &Path, path: &Path) {
+        let below = self.unsaved.range((path.to_owned(), false)..).map(|it| it.0);
+        let below = below.take_while(|it| it.0.starts_with(path)).cloned();
+        let keys = Vec::from_iter(below.chain(path.parent().map(|folder| (folder.to_owned(), true))));
+        let words = Vec::from_iter(keys.iter().filter_map(|it| self.unsaved.remove(it)).flatten().map(Entry::encode));
+        if !words.is_empty() {
+            let file = open(file, OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE);
+            file.map(|mut file| file.write_all(words.as_flattened().as_flattened()));
+        }
+    }
+}
