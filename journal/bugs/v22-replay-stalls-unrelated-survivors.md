@@ -6,3 +6,4 @@
 - **Fix.** The rank asks for that only if a message, a file or a child may have told it anything since it last did.
 - **Test.** `a_new_name_waits_for_another_ranks_writes_only_after_a_message` in `crates/files/tests/ranks_and_launcher.rs`.
 - **Left.** A survivor that has heard from any rank still waits, since messages do not say whose writes they follow.
+  `tests/bugs/process/replay-stalls-survivors.py` shows that. A set of writers in each message would never shrink, since ranks that do not ask the launcher pass it back; a count for each writer would grow with the job.

@@ -116,12 +116,15 @@ pub(crate) fn before_output() {
     }
 }
 
-pub(crate) fn has_replayed() -> bool {
-    HAS_REPLAYED.load(Relaxed)
+/// Whether an earlier process has recorded a finding under this `key`, or else whether one `is_made` now and `counts`.
+/// Only a finding costs a record.
+pub(crate) fn finding(key: u64, is_made: bool, counts: impl FnOnce() -> bool) -> bool {
+    let live = || (is_made && counts()).then(Vec::new);
+    (is_made || HAS_REPLAYED.load(Relaxed)) && holdfast_rank::keyed_outcome(key, live).is_some()
 }
 
 pub(crate) fn name_repeated_logs() {
-    if has_replayed() {
+    if HAS_REPLAYED.load(Relaxed) {
         take_entries(REPEATED_LOGS, |paths| {
             for path in paths.into_iter().map(String::from_utf8_lossy) {
                 crate::files::children::say(&format!(

@@ -27,7 +27,7 @@ def test(folder):
         plan, dice, top = RandomPlan(seed), random.Random(seed), fresh(folder, f"seed{seed}")
         right = on_stock(top, plan, programs)
         for name, faults in ("undisturbed", ()), ("disturbed", faults_for(plan, dice)):
-            run = Run(fresh(top, name), plan, programs, pool, faults, dice)
+            run = Run(fresh(top, name), plan, programs, pool, faults, dice.choice(["100ms", "600s"]))
             counts.update([it["event"] for it in run.job.events("restored", "moved")] + ["stopped"] * (run.code != 0))
             if difference := run.difference(right):
                 print(f"seed {seed}, after {run.story or 'no fault'}: {difference}", flush=True)

@@ -74,7 +74,7 @@ class RandomPlan(Plan):
         for index in range(TURNS):
             turn = self.hand_over(turn, OUTSIDE if index in pauses else dice.choice(parties))
             if index in pauses:
-                self.add(OUTSIDE, "pause")
+                self.add(OUTSIDE, "pause", index % self.ranks)
             for _ in range(dice.randint(1, 2) * (turn in parties)):
                 self.look_and_change(turn, self.actor(turn))
             if turn != OUTSIDE and dice.random() < 0.15:
@@ -97,27 +97,35 @@ class RandomPlan(Plan):
     def may_change(self, party, actor):
         return self.sole_writer in (None, (party, actor))
 
+    def has_change(self, *verbs):
+        return any(set(verbs) & set(changes.split()) for _, changes, _ in self.themes)
+
+    def is_fit(self, actor, verb):
+        # Bug V64: a file that loses its name is parted from other processes that have it open.
+        has_slots = actor == "server" and not self.has_change("remove", "rename")
+        # Bug V65: a child that runs again sets times again.
+        return actor in ("rank", "thread") or (has_slots or verb not in ON_SLOTS) and (verb != "utime" or actor == "system")
+
     def look_and_change(self, party, actor):
         name, changes, looks = self.dice.choice(self.themes)
         for verbs in (looks, changes, looks)[:self.dice.choice([1, 2, 2, 2, 3]) if self.may_change(party, actor) else 1]:
-            # A process that lives for one call has no open files.
-            fit = [it for it in verbs.split() if actor in ("rank", "thread", "server") or it not in ON_SLOTS]
+            fit = [it for it in verbs.split() if self.is_fit(actor, it)]
             verb, other = self.dice.choice(fit or ["cat" if verbs is looks else "put"]), self.dice.choice([*FILES, *FOLDERS, "c", "e/a"])
             names = (name, other) if self.dice.random() < (0.5 if verb in ("rename", "symlink") else 0.9) else (other, name)
             (self.on_slot if verb in ON_SLOTS else self.on_name)(party, actor, verb, *names)
 
     def on_name(self, party, actor, verb, name, other):
         # Bug V63: other processes count the launcher's link to an open file that has lost a name.
-        with_links = int(actor in ("rank", "thread") or not any("link" in it[1].split() for it in self.themes))
+        with_links = int(actor in ("rank", "thread") or not self.has_change("link"))
         numbers = {"put": WRITING, "chmod": [0o755, 0o775], "stat": [with_links], "lstat": [with_links]}.get(verb, range(1, 40))
         self.add(party, actor, verb, name, f"step{len(self.steps)}" if verb == "put" else other, self.dice.choice(numbers))
 
     def on_slot(self, party, actor, verb, name, _):
         dice, opened = self.dice, self.open_slots[party, actor == "server"]
-        slot, with_links = dice.choice([0] * 6 + [*range(SLOTS)]), int(actor != "server")
+        slot = dice.choice([0] * 6 + [*range(SLOTS)])
         length = dice.choice([1, 5, 30, 5000, 1500000 if "write" in verb else 0])
         flags = dice.choice(OPENING) if self.may_change(party, actor) and name not in FOLDERS else os.O_RDONLY
-        words = {"open": (name, flags), "statat": ("a", with_links), "fstat": (0, with_links),
+        words = {"open": (name, flags), "statat": ("a", 1), "fstat": (0, 1),
                  "pread": (dice.choice([0, 0, 3]), 0), "seek": (dice.randint(-3, 9), dice.randrange(3)),
                  "flock": (dice.choice([1, 2, 8]), 0)}
         needed = [it for it in ["open"] + ["map"] * (verb == "look") if (it, slot) not in opened]

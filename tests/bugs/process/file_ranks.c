@@ -59,6 +59,7 @@ static char *act(int step, const char *verb, char *call) {
     ON("system", system(command) ? "failed\n" : NULL);
     ON("print", "\n");
     ON("clock", (MPI_Wtime(), NULL));
+    ON("sleep", (usleep(500000), NULL));
     ON("wait", (end_server(), NULL));
     ON("send", (MPI_Send(NULL, 0, MPI_INT, atoi(call), 0, MPI_COMM_WORLD), NULL));
     ON("receive", (MPI_Recv(NULL, 0, MPI_INT, atoi(call), 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE), NULL));

@@ -1,4 +1,5 @@
 """Runs the programs of file_plans.py, and compares Holdfast's results with those of stock MPICH."""
+import itertools
 import os
 import select
 import subprocess
@@ -24,15 +25,15 @@ def files_in(top):
 class Run:
     """One run of a plan, beside the process outside the job."""
 
-    def __init__(self, cwd, plan, programs, pool=None, faults=(), dice=None):
-        self.plan, self.pool, self.dice, self.story, self.outside_lines = plan, pool, dice, [], []
+    def __init__(self, cwd, plan, programs, pool=None, faults=(), every="600s"):
+        self.plan, self.pool, self.story, self.outside_lines = plan, pool, [], []
         (ranks, self.caller), self.drain = programs, None
         (text := cwd.with_suffix(".plan")).write_text(str(plan))
         command = [ranks, text, self.caller]
         if plan.has_script:
             (script := cwd.with_suffix(".sh")).write_text(self.script(cwd, command))
             command = ["sh", script]
-        options = ["--checkpoint-every", dice.choice(["100ms", "600s"])] if faults else []
+        options = ["--checkpoint-every", every] if faults else []
         self.job = Job(prepare(cwd), "-n", plan.ranks, *options, *command, pool=pool, stock=not pool)
         with subprocess.Popen([self.caller, cwd], cwd=cwd, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as outsider:
             try:
@@ -59,7 +60,7 @@ class Run:
     def follow(self, outsider, faults):
         for step in self.plan.of(OUTSIDE):
             if step.actor == "pause":
-                self.disturb(next(faults, None))
+                self.disturb(next(faults, None), int(step.call.split()[0]))
             elif step.actor == "await-line":
                 line = step.call.split()[0]
                 self.job.until(f"line {line}", lambda line=line: f"\n{line} " in "\n" + self.job.stdout, every=0.0003)
@@ -68,10 +69,10 @@ class Run:
                 self.job.until(f"step {step.number}", lambda: select.select([outsider.stdout], [], [], 1)[0])
                 self.outside_lines.append(f"{step.number} {outsider.stdout.read(4096).decode()[:-1]}")
 
-    def disturb(self, fault):
+    def disturb(self, fault, rank):
         if not fault:
             return
-        job, rank = self.job, self.dice.randrange(self.plan.ranks)
+        job = self.job
         self.story.append(fault if fault == "attach" else f"{fault} {rank}")
         if fault == "kill":
             job.kill_rank(rank)
@@ -115,10 +116,11 @@ def on_stock(top, plan, programs):
     return right
 
 
-def agree(folder, *texts):
-    """A test that these plans, as `Plan.parse` takes them, have the right results."""
+def agree(folder, *texts, may_stop=False):
+    """A test that these plans, as `Plan.parse` takes them, have the right results. At a pause, the rank that it names is killed."""
     programs, pool, wrong = build_programs(folder), Pool(folder, 3, 1), []
     for index, plan in enumerate(map(Plan.parse, texts)):
         top = fresh(folder, f"plan{index}")
-        wrong.append(Run(fresh(top, "job"), plan, programs, pool).difference(on_stock(top, plan, programs)))
+        run = Run(fresh(top, "job"), plan, programs, pool, itertools.repeat("kill"))
+        wrong.append(run.difference(on_stock(top, plan, programs)) or run.code and not may_stop and run.job.last_words())
     return not any(wrong), "; ".join(filter(None, wrong)) or "each call gave what it does under stock MPICH"

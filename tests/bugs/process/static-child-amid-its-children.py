@@ -1,6 +1,7 @@
 #!/usr/bin/env -S python3 -B
 # Bug L112.
 """The ends of a static child's own children make none of its calls on names fail, before a restore or after."""
+import sys
 from subprocess import run
 
 from harness import Job, build, fresh, main
@@ -13,6 +14,9 @@ static void collect(int number) { while (waitpid(-1, 0, WNOHANG) > 0); }
 int main() {
     int has_failed = 0;
     sigaction(SIGCHLD, &(struct sigaction){.sa_handler = collect}, 0);
+#ifdef ALARMS
+    sigaction(SIGALRM, &(struct sigaction){.sa_handler = collect}, 0), ualarm(500, 500);
+#endif
     for (int i = 0; i < 3000; i++) {
         if (i % 4 == 0 && !fork()) _exit(0);
         has_failed |= access("/etc/passwd", F_OK) || chmod(".", 0700);
@@ -34,7 +38,7 @@ int main(int argc, char **argv) {
 
 def test(folder):
     (folder / "child.c").write_text(CHILD), (folder / "rank.c").write_text(RANK)
-    run(["cc", "-static", "-o", folder / "child", folder / "child.c"], check=True)
+    run(["cc", "-static", *sys.argv[1:], "-o", folder / "child", folder / "child.c"], check=True)
     program, found = build(folder, folder / "rank.c"), []
     for is_restored in (False, True):
         job = Job(fresh(folder, str(is_restored)), "-n", 1, "--machines", 3, "--checkpoint-every", "300ms", program, folder / "child")

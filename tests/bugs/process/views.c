@@ -198,6 +198,11 @@ static void watches(void) {
     for (int tries = 0; !*mapped && !(stale = ++tries > 600);) usleep(5000);
 }
 
+static void child_reopens(void) {
+    MUST(dup2(fileno(tmpfile()), 9) == 9 && write(9, "x\n", 2) == 2);
+    stale = pclose(popen("grep -q x /dev/fd/9", "r")) != 0;
+}
+
 /* Each of these calls must fail. */
 static void refused(void) {
     put(0);
@@ -221,6 +226,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "one-is-first")) one_is_first();
     else if (!strcmp(argv[1], "polls")) polls();
     else if (!strcmp(argv[1], "watches")) watches();
+    else if (!strcmp(argv[1], "child-reopens")) child_reopens();
     else if (!strcmp(argv[1], "refused")) refused();
     else MUST(!strcmp(argv[1], "outsider-reads")), outsider_reads();
     MPI_Allreduce(MPI_IN_PLACE, &stale, 1, MPI_INT, MPI_SUM, MPI_COMM_WORLD);

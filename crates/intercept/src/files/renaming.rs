@@ -17,14 +17,13 @@ impl Files {
         self.entered.is_some_and(|it| self.has_had_process || !super::is_other_thread() || self.finds_renamed(it))
     }
 
-    /// Only a finding is recorded, under the number of its call.
+    /// A replay would find that too early, so it goes by the records alone.
     fn finds_renamed(&self, entered: Handle) -> bool {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 58);
         let (key, own) = (NEXT_KEY.fetch_add(1, Relaxed), self.client.id_of(entered).inode);
         let is_own = |path: &[u8]| holdfast_rank::marked::stat(path).is_ok_and(|it| it.st_ino == own);
         let is_renamed = !is_own(&self.folder) && is_own(b".");
-        let live = || (is_renamed && !holdfast_rank::may_be_repeating()).then(Vec::new);
-        (is_renamed || crate::supervisor::has_replayed()) && holdfast_rank::keyed_outcome(key, live).is_some()
+        crate::supervisor::finding(key, is_renamed, || !holdfast_rank::may_be_repeating())
     }
 
     /// For before a child or command starts. What that leaves in the background may outlast it.

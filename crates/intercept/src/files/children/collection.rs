@@ -45,7 +45,7 @@ pub(super) fn collect(pid: pid_t) {
     }
     close_ended();
     decoy::check();
-    super::telling::after_hearing();
+    super::telling::after_collection();
     end_transcript_if_last();
 }
 
@@ -53,7 +53,7 @@ impl Child {
     /// Stops the job if it has taken one of its pipes for the file that the rank has.
     pub(super) fn check_refusals(&self) {
         if let Some(index) = self.monitor.as_ref().and_then(Monitor::refusing_pipe) {
-            let problem = "by position, but has only a pipe in its place";
+            let problem = "by position, or as /dev/fd/N, but has only a pipe in its place";
             let advice = "The job is stopped, since its answer could be wrong; let the child open the file";
             let file = self.destinations[index].shown();
             holdfast_rank::abort(

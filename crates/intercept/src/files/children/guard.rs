@@ -24,11 +24,12 @@ use crate::files::{Files, borrowed, joining};
 use crate::kernel;
 
 #[rustfmt::skip]
-const WATCHED: [c_long; 17] = {
+const WATCHED: [c_long; 19] = {
     use libc::*;
     [
         SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_truncate, SYS_mkdir, SYS_mkdirat, SYS_rmdir, SYS_unlink,
         SYS_unlinkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_link, SYS_linkat, SYS_symlink, SYS_symlinkat,
+        SYS_chmod, SYS_fchmodat,
     ]
 };
 const UNWATCHED: &str = "and this machine's kernel cannot show whether it changes files (that needs Linux 5.9)";
@@ -72,6 +73,7 @@ enum Use {
     MakeFolder,
     Remove,
     Append,
+    SetMode(u32),
     /// Truncates or renames.
     Change,
 }
@@ -272,6 +274,8 @@ impl Guard {
             }
             libc::SYS_creat => vec![(here(a), Use::Replace)],
             libc::SYS_truncate => vec![(here(a), Use::Change)],
+            libc::SYS_chmod => vec![(here(a), Use::SetMode(b as u32))],
+            libc::SYS_fchmodat => vec![(at(a, b), Use::SetMode(c as u32))],
             libc::SYS_mkdir => vec![(here(a), Use::MakeFolder)],
             libc::SYS_mkdirat => vec![(at(a, b), Use::MakeFolder)],
             libc::SYS_rmdir | libc::SYS_unlink => vec![(here(a), Use::Remove)],
@@ -335,6 +339,7 @@ impl Guard {
                 return !is_changed;
             }
             _ if is_refused(if exists { path } else { parent }) => return true,
+            Use::SetMode(mode) => return !is_changed || status.is_some_and(|it| (it.st_mode ^ mode) & 0o7777 == 0),
             Use::MakeFolder if exists => return true,
             Use::Create if exists => false,
             _ if is_alone && is_untouched => true,

@@ -105,8 +105,7 @@ pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> 
             .map(|it| (it.flags, it.position))?;
         let (handle, path) = files.handle_of(number).zip(files.path_of(number))?;
         let is_input = flags & libc::O_ACCMODE == libc::O_RDONLY
-            || flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR
-                && position? < files.client.status(handle).ok()?.size;
+            || flags & libc::O_ACCMODE == libc::O_RDWR && position? < files.client.status(handle).ok()?.size;
         let name = is_input.then(|| files.launchers_name(&path))?;
         Some((number, input_of(files, handle, name, if way == Way::Fork { FORKED_COPY_MAX } else { COPY_MAX })))
     };

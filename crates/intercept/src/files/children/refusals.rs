@@ -5,12 +5,13 @@
 
 use holdfast_files::wire::supervisor::{F_GETSIG, LoanMark, PIPE_FOR_FILE, PIPE_HAS_REFUSED, is_pipe_with, needs_file};
 use libc::c_long;
-use rustix::fs::{Mode, SeekFrom, fchmod, fstat};
+use rustix::fs::{Mode, OFlags, SeekFrom, fchmod, fstat};
 use rustix::io::{Errno, Result};
-use std::os::fd::{OwnedFd, RawFd};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
 use crate::files::borrowed;
+use crate::files::descriptors::on_placeholder;
 use crate::kernel::Arguments;
 
 /// The pipe whose position was last asked for, until anything is written.
@@ -26,7 +27,7 @@ pub(crate) fn before_seek(number: c_long, [descriptor, offset, origin, ..]: Argu
     if !holdfast_rank::supervision::is_passive(number) || holdfast_rank::under_agent() {
         return;
     }
-    let signal = crate::files::descriptors::on_placeholder(libc::SYS_fcntl, [descriptor as RawFd, F_GETSIG, 0]);
+    let signal = on_placeholder(libc::SYS_fcntl, [descriptor as RawFd, F_GETSIG, 0]);
     if let (Some(_), Ok(file)) = (signal.ok().and_then(|it| LoanMark::of(it as i32)), borrowed(descriptor as RawFd)) {
         // These have no mark, and no effect beyond the call's own.
         let _ = rustix::io::retry_on_intr(|| match (number, origin as i32) {
@@ -46,7 +47,19 @@ pub(crate) fn note_result(number: c_long, arguments: Arguments, result: Result<u
         Ok(_) if matches!(number, libc::SYS_write | libc::SYS_writev) && ASKED.load(Relaxed) != -1 => {
             ASKED.store(-1, Relaxed);
         }
+        Ok(opened) if number == libc::SYS_openat && arguments[2] as i32 & libc::O_ACCMODE == libc::O_RDONLY => {
+            refuse_reading(opened as RawFd)
+        }
         _ => {}
+    }
+}
+
+/// A child that opens such a pipe as `/dev/fd/N` would wait for its own writes. It reads nothing instead.
+fn refuse_reading(opened: RawFd) {
+    if !holdfast_rank::under_agent() && [PIPE_FOR_FILE, PIPE_HAS_REFUSED].iter().any(|it| has_mode(opened, *it)) {
+        borrowed(opened).and_then(|pipe| fchmod(pipe, PIPE_HAS_REFUSED)).ok();
+        let empty = holdfast_rank::open(c"/dev/null", OFlags::CLOEXEC, Mode::empty());
+        empty.and_then(|empty| on_placeholder(libc::SYS_dup2, [empty.as_raw_fd(), opened, 0])).ok();
     }
 }
 

@@ -95,9 +95,10 @@ pub(super) fn announce(
     files.reenter_working_folder();
     files.before_process();
     files.client.set_has_children(true);
-    super::telling::note_start(now, first.is_some() || is_unsure);
+    super::telling::note_start(key, now, first.is_some() || is_unsure);
     // A record is stable before the next request leaves.
     files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
+    files.refresh_after_reply();
     if runs {
         super::checksums::before_start(!super::HAS_UNENDED.load(Relaxed), ended.as_deref());
     }

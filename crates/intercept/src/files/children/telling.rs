@@ -23,6 +23,10 @@ static LOOKED_AT: AtomicU64 = AtomicU64::new(0);
 /// An earlier process may have started the last child too.
 static IS_REPEATED: AtomicBool = AtomicBool::new(false);
 
+/// Those of the findings at reads and at collections. Each start counts anew, since timing may decide how many reads there are.
+static NEXT_KEYS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+const FIRST_KEY: u64 = 1 << 57;
+
 /// Where glibc's `sem_t` has a word that is zero unless processes share it.
 const SEMAPHORES_SHARING: usize = 8;
 
@@ -43,7 +47,8 @@ interpose! {
 }
 
 /// The start itself waits for all writes.
-pub(super) fn note_start(now: u64, is_repeated: bool) {
+pub(super) fn note_start(key: u64, now: u64, is_repeated: bool) {
+    NEXT_KEYS.iter().zip(key..).for_each(|(next, key)| next.store(FIRST_KEY + (key << 28) % FIRST_KEY, Relaxed));
     if !super::HAS_UNENDED.load(Relaxed) {
         LOOKED_AT.store(now, Relaxed);
     }
@@ -83,14 +88,23 @@ fn before_telling() {
     }
 }
 
+pub(super) fn after_hearing() {
+    follow_mappings(&NEXT_KEYS[0]);
+}
+
+pub(super) fn after_collection() {
+    follow_mappings(&NEXT_KEYS[1]);
+}
+
 /// A child may have said that it has written a file which the rank has mapped. Only then is the launcher asked: any request
 /// bars a second run from writing, and timing decides how often a pipe is read.
-pub(super) fn after_hearing() {
+fn follow_mappings(next_key: &AtomicU64) {
     let Some(files) = enter_out_of_turn().filter(|files| !files.mappings.is_empty()) else { return };
     let looked_at = LOOKED_AT.fetch_max(nanoseconds(ClockId::RealtimeCoarse) - 1, Relaxed);
     let is_changed = files.has_mapped_file(|status| is_changed_since(status, looked_at));
     drop(files);
-    let is_changed = super::observe(libc::SYS_mmap, 0, || (Ok(is_changed.into()), Vec::new())).0 == Ok(1);
+    let key = next_key.fetch_add(1, Relaxed);
+    let is_changed = crate::supervisor::finding(key, is_changed, || !holdfast_rank::has_more_to_replay());
     if let Some(mut files) = is_changed.then(enter).flatten() {
         files.client.doubt_caches();
         files.refresh_mappings(true, true);

@@ -24,6 +24,8 @@ pub(super) struct Update {
     path: Vec<u8>,
     /// The position that the child starts at.
     start: u64,
+    /// `O_APPEND`, or none.
+    appending: OFlags,
     /// The child's open file, and its version then.
     file: Option<(OwnedFd, Version)>,
     /// If that is a copy, its checksum then.
@@ -54,7 +56,8 @@ impl Update {
     pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
         // The copy of a stream has only what is left.
         let start = description.borrow().handle().and(description.borrow().position).unwrap_or(0);
-        Update { description: Rc::downgrade(description), path, start, file: None, copy: None }
+        let appending = OFlags::from_bits_retain(description.borrow().flags as u32) & OFlags::APPEND;
+        Update { description: Rc::downgrade(description), path, start, appending, file: None, copy: None }
     }
 
     /// What the child gets in place of `readable`, on which its writes would fail unseen.
@@ -64,7 +67,8 @@ impl Update {
                 let is_launchers =
                     |file: &OwnedFd| rustix::fs::fstat(file).is_ok_and(|it| it.st_ino == status.id.inode);
                 // Without the mark, since the supervisor must know that the file may change.
-                let open = || rustix::fs::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
+                let open =
+                    || rustix::fs::open(&path[..], OFlags::RDWR | OFlags::CLOEXEC | self.appending, Mode::empty());
                 let file = rustix::io::retry_on_intr(open);
                 file.ok().filter(is_launchers).map_or_else(|| self.copy_file(&readable), Ok)
             }
@@ -124,8 +128,8 @@ impl Update {
     /// The reason to stop the job, if the rank will not take over the child's position.
     pub fn problem_if_uncollected(&self) -> Option<String> {
         let problem = "and the rank cannot go on after its writes, since SIGCHLD is handled or ignored";
-        self.lost_write()
-            .or_else(|| (self.position() != self.start && self.is_written()).then(|| self.explain(problem)))
+        let has_moved = || self.appending.is_empty() && self.position() != self.start;
+        self.lost_write().or_else(|| (has_moved() && self.is_written()).then(|| self.explain(problem)))
     }
 
     pub fn close(&mut self) {
@@ -151,7 +155,7 @@ impl Update {
             files.skip(&mut description.borrow_mut(), end.min(COPY_MAX));
         } else if description.borrow().position == Some(self.start) {
             description.borrow_mut().position = Some(end);
-        } else if self.is_written() {
+        } else if self.appending.is_empty() && self.is_written() {
             drop(files);
             let problem = "while the rank or another child has too, so one may have written over the other";
             holdfast_rank::abort(1, &self.explain(problem));

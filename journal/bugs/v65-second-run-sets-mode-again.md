@@ -1,0 +1,9 @@
+# V65: a child that ran again took back a later change of mode
+
+- **Found by** the [file oracle](../file-oracle.md).
+- **How it showed.** A child set a file's mode, another process set another, and the rank was killed. The file ended with the child's, and the code was 0.
+- **Cause.** The guard did not judge `chmod`.
+- **Fix.** It stops the job if that would give another mode to a file that has changed since the child's first start.
+- **Test.** `tests/bugs/process/second-run-sets-mode-again.py`.
+- **Cost.** Such a loss now ends the job.
+- **Left.** A second run still repeats `fchmod` and `utimensat`, which the filter does not pick, and a change of a folder's mode.
