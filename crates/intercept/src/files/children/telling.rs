@@ -10,8 +10,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use super::guard::is_changed_since;
 use super::starts::nanoseconds;
+use crate::files::mapping::HAS_FOLLOWED;
 use crate::files::order::enter_out_of_turn;
-use crate::files::{Entered, enter, is_entered, is_ours};
+use crate::files::{enter, is_entered, is_ours};
 use crate::kernel::interpose;
 
 const NO_CHILD: u64 = u64::MAX;
@@ -22,6 +23,10 @@ static LOOKED_AT: AtomicU64 = AtomicU64::new(0);
 /// An earlier process may have started the last child too.
 static IS_REPEATED: AtomicBool = AtomicBool::new(false);
 
+/// Those of the findings at reads and at collections. Each start counts anew, since timing may decide how many reads there are.
+static NEXT_KEYS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+const FIRST_KEY: u64 = 1 << 57;
+
 /// Where glibc's `sem_t` has a word that is zero unless processes share it.
 const SEMAPHORES_SHARING: usize = 8;
 
@@ -30,6 +35,11 @@ interpose! {
         before_telling();
         real(socket, bytes, length, flags)
     };
+    fn recv(socket: c_int, bytes: *mut c_void, length: usize, flags: c_int) -> isize = |real| {
+        let length = real(socket, bytes, length, flags);
+        (length >= 0).then(|| after_call(libc::SYS_read));
+        length
+    };
     fn sem_post(semaphore: *mut libc::sem_t) -> c_int = |real| {
         (semaphore.byte_add(SEMAPHORES_SHARING).cast::<c_int>().read() != 0).then(before_telling);
         real(semaphore)
@@ -37,7 +47,8 @@ interpose! {
 }
 
 /// The start itself waits for all writes.
-pub(super) fn note_start(now: u64, is_repeated: bool) {
+pub(super) fn note_start(key: u64, now: u64, is_repeated: bool) {
+    NEXT_KEYS.iter().zip(key..).for_each(|(next, key)| next.store(FIRST_KEY + (key << 28) % FIRST_KEY, Relaxed));
     if !super::HAS_UNENDED.load(Relaxed) {
         LOOKED_AT.store(now, Relaxed);
     }
@@ -55,6 +66,15 @@ pub(super) fn before_call(number: c_long, first: c_int) {
     }
 }
 
+/// Without a transcript, any thread may have heard from a child by any descriptor.
+#[inline]
+pub(in crate::files) fn after_call(number: c_long) {
+    let may_have_heard = matches!(number, libc::SYS_read | libc::SYS_readv) && super::HAS_UNENDED.load(Relaxed);
+    if may_have_heard && HAS_FOLLOWED.load(Relaxed) && !super::IS_TRANSCRIBING.load(Relaxed) {
+        after_hearing();
+    }
+}
+
 #[inline]
 fn before_telling() {
     let (heard, settled) = (holdfast_rank::heard(), SETTLED_AT.load(Relaxed));
@@ -68,15 +88,23 @@ fn before_telling() {
     }
 }
 
+pub(super) fn after_hearing() {
+    follow_mappings(&NEXT_KEYS[0]);
+}
+
+pub(super) fn after_collection() {
+    follow_mappings(&NEXT_KEYS[1]);
+}
+
 /// A child may have said that it has written a file which the rank has mapped. Only then is the launcher asked: any request
 /// bars a second run from writing, and timing decides how often a pipe is read.
-pub(super) fn after_hearing() {
-    let has_mappings = |files: &Entered| holdfast_rank::recording() && !files.mappings.is_empty();
-    let Some(files) = enter_out_of_turn().filter(has_mappings) else { return };
+fn follow_mappings(next_key: &AtomicU64) {
+    let Some(files) = enter_out_of_turn().filter(|files| !files.mappings.is_empty()) else { return };
     let looked_at = LOOKED_AT.fetch_max(nanoseconds(ClockId::RealtimeCoarse) - 1, Relaxed);
     let is_changed = files.has_mapped_file(|status| is_changed_since(status, looked_at));
     drop(files);
-    let is_changed = super::observe(libc::SYS_mmap, 0, || (Ok(is_changed.into()), Vec::new())).0 == Ok(1);
+    let key = next_key.fetch_add(1, Relaxed);
+    let is_changed = crate::supervisor::finding(key, is_changed, || !holdfast_rank::has_more_to_replay());
     if let Some(mut files) = is_changed.then(enter).flatten() {
         files.client.doubt_caches();
         files.refresh_mappings(true, true);
