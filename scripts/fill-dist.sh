@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Fills dist/ from what was built and from the system, so that it works anywhere with only libc installed.
+# Fills dist/ from what was built and from the system, so that it works on a system with no further packages.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 built=${CARGO_TARGET_DIR:-target}/release
-# The compilers' libraries need this very glibc, and would be too old for programs that were built on a later system.
+# The Fortran libraries need this very glibc, and would be too old for programs that were built on a later system.
 runtime=lib/glibc-$(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)
 mkdir -p dist/bin dist/include dist/share "dist/$runtime"
 
@@ -41,7 +41,9 @@ for file in deploy/systemd/holdfast-*; do put "$file" "share/${file##*/}"; done
 portable "$built/libmpi.so" lib/libmpich.so.12
 portable "$(gcc -print-file-name=libmpichcxx.so.12)" lib/libmpichcxx.so.12
 renamed "$(gcc -print-file-name=libmpichfort.so.12)" libmpichfort_stock.so.12
-for library in libgfortran.so.5 libquadmath.so.0 libstdc++.so.6 libgcc_s.so.1; do
+# Every Debian has libstdc++ and libgcc_s, since apt needs them.
+rm -f "dist/$runtime"/{libstdc++.so.6,libgcc_s.so.1}
+for library in libgfortran.so.5 libquadmath.so.0; do
   put "$(gcc -print-file-name=$library)" "$runtime/$library"
 done
 # The linker wants the names without a number, and mpi4py would take another MPI's libmpi.so if we had none.

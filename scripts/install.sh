@@ -6,6 +6,8 @@ dist=$1 prefix=$2
 home=$prefix/lib/holdfast
 
 mkdir -p "$home" "$prefix/bin"
+# An earlier release's copies of the compilers' libraries would hide a program's own.
+rm -rf "$home"/lib/glibc-*
 # A running program must keep the file that it has mapped.
 cp --recursive --no-dereference --preserve=mode --remove-destination "$dist/." "$home"
 ln -sfn ../lib/holdfast/bin/holdfast "$prefix/bin/holdfast"

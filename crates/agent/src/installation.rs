@@ -1,17 +1,22 @@
 //! The other files of the installation, which are found relative to the running program.
 
-use holdfast_platform::Environment;
+use holdfast_platform::{Environment, Needs, Unfit};
 use holdfast_protocol::JobId;
 use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::Program;
 use std::ffi::{OsStr, OsString};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 
 use holdfast_files::inherited;
 
 use crate::Error;
 use crate::child::Invocation;
+
+const FORTRAN: &str = "libgfortran.so.5";
+/// Where the systems that can load our copy of that keep their own.
+const SYSTEM_LIBRARIES: [&str; 2] = ["/usr/lib/x86_64-linux-gnu", "/usr/lib64"];
 
 /// Where the parts of Holdfast are on this machine.
 #[derive(Clone)]
@@ -53,6 +58,7 @@ impl Installation {
         let marks = Vec::from_iter(marks.map(|(name, value)| inherited::mark(name, value)));
         environment.insert(inherited::VARIABLE.into(), marks.join(",").into());
         self.add_library(&mut environment);
+        self.lend_fortran(&mut environment, app.needs.as_ref());
         // Job scripts know the last two from MPICH's launcher.
         let numbers = [("HOLDFAST_RANK", rank), ("HOLDFAST_JOB", job.0), ("PMI_RANK", rank), ("PMI_SIZE", size)];
         environment.extend(numbers.map(|(name, number)| (name.into(), number.to_string().into())));
@@ -94,14 +100,44 @@ impl Installation {
     }
 
     /// Makes a program that starts in `environment` use our MPI.
-    pub fn add_library(&self, environment: &mut Environment) {
-        // The compilers' libraries are there only for the glibc that they were built with. Other systems have their own.
-        let (major, minor) = holdfast_glibc::version();
-        prepend(environment, "LD_LIBRARY_PATH", &self.libraries.join(format!("glibc-{major}.{minor}")));
+    pub(crate) fn add_library(&self, environment: &mut Environment) {
         prepend(environment, "LD_LIBRARY_PATH", &self.libraries);
         // It keeps the MPI that an RPATH leads to from starting.
         prepend(environment, "LD_PRELOAD", &self.libraries.join("libholdfast_first.so"));
         prepend(environment, "LD_PRELOAD", &self.mpi);
+    }
+
+    /// Puts our copy of the Fortran library last on the path, if that is the very one that the program `needs`. One that
+    /// needs none may yet load one, and gets ours if the system has none. Otherwise it would hide one in a `RUNPATH`.
+    pub(crate) fn lend_fortran(&self, environment: &mut Environment, needs: Option<&Needs>) {
+        static OURS: OnceLock<Option<u64>> = OnceLock::new();
+        // It is there only for the glibc that it was built with.
+        let (major, minor) = holdfast_glibc::version();
+        let folder = self.libraries.join(format!("glibc-{major}.{minor}"));
+        let hash = || std::fs::read(folder.join(FORTRAN)).ok().map(|contents| holdfast_platform::hash(&contents));
+        let is_wanted = match needs.and_then(|needs| needs.fingerprint.hash_of(FORTRAN)) {
+            Some(needed) => *OURS.get_or_init(hash) == Some(needed),
+            None => !SYSTEM_LIBRARIES.iter().any(|folder| Path::new(folder).join(FORTRAN).exists()),
+        };
+        if let Some(path) = environment.get_mut(OsStr::new("LD_LIBRARY_PATH")).filter(|_| is_wanted) {
+            path.extend([OsStr::new(":"), folder.as_os_str()]);
+        }
+    }
+
+    /// Lets `inspect` load a program with our MPI; and, only if a library is missing then, with our Fortran library too.
+    pub fn inspect<T>(
+        &self,
+        mut environment: Environment,
+        inspect: impl Fn(&Environment) -> Result<T, Unfit>,
+    ) -> Result<T, Unfit> {
+        self.add_library(&mut environment);
+        match inspect(&environment) {
+            Err(Unfit::MissingLibrary(_)) => {
+                self.lend_fortran(&mut environment, None);
+                inspect(&environment)
+            }
+            found => found,
+        }
     }
 }
 

@@ -246,6 +246,7 @@ impl Runnable {
             let Some(needs) = &app.needs else { return Ok(()) };
             let mut environment = program.environment_of(app);
             self.installation.add_library(&mut environment);
+            self.installation.lend_fortran(&mut environment, Some(needs));
             let loader = Loader::new(policy.clone(), &program.directory_of(app));
             needs.check_files_but(&app.path, &environment, &loader, excused).map_err(|unfit| unfit.to_string())
         })

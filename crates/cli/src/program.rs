@@ -118,11 +118,10 @@ pub fn fix_needs(
 ) -> Result<()> {
     let installation = holdfast_agent::Installation::find()?;
     for index in 0..program.apps.len() {
-        let mut environment = program.environment_of(&program.apps[index]);
-        installation.add_library(&mut environment);
+        let environment = program.environment_of(&program.apps[index]);
         let loader = Loader::new(policy.clone(), &program.directory_of(&program.apps[index]));
         let app = &mut program.apps[index];
-        let needs = Needs::choose(&app.path, &environment, &loader, processors, ceiling, any_processor);
+        let needs = installation.inspect(environment, |it| Needs::choose(&app.path, it, &loader, processors, ceiling, any_processor));
         app.needs = Some(needs.map_err(|unfit| anyhow!("cannot run {}: {unfit}", app.path.display()))?);
     }
     Ok(())

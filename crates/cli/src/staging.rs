@@ -126,10 +126,9 @@ fn is_system_file(path: &Path) -> bool {
     path.canonicalize().is_ok_and(|path| SYSTEM_FOLDERS.iter().any(|folder| path.starts_with(folder)))
 }
 
-fn own_libraries(of: &Path, mut environment: Environment, loader: &Loader) -> Result<Vec<PathBuf>> {
+fn own_libraries(of: &Path, environment: Environment, loader: &Loader) -> Result<Vec<PathBuf>> {
     let installation = Installation::find()?;
-    installation.add_library(&mut environment);
-    let mut libraries = holdfast_platform::libraries(of, &environment, loader)?;
+    let mut libraries = installation.inspect(environment, |it| holdfast_platform::libraries(of, it, loader))?;
     libraries.retain(|library| !is_system_file(library) && !library.starts_with(&installation.libraries));
     Ok(libraries)
 }

@@ -47,6 +47,7 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
     }
     let for_children = [layer.unwrap_or_default(), preloaded].concat();
     first.push(for_children.clone());
+    first.extend(replaced::own_compilers_libraries());
     let list = first.join(&b':');
     if holdfast_rank::valgrind::is_running() {
         let problem = "Valgrind cannot follow a program with a PMPI tool, or one that is built for another MPI";

@@ -53,6 +53,16 @@ pub(crate) fn replacements() -> Vec<Vec<u8>> {
     paths
 }
 
+/// The compilers' libraries that those need, and that the program has found outside the system's folders. Ours, being preloaded,
+/// would ask for them first, and get the system's.
+pub(crate) fn own_compilers_libraries() -> Vec<Vec<u8>> {
+    let mut needed = BTreeSet::new();
+    loaded::each_soname(|path, soname| needed.extend(known(soname).filter(|_| !is_ours(path)).and_then(|it| it.1)));
+    let paths = needed.into_iter().filter_map(|name| loaded::path_of(name.as_bytes())).map(CString::into_bytes);
+    let can_be_preloaded = |path: &Vec<u8>| !path.contains(&b' ') && !path.contains(&b':');
+    paths.filter(|path| !path.starts_with(b"/lib/") && !path.starts_with(b"/lib64/")).filter(can_be_preloaded).collect()
+}
+
 /// What `dlopen` is to open instead, if `name` is one of those libraries.
 pub(crate) fn substitute(name: &[u8], caller: usize) -> Option<CString> {
     let name = Path::new(OsStr::from_bytes(name));

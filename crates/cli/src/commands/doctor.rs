@@ -141,10 +141,10 @@ fn kernel() -> Result<String> {
 }
 
 fn fortran() -> Result<String> {
-    let (installation, mut environment) = (Installation::find()?, std::env::vars_os().collect());
-    installation.add_library(&mut environment);
+    let (installation, environment) = (Installation::find()?, std::env::vars_os().collect());
+    let bindings = installation.libraries.join("libmpichfort.so.12");
     let loader = Loader::new(Policy::uniform(Access::Read), "/".as_ref());
-    let found = holdfast_platform::libraries(&installation.libraries.join("libmpichfort.so.12"), &environment, &loader);
+    let found = installation.inspect(environment, |it| holdfast_platform::libraries(&bindings, it, &loader));
     found.context("install libgfortran (libgfortran5 on Debian and Ubuntu) on every machine")?;
     Ok("its libraries are here".into())
 }
