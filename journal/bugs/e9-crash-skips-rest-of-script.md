@@ -4,7 +4,6 @@
 - **How it showed.** A script that saves its program's files after a crash did so under MPICH, and not here.
 - **Cause.** Only the rank told its script of the program's end, as it exited.
 - **Fix.** After the last crash, once all output is published, the launcher tells the script itself and waits for its end. The job keeps the crash's code.
-- **Test.** `tests/bugs/process/crash-skips-rest-of-script.py`.
-- **Tried in vain.** Without a limit, a script that waited for another rank's kept the job for good (E31, found by independent testing of this fix;
-  `tests/bugs/process/crash-awaits-script-for-ever.py`).
-- **Still open.** A script that needs more than 20 s after the crash is killed, which is said.
+- **Tests.** `tests/bugs/process/crash-skips-rest-of-script.py` and `crash-cuts-long-script-short.py`.
+- **Cost.** A script that never ends, as one that waits for another rank's, keeps the job until it is cancelled (E31). The launcher says so after 10 s.
+- **Tried in vain.** A limit of 20 s, which killed scripts amid the copy of their results.

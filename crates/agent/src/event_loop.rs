@@ -338,6 +338,10 @@ impl Agent {
                 self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.pass_on_signals(&signals));
                 Response::Done
             }
+            Request::Terminate(job, rank, signal) => {
+                self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.terminate(rank, signal));
+                Response::Done
+            }
             Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(log_entry) => {

@@ -52,10 +52,14 @@ impl Installation {
         let mut environment = program.environment_of(app);
         app.needs.iter().for_each(|needs| needs.confine(&mut environment));
         let marks = environment.iter().filter(|(name, value)| app.variables.get(*name) != Some(value));
+        let replaced = program.environment.iter().filter(|(name, _)| app.variables.contains_key(*name));
+        let marks = marks.chain(replaced).map(|(name, value)| (name.as_encoded_bytes(), value.as_encoded_bytes()));
         // Some of these differ between machines, and no command is sent them anyway.
-        let marks = marks.map(|(name, value)| (name.as_encoded_bytes(), value.as_encoded_bytes()));
-        let marks = marks.filter(|(name, _)| !name.starts_with(b"LD_") && !name.starts_with(b"HOLDFAST_"));
-        let marks = Vec::from_iter(marks.map(|(name, value)| inherited::mark(name, value)));
+        let marks = marks.filter(|(name, _)| !name.starts_with(b"HOLDFAST_"));
+        let users_part =
+            |name, value| inherited::users_part(name, value, self.libraries.as_os_str().as_encoded_bytes());
+        let marks =
+            Vec::from_iter(marks.filter_map(|(name, value)| Some(inherited::mark(name, &users_part(name, value)?))));
         environment.insert(inherited::VARIABLE.into(), marks.join(",").into());
         self.add_library(&mut environment);
         self.lend_fortran(&mut environment, app.needs.as_ref());

@@ -121,7 +121,8 @@ pub fn fix_needs(
         let environment = program.environment_of(&program.apps[index]);
         let loader = Loader::new(policy.clone(), &program.directory_of(&program.apps[index]));
         let app = &mut program.apps[index];
-        let needs = installation.inspect(environment, |it| Needs::choose(&app.path, it, &loader, processors, ceiling, any_processor));
+        let needs = installation
+            .inspect(environment, |it| Needs::choose(&app.path, it, &loader, processors, ceiling, any_processor));
         app.needs = Some(needs.map_err(|unfit| anyhow!("cannot run {}: {unfit}", app.path.display()))?);
     }
     Ok(())

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, SystemTime};
 
-use holdfast_protocol::MachineId;
+use holdfast_files::wire::script::TERMINATING;
 use holdfast_protocol::cluster::Pool;
+use holdfast_protocol::{MachineId, Rank};
 use holdfast_wire::{Request, request};
 use signal_hook::consts::{SIGALRM, SIGQUIT, SIGUSR1};
 
@@ -30,7 +31,8 @@ pub fn start(contact: LastingContact, submitter: Option<MachineId>) -> Sender<Ad
 fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Receiver<Addressed>) {
     let (mut stamps, mut sight) = (BTreeMap::<Addressed, u64>::new(), None::<Sight>);
     loop {
-        match signals.recv_timeout(TELL_AGAIN) {
+        let received = signals.recv_timeout(TELL_AGAIN);
+        match received {
             Ok(signal) => {
                 // The time puts it above the stamps of the job's earlier launchers.
                 let (now, stamp) =
@@ -45,8 +47,20 @@ fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Recei
         if sight.as_mut().is_none_or(|sight| sight.refresh().is_err()) {
             sight = contact.look().ok().or(sight);
         }
+        if let (Ok((signal, Some(rank))), Some(sight)) = (received, &sight)
+            && TERMINATING.contains(&signal)
+        {
+            terminate(contact, &sight.pool, submitter, rank, signal);
+        }
         sight.iter().for_each(|sight| tell(contact, &sight.pool, submitter, &stamps));
     }
+}
+
+/// Once, and before the rank is told: its handler may put the default action back.
+fn terminate(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, rank: u32, signal: i32) -> Option<()> {
+    let (id, job) = pool.jobs.iter().rfind(|(_, job)| Some(job.spec.submitter) == submitter)?;
+    let address = &pool.members.live.get(&job.locate(Rank(rank))?.1)?.spec.address;
+    request(address, &contact.secret, &Request::Terminate(*id, rank, signal), TIMEOUT).ok().map(drop)
 }
 
 fn tell(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, stamps: &BTreeMap<Addressed, u64>) {

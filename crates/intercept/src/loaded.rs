@@ -278,6 +278,15 @@ pub(crate) fn name_code(address: usize) -> Option<String> {
     name
 }
 
+/// Whether any library passes the `test` of its path and symbols.
+pub(crate) fn has_library(test: impl Fn(&[u8], &Symbols) -> bool) -> bool {
+    any_object(&mut |object, headers| {
+        // SAFETY: the loader gives each object's name as a C string.
+        let path = unsafe { CStr::from_ptr(object.dlpi_name) }.to_bytes();
+        Symbols::of(object, headers).is_some_and(|symbols| test(path, &symbols))
+    })
+}
+
 /// The paths of the libraries that were loaded after this one, and pass the `test`.
 pub(crate) fn later_libraries(test: impl Fn(&[u8], &Symbols) -> bool) -> Vec<Vec<u8>> {
     let own = segment_around(own_folder as *const () as usize).expect("this library is loaded").start as u64;

@@ -101,6 +101,18 @@ fn bypassed_tools() -> Vec<Vec<u8>> {
     })
 }
 
+/// A list of `preloaded` libraries without those that call MPI, since a program that has no MPI could not load them.
+pub(crate) fn without_mpi_tools(preloaded: &[u8]) -> Vec<u8> {
+    let is_call = |name: &[u8]| [&b"PMPI_"[..], b"MPI_", b"pmpi_"].iter().any(|prefix| name.starts_with(prefix));
+    let is_tool = |name: &[u8]| {
+        loaded::has_library(|path, symbols| {
+            path.ends_with(name) && symbols.imported().chain(symbols.defined()).any(is_call)
+        })
+    };
+    let names = preloaded.split(|byte| b": ".contains(byte));
+    Vec::from_iter(names.filter(|name| !name.is_empty() && !is_tool(name))).join(&b':')
+}
+
 /// Those that wrap Fortran's calls, which preloaded bindings would hide.
 fn fortran_tools() -> Vec<Vec<u8>> {
     loaded::later_libraries(|path, symbols| {

@@ -19,12 +19,16 @@ use std::sync::OnceLock;
 use crate::files::{borrowed, write_all};
 use crate::{loaded, script_tools};
 
+/// Among the variables for the rank, with the byte of a signal that the program is to start by ignoring.
+pub(crate) const IGNORED: &[u8] = b"HOLDFAST_IGNORED=";
 const READ_MAX: usize = 1 << 20;
 /// A larger input without a name is read like a pipe.
 const COPY_MAX: u64 = 16 << 20;
 
 /// Taken as the process is loaded, before it can change its folder or its descriptors.
 static GREETING: OnceLock<(SocketAddr, Greeting)> = OnceLock::new();
+/// Its last byte is 0, unless this process is killed.
+static SIGNALS: OnceLock<OwnedFd> = OnceLock::new();
 
 /// Whether this process belongs to a script at the launcher. If so, it gets ready to stand in.
 pub(crate) fn prepare() -> bool {
@@ -86,8 +90,8 @@ pub(crate) fn late_refusal(problem: &str) -> String {
     )
 }
 
-fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
-    pass_signals_on(launcher)?;
+fn serve(mut launcher: &UnixStream, mut greeting: Greeting) -> io::Result<i32> {
+    pass_signals_on(launcher, &mut greeting.invocation)?;
     launcher.write_all(&frame(&greeting))?;
     loop {
         let transfer: Transfer = match script::receive(launcher)? {
@@ -103,6 +107,7 @@ fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
                 for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin)) {
                     holdfast_rank::marked::seek(borrowed(it.number)?, SeekFrom::End(0)).ok();
                 }
+                pass_on(0);
                 return Ok(code);
             }
             Cue::Start => unreachable!("the launcher follows that cue itself"),
@@ -113,17 +118,20 @@ fn serve(mut launcher: &UnixStream, greeting: Greeting) -> io::Result<i32> {
     }
 }
 
+extern "C" fn pass_on(signal: libc::c_int) {
+    SIGNALS.get().map(|pipe| rustix::io::write(pipe, &[signal as u8]));
+}
+
 /// Sends the launcher a pipe with the numbers of the signals that come. Only these can a replay get where the first run did.
-fn pass_signals_on(launcher: &UnixStream) -> io::Result<()> {
-    static PIPE: OnceLock<OwnedFd> = OnceLock::new();
-    extern "C" fn pass_on(signal: libc::c_int) {
-        PIPE.get().map(|pipe| rustix::io::write(pipe, &[signal as u8]));
-    }
+fn pass_signals_on(launcher: &UnixStream, invocation: &mut Invocation) -> io::Result<()> {
     let (reader, writer) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
-    PIPE.get_or_init(|| writer);
-    for signal in [libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGQUIT] {
+    SIGNALS.get_or_init(|| writer);
+    for signal in [libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGQUIT].into_iter().chain(script::TERMINATING) {
         // SAFETY: the handler only makes a system call.
-        unsafe { libc::signal(signal, pass_on as *const () as usize) };
+        let before = unsafe { libc::signal(signal, pass_on as *const () as usize) };
+        if before == libc::SIG_IGN && script::TERMINATING.contains(&signal) {
+            invocation.environment.push([IGNORED, &[signal as u8]].concat().into());
+        }
     }
     let (descriptors, mut space) = ([reader.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
     let mut rights = SendAncillaryBuffer::new(&mut space);

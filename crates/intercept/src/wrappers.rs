@@ -12,6 +12,7 @@ use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use crate::files::{self, Launcher};
+use crate::stand_in::IGNORED;
 use crate::{loaded, staged};
 
 const SHELLS: [&str; 11] = ["sh", "dash", "bash", "ksh", "ksh93", "mksh", "zsh", "csh", "bsd-csh", "tcsh", "perl"];
@@ -155,7 +156,13 @@ fn exec(invocation: &Invocation) -> std::io::Error {
     setrlimit(Resource::Stack, Rlimit { current, maximum }).ok();
     let text = |bytes: &[u8]| CString::new(bytes).expect("made of C strings");
     let variables = invocation.environment.iter().filter(|it| !it.starts_with(SOCKET_VARIABLE.as_bytes()));
-    let environment: Vec<_> = variables.map(|it| text(&with_own_libraries(it, &invocation.libraries))).collect();
+    let (ignored, variables): (Vec<_>, Vec<_>) = variables.partition(|it| it.starts_with(IGNORED));
+    for signal in ignored.into_iter().filter_map(|it| it.last()) {
+        // SAFETY: ignoring a signal has no preconditions.
+        unsafe { libc::signal((*signal).into(), libc::SIG_IGN) };
+    }
+    let environment: Vec<_> =
+        variables.into_iter().map(|it| text(&with_own_libraries(it, &invocation.libraries))).collect();
     let arguments: Vec<_> = invocation.arguments.iter().map(|it| text(it)).collect();
     let list = |all: &[CString]| -> Vec<_> { all.iter().map(|it| it.as_ptr()).chain([std::ptr::null()]).collect() };
     // SAFETY: both lists are of C strings that outlive the call, and end with a null.

@@ -41,6 +41,8 @@ pub enum Request {
     FileVersion(JobId, std::ffi::OsString),
     /// The job's launcher has had these signals for one rank or all, each for the last time at this stamp.
     Signals(JobId, Vec<((i32, Option<u32>), u64)>),
+    /// This rank's script has just sent it this signal, which ends the job unless the rank is ready for it.
+    Terminate(JobId, u32, i32),
 }
 
 /// One machine's figures, and the pool's as it knows them.

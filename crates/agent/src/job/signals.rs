@@ -1,6 +1,10 @@
 //! Gives ranks the signals that their launcher passes on.
 
+use std::sync::atomic::Ordering::SeqCst;
+
+use holdfast_protocol::Rank;
 use holdfast_shm::Mail;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::Job;
 
@@ -28,12 +32,29 @@ impl Job {
             }
         }
     }
+
+    /// Takes a signal's default action, which the rank itself would only in its next MPI call. A replay may have yet to set its handler.
+    pub(crate) fn terminate(&mut self, rank: u32, signal: i32) {
+        let Some((arena, process)) = self.arena.as_ref().zip(self.processes.get_mut(&Rank(rank))) else { return };
+        let Some((pid, name)) = process.running_as().zip(signal_hook::low_level::signal_name(signal)) else { return };
+        let replays = arena.process_slot(process.process_slot).keeps_to_turn.load(SeqCst);
+        if signal == libc::SIGKILL
+            || !replays && is_in_sets(pid, signal, ["SigCgt:", "SigBlk:", "SigIgn:"]) == [false; 3]
+        {
+            process.abort.get_or_insert((128 + signal, format!("rank {rank} was ended by its script's {name}")));
+            Pid::from_raw(pid as i32).inspect(|pid| _ = kill_process(*pid, Signal::KILL));
+        }
+    }
 }
 
 /// Whether the process catches the signal, and its first thread does not block it.
 fn has_handler(pid: u32, signal: i32) -> bool {
+    is_in_sets(pid, signal, ["SigCgt:", "SigBlk:"]) == [true, false]
+}
+
+/// By the sets' names in the process's status.
+fn is_in_sets<const COUNT: usize>(pid: u32, signal: i32, names: [&str; COUNT]) -> [bool; COUNT] {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let set =
-        |name| status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?, 16).ok()).unwrap_or(0);
-    (set("SigCgt:\t") & !set("SigBlk:\t")) >> (signal - 1) & 1 == 1
+    let set = |name| status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), 16).ok());
+    names.map(|name| set(name).unwrap_or(0) >> (signal - 1) & 1 == 1)
 }

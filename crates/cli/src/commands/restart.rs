@@ -292,8 +292,8 @@ impl Restart {
         if let Some(terms) = &mut program.archive {
             (terms.place, terms.seed, terms.unchecked) = (self.archive.clone(), Some(set), self.unchecked);
         }
-        program.environment.retain(|name, _| !name.as_encoded_bytes().starts_with(b"AWS_"));
         if matches!(self.archive, Place::Bucket { .. }) {
+            program.environment.retain(|name, _| !name.as_encoded_bytes().starts_with(b"AWS_"));
             program.environment.extend(own_settings().0.into_iter().map(|(name, value)| (name.into(), value.into())));
         }
     }

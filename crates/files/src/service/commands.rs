@@ -22,10 +22,12 @@ use super::capture::{Capture, Shared};
 use super::disk;
 use super::late_output::LateOutput;
 use super::rank_folders::RankFolders;
+use super::script_signals::ScriptSignals;
 use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
 use super::used_mounts::UsedMounts;
 use super::waiter::{Orders, Record, Waiter};
+use crate::inherited::{self, BY_MARK};
 use crate::wire::{Answer, Variables};
 
 /// A rank, and its number for a filter.
@@ -50,6 +52,7 @@ pub(super) struct Commands {
     used_mounts: UsedMounts,
     pub groups: Groups,
     pub watch: OnceLock<Watch>,
+    pub signals: ScriptSignals,
     filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
@@ -85,6 +88,7 @@ impl Commands {
             used_mounts,
             groups,
             watch,
+            signals: ScriptSignals::default(),
             filters,
             waited: Mutex::new(Some(HashSet::new())),
             background,
@@ -97,10 +101,15 @@ impl Commands {
         let mut shell = Command::new("/bin/sh");
         shell.arg("-c").arg(OsStr::from_bytes(command)).current_dir(OsStr::from_bytes(folder));
         let text = |bytes: &Vec<u8>| OsStr::from_bytes(bytes).to_owned();
-        let of_launch = self.hooks.get().into_iter().flat_map(|hooks| (hooks.changes_of_environment)());
-        for (name, value) in
-            of_launch.chain(variables.iter().map(|(name, value)| (text(name), value.as_ref().map(text))))
-        {
+        let of_launch = self.hooks.get().map(|hooks| (hooks.changes_of_environment)()).unwrap_or_default();
+        let (marks, named): (Vec<_>, Vec<_>) = variables.iter().partition(|(name, _)| name.starts_with(BY_MARK));
+        let launched = std::env::vars_os().chain(of_launch.iter().cloned().filter_map(|(name, it)| Some((name, it?))));
+        let removed = Vec::from_iter(launched.filter_map(|(name, value)| {
+            let mark = [BY_MARK, inherited::mark(name.as_bytes(), value.as_bytes()).as_bytes()].concat();
+            marks.iter().any(|(removed, _)| *removed == mark).then_some((name, None))
+        }));
+        let named = named.into_iter().map(|(name, value)| (text(name), value.as_ref().map(text)));
+        for (name, value) in of_launch.into_iter().chain(removed).chain(named) {
             match value {
                 Some(value) => shell.env(name, value),
                 None => shell.env_remove(name),

@@ -43,8 +43,8 @@ pub(super) struct Errands {
     /// Likewise, where no diary names it.
     own_records: HashMap<u32, Record>,
     scripts: Waiting,
-    /// The processes of the scripts that have gone on after a crash, and since when.
-    resumed: Vec<(OwnedFd, Instant)>,
+    /// The processes of the scripts that have gone on after a crash.
+    resumed: Vec<OwnedFd>,
     commands: Arc<Commands>,
 }
 
@@ -227,10 +227,21 @@ impl Errands {
         !self.filters.is_empty() || !self.scripts.0.lock().expect("a panic aborts").is_empty()
     }
 
-    /// None once it has ended.
-    pub fn script_resumed_at(&self) -> Option<Instant> {
-        let runs = |ended| poll(&mut [PollFd::new(ended, PollFlags::IN)], Some(&Default::default())) != Ok(1);
-        self.resumed.iter().find(|(ended, _)| runs(ended)).map(|(_, since)| *since)
+    pub fn has_resumed_script(&self) -> bool {
+        self.resumed
+            .iter()
+            .any(|ended| poll(&mut [PollFd::new(ended, PollFlags::IN)], Some(&Default::default())) != Ok(1))
+    }
+
+    pub fn relay_signals(&self) {
+        for (rank, signal) in self.commands.signals.take_due() {
+            self.commands.hooks.get().inspect(|hooks| (hooks.signal_rank)(rank, signal));
+        }
+    }
+
+    /// The ranks whose scripts have told them to end, each with its code.
+    pub fn terminated(&self) -> Vec<(u32, i32)> {
+        self.commands.signals.terminated()
     }
 
     pub fn has_script(&self, rank: u32) -> bool {
@@ -240,7 +251,7 @@ impl Errands {
     /// Lets the script of a rank that has crashed go on. No rank hears of its output.
     pub fn resume_script(&mut self, rank: u32, code: i32) {
         let Some(mut script) = self.scripts.take(rank) else { return };
-        self.resumed.extend(script.resume(code).map(|ended| (ended, Instant::now())));
+        self.resumed.extend(script.resume(code));
         for (stream, (pipe, first)) in script.into_late_output() {
             self.commands.await_end_of(stream, pipe, &first).ok();
         }

@@ -2,15 +2,11 @@
 
 use std::fs::File;
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::background::is_held;
 use super::{FileService, disk};
-use crate::wire::Request;
 use crate::wire::script::Cue;
-
-/// The script may wait for those of the other ranks, which never go on.
-const TIME_AFTER_CRASH: Duration = Duration::from_secs(20);
+use crate::wire::{Request, first_frame};
 
 #[derive(Default)]
 pub(super) struct LateOutput {
@@ -56,17 +52,26 @@ impl FileService {
         has_script
     }
 
-    /// Whether such a script still runs, and has time left.
-    pub fn has_resumed_script(&mut self) -> bool {
-        let Some(since) = self.errands.script_resumed_at() else { return false };
-        self.files.unsynced.is_anywhere = true;
-        since.elapsed() < TIME_AFTER_CRASH
+    /// For a job that has failed: does the same for the scripts that have told their programs to end.
+    pub fn resume_terminating_scripts(&mut self) {
+        self.errands.terminated().into_iter().for_each(|(rank, code)| _ = self.resume_script(rank, code));
     }
 
-    /// What to tell the user if the job ends now.
-    pub fn cut_script(&self) -> Option<String> {
-        let seconds = self.errands.script_resumed_at()?.elapsed().as_secs();
-        Some(format!("the script of the rank that crashed still runs after {seconds} s, and is killed"))
+    /// Whether a script of either kind still runs. The latter may also have gone on at its program's own exit.
+    pub fn has_resumed_script(&mut self) -> bool {
+        let is_exiting = |rank| {
+            let errand = self.streams.get(&rank).and_then(|stream| first_frame(&stream.errand));
+            matches!(errand.map(postcard::from_bytes), Some(Ok(Request::Script(Cue::Exit { .. }))))
+        };
+        let runs =
+            self.errands.has_resumed_script() || self.errands.terminated().into_iter().any(|it| is_exiting(it.0));
+        self.files.unsynced.is_anywhere |= runs;
+        runs
+    }
+
+    /// Passes on the signals that scripts have sent to their programs. A launcher that is leaving must not call this.
+    pub fn relay_signals(&self) {
+        self.errands.relay_signals();
     }
 
     /// Whether a script or a command may be passing on what a rank has written.

@@ -46,6 +46,7 @@ mod reopening;
 mod repeated_writes;
 mod script;
 mod script_processes;
+mod script_signals;
 mod second_writers;
 mod sights;
 mod supervised_rank;

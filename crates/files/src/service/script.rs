@@ -1,7 +1,7 @@
 //! One rank's wrapper script, as it runs at the launcher. Its calls block, so they are errands.
 
 use std::cell::LazyCell;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -50,15 +50,6 @@ fn listen_in_sandbox(command: &mut Command, name: &str) -> io::Result<UnixStream
     Ok(ours)
 }
 
-/// The stand-in writes the number of each signal that it gets to this `pipe`.
-fn relay_signals(pipe: OwnedFd, rank: u32, commands: &Commands) -> io::Result<()> {
-    let Some(hooks) = commands.hooks.get().cloned() else { return Ok(()) };
-    let signals = io::BufReader::new(io::PipeReader::from(pipe)).bytes().map_while(Result::ok);
-    std::thread::Builder::new()
-        .spawn(move || signals.for_each(|signal| (hooks.signal_rank)(rank, signal.into())))
-        .map(drop)
-}
-
 impl Script {
     /// Runs `command` until it starts the MPI program or ends. Only rank 0's script reads the launcher's input.
     pub fn start(mut command: Command, rank: u32, commands: &Commands) -> io::Result<(Script, Progress)> {
@@ -80,7 +71,7 @@ impl Script {
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
             Script { child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
-        let reached = script.await_program(listener, &streams, |signals| relay_signals(signals, rank, commands))?;
+        let reached = script.await_program(listener, &streams, |signals| commands.signals.follow(signals, rank))?;
         let progress = script.progress(reached);
         Ok((script, progress))
     }
@@ -98,17 +89,18 @@ impl Script {
 
     /// Tells it of the program's end, and does not wait. Gives what is readable once the script has ended.
     pub fn resume(&mut self, code: i32) -> io::Result<OwnedFd> {
-        self.stand_in.take().ok_or(Errno::SRCH)?.write_all(&frame(&Cue::Exit { code }))?;
+        // The script may have killed it.
+        self.stand_in.take().ok_or(Errno::SRCH)?.write_all(&frame(&Cue::Exit { code })).ok();
         self.pidfd.try_clone()
     }
 
     pub fn follow(&mut self, cue: &Cue) -> io::Result<Progress> {
         let stand_in = self.stand_in.take().ok_or(Errno::SRCH)?;
-        (&stand_in).write_all(&frame(cue))?;
+        let told = (&stand_in).write_all(&frame(cue));
         let reached = if let Cue::Exit { .. } = cue {
             self.await_end()?
         } else {
-            self.await_any(&[stand_in.as_fd()])?;
+            told.and_then(|()| self.await_any(&[stand_in.as_fd()]))?;
             Reached::Transferred(script::receive(self.stand_in.insert(stand_in))?)
         };
         Ok(self.progress(reached))

@@ -29,6 +29,7 @@ use super::capture::Capture;
 use super::disk;
 use super::supervisor::{self, check, close_all_but, close_range};
 use crate::wire::Answer;
+use crate::wire::script::TERMINATING;
 
 /// Among the job's records.
 pub const COMMANDS_FOLDER: &str = "commands";
@@ -50,8 +51,6 @@ const OUTPUT_AT: u64 = STATUS_AT + 16;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// How long the end of a command whose record has been removed is waited for. Its waiter may be stopped.
 const END_TIME: Duration = Duration::from_secs(5);
-/// These may be a shutdown's, which the rank must not hear of as the command's result.
-const STOPPING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
 
 /// Where the end of one command is written down.
 #[derive(Clone)]
@@ -340,7 +339,8 @@ impl Post {
         if has_left_any && files.is_none() && is_gone(&self.folder, &self.name) {
             return background::end_group(command);
         }
-        if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| STOPPING.contains(&signal)) {
+        // Such a signal may be a shutdown's, which the rank must not hear of as the command's result.
+        if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| TERMINATING.contains(&signal)) {
             self.write_end(status.as_raw()).ok();
         }
         flock(&self.record, FlockOperation::Unlock).ok();
@@ -378,7 +378,7 @@ fn take_default_signals() {
     // SAFETY: the set is filled before it is read.
     unsafe {
         libc::sigfillset(blocked.as_mut_ptr());
-        for signal in STOPPING {
+        for signal in TERMINATING {
             libc::signal(signal, libc::SIG_DFL);
             libc::sigdelset(blocked.as_mut_ptr(), signal);
         }

@@ -10,6 +10,9 @@ use super::FileId;
 /// The variable that names the abstract socket on which the launcher waits for a script's stand-in.
 pub const SOCKET_VARIABLE: &str = "HOLDFAST_SCRIPT_SOCKET";
 
+/// The signals by which a script ends its program, and a shutdown ends both.
+pub const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
+
 /// What a rank asks of its script. All but the first are passed on to the stand-in.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names say it all")]

@@ -10,8 +10,20 @@ use super::Session;
 use crate::diary::Diary;
 use crate::fence::Guard;
 
-/// After this long, the user is told that the job's end waits for a rank that is lost or replays.
+/// After this long, the user is told what the job's end waits for.
 const NOTICE_AFTER: Duration = Duration::from_secs(10);
+
+/// Since when it has lasted, and whether the user has been told.
+#[derive(Default)]
+pub(super) struct Wait(Option<(Instant, bool)>);
+
+impl Wait {
+    /// True once.
+    fn is_to_be_told(&mut self, now: Instant) -> bool {
+        let (since, has_told) = self.0.get_or_insert((now, false));
+        now >= *since + NOTICE_AFTER && !std::mem::replace(has_told, true)
+    }
+}
 
 impl Session {
     pub(super) fn look_for_the_end(&mut self) {
@@ -44,7 +56,6 @@ impl Session {
                 ))
             });
             self.tell_of_lost_output();
-            self.files.cut_script().into_iter().for_each(|text| self.chronicle.warn(text));
             let flaw = self.files.flaw().filter(|_| ending.code == 0);
             self.files.suspect_children();
             // The pool deletes the checkpoints at once. What no commit has synced, the ranks have forgotten.
@@ -83,11 +94,10 @@ impl Session {
             published + repeated < *end
         });
         let Some(rank) = last.awaited.first() else {
-            self.awaits_rank = None;
+            self.awaits_rank = Wait::default();
             return last.ends.is_empty() && self.shortage.is_over(&self.files);
         };
-        let (since, has_told) = self.awaits_rank.get_or_insert((now, false));
-        if self.exits.is_aborted() && now >= *since + NOTICE_AFTER && !std::mem::replace(has_told, true) {
+        if self.exits.is_aborted() && self.awaits_rank.is_to_be_told(now) {
             self.chronicle.warn(format!(
                 "the job has failed, and ends once rank {rank} has delivered its last output; cancel it to end it without that"
             ));
@@ -103,7 +113,15 @@ impl Session {
             // The rank could not go on even if it got another try.
             self.exits.fail(ending.clone(), now);
         }
-        if self.exits.is_aborted() { self.files.has_resumed_script() } else { self.files.awaits_background() }
+        if !self.exits.is_aborted() {
+            return self.files.awaits_background();
+        }
+        self.files.resume_terminating_scripts();
+        let runs = self.files.has_resumed_script();
+        if runs && self.awaits_script.is_to_be_told(now) {
+            self.chronicle.warn("the job has failed, and ends once its script has; cancel it to end it now".into());
+        }
+        runs
     }
 
     /// A rank that has ended amid its replay may keep others from catching up.

@@ -165,8 +165,9 @@ pub struct Session {
     owns_pool: bool,
     how_to_go_back: Option<String>,
     has_told_of_halt: bool,
-    /// Since when the job's end has waited for a rank, and whether the user has been told.
-    awaits_rank: Option<(Instant, bool)>,
+    /// What the job's end waits for.
+    awaits_rank: ending::Wait,
+    awaits_script: ending::Wait,
     leaving: bool,
     polled_at: Millis,
     /// What it has failed to write. It leaves without another word to the pool.
@@ -242,7 +243,8 @@ impl Session {
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             has_told_of_halt: false,
-            awaits_rank: None,
+            awaits_rank: Default::default(),
+            awaits_script: Default::default(),
             leaving: false,
             polled_at: 0,
             trouble: None,
@@ -264,6 +266,7 @@ impl Session {
             if let Some(parting) = self.parting() {
                 break parting;
             }
+            self.files.relay_signals();
             self.wait(&mut events, due)?;
         };
         if let Parting::Ended(ending) = &parting {

@@ -192,6 +192,10 @@ pub(super) fn admit(details: Details, is_waiting: bool) -> bool {
     let is_released = origin != Origin::Reminder && RELEASED.fetch_and(!bit(signal), Relaxed) & bit(signal) != 0;
     match origin {
         _ if is_released => return true,
+        Origin::Machine => {
+            super::LAST_UNRECORDED.store(signal, Relaxed);
+            return true;
+        }
         // One that has come amid a snapshot is sent again by the restored process itself.
         Origin::Family if !reminder::is_suspended() => return true,
         Origin::Launcher if !details.take_stamp() => return false,
@@ -372,6 +376,8 @@ impl Runtime {
         }
         HELD.fetch_and(!bit(details.signal()), Relaxed);
         super::has_handler(details.signal()).then(|| admit_again(details.signal()));
+        // If the program blocks it, a snapshot must keep it.
+        origin::may_be_shutdowns(details.signal()).then(|| holdfast_image::note_blocked_signal(details.signal()));
         details.send_again();
     }
 }

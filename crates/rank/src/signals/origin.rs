@@ -11,10 +11,14 @@ use super::{kernel, reminder};
 static KEPT: [[AtomicU64; 4]; 65] = [const { [const { AtomicU64::new(0) }; _] }; _];
 static STAMPS: [AtomicU64; 65] = [const { AtomicU64::new(0) }; _];
 
-/// What timers and users send. `SIGTERM` and its like concern one machine, and must not follow a rank to the next.
-/// A profiler's `SIGPROF` is of no use at another moment.
+/// What timers, users and scripts send. A profiler's `SIGPROF` is of no use at another moment.
 pub(super) fn may_be_recorded(signal: c_int) -> bool {
     matches!(signal, libc::SIGALRM | libc::SIGVTALRM | libc::SIGUSR1 | libc::SIGUSR2 | libc::SIGQUIT)
+        || may_be_shutdowns(signal)
+}
+
+pub(super) fn may_be_shutdowns(signal: c_int) -> bool {
+    matches!(signal, libc::SIGTERM | libc::SIGINT | libc::SIGHUP)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -26,6 +30,8 @@ pub(super) enum Origin {
     Other,
     /// The rank or its child, which send it again in a replay. Its handler runs at once.
     Family,
+    /// `SIGTERM` or its like, which concerns one machine, and must not follow the rank to the next. Its handler runs at once.
+    Machine,
     /// It is none of the program's.
     Reminder,
 }
@@ -49,6 +55,7 @@ impl Details {
         match code as c_int {
             libc::SI_TIMER if value == reminder::VALUE => Origin::Reminder,
             libc::SI_QUEUE if value >> 48 == Mail::STAMPED >> 48 => Origin::Launcher,
+            _ if may_be_shutdowns(self.signal()) => Origin::Machine,
             // Fortran's handler ends the rank, which a signal to one process must not do for good.
             _ if self.signal() == libc::SIGQUIT => Origin::Family,
             libc::SI_KERNEL => Origin::Timer,
