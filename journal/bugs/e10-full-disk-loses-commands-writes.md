@@ -1,8 +1,11 @@
-# E10: a full disk at the launcher loses a command's writes (open)
+# E10: a full disk at the launcher lost a command's writes
 
 - **Found by** independent testing with recorded histories.
-- **How it shows.** The disk is full for 4 s while a rank appends by `system()` and ignores the status. The file lacks those lines, and the code is 0.
-- **Cause.** A command gets the kernel's `ENOSPC`. Only the launcher's own writes are tried again.
-- **Test.** `tests/bugs/process/command-loses-lines-on-a-full-disk.py`, which is expected to fail.
-- **Options, none of them built.** The preloaded retry library cannot see the writes of stdio, which stay within libc. Holding a command back while the disk is full misses one
-  that fills meanwhile. The supervisor could make each `write` itself, at the cost of two context switches a call.
+- **How it showed.** The disk was full for 4 s while a rank appended by `system()` and ignored the status. The file lacked those lines, and the code was 0.
+- **Cause.** A command got the kernel's `ENOSPC`. Only the launcher's own writes were tried again.
+- **Fix.** The preloaded retry library, which scripts now get too, makes such a call again five times a second. stdio calls `write` within libc, so libc's own function is made to jump there.
+  Before each pause the library asks its supervisor, by a `mkdirat` that means nothing to the kernel. So the job pauses and names the file, and a daemon that outlives the job gets the error.
+- **Test.** `tests/bugs/process/command-loses-lines-on-a-full-disk.py`.
+- **Cost.** Two `mprotect` calls and a page for each process. A command that fills a disk on purpose pauses the job. `fallocate` still fails, since it asks whether there is room.
+- **Rejected.** Holding a command back while the disk is full misses one that fills meanwhile. Having the supervisor make each `write` would serve static programs too, for two context switches a call, on pipes as well.
+- **Still open.** A static program, one that has lost its environment, and a rank's child get the error (`child-loses-lines-on-a-full-disk.py`, expected to fail).

@@ -11,6 +11,8 @@ use crate::syscall;
 pub const LIBRARY: &[u8] = b"libholdfast_retry.so";
 /// How the added variable begins. The loader skips empty names.
 pub const ADDED: &[u8] = b"LD_PRELOAD=: :";
+/// A command that has met a full disk calls `mkdirat` with its descriptor, no name and this mode. Its supervisor answers 1 if it is to wait.
+pub const NO_ROOM: u64 = u64::from_le_bytes(*b"no room?");
 const ON_STACK: usize = 1024;
 
 /// A list of C strings that ends with a null.

@@ -51,6 +51,7 @@ pub(crate) fn stand_in(late: Option<Vec<Vec<u8>>>) {
     unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
     let mut greeting = Greeting { late: late.is_some(), ..greeting.clone() };
     complete(&mut greeting.descriptors);
+    greeting.invocation.environment.iter_mut().for_each(|variable| remove_retrying_library(variable));
     greeting.invocation.environment.extend(late.into_iter().flatten().map(Into::into));
     let code = serve(&launcher, greeting).unwrap_or_else(|_| {
         // The launcher has gone, and the script must not carry on as if the program had ended.
@@ -138,6 +139,14 @@ fn pass_signals_on(launcher: &UnixStream, invocation: &mut Invocation) -> io::Re
     rights.push(SendAncillaryMessage::ScmRights(&descriptors));
     rustix::net::sendmsg(launcher, &[io::IoSlice::new(&[0])], &mut rights, SendFlags::empty())?;
     Ok(())
+}
+
+/// The launcher has added it for the script alone.
+fn remove_retrying_library(variable: &mut Vec<u8>) {
+    let entry = [b":", &loaded::own_folder()[..], b"/", holdfast_rank::retrying::LIBRARY].concat();
+    if let Some(at) = variable.windows(entry.len()).position(|window| window == entry) {
+        variable.drain(at..at + entry.len());
+    }
 }
 
 fn is_written_file(origin: &Origin) -> bool {

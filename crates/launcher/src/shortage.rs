@@ -37,6 +37,7 @@ impl Shortage {
         let what = files
             .no_room()
             .map(|(_, what)| format!("{what}; {}", advice(files.outage().is_none())))
+            .or_else(|| Some(format!("{}; {}", files.no_room_for_command()?, advice(true))))
             .or_else(output)
             .or_else(diary)?;
         Some(format!("the launcher cannot write {what}"))

@@ -1,20 +1,15 @@
 //! In a rank's child that was started without the MPI library. Its reads wait for the supervisor too, and libc makes many of
 //! those for itself, as in `opendir` and `glob`. So libc's own wrappers are made to jump here.
 
-use core::ffi::{CStr, c_char, c_int, c_long};
+use core::ffi::{CStr, c_char, c_long};
 use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
 use holdfast_image_format::retrying::{ADDED, strings, with_library};
 
+use crate::redirect::{Wrapper, redirect};
 use crate::{is_interrupted, repeat, retry, retry_open};
 
-const PAGE: usize = 4096;
-/// `mov rax`, with which a jump begins.
-const LOAD: [u8; 2] = [0x48, 0xb8];
-
 static OWN_PATH: AtomicPtr<c_char> = AtomicPtr::new(core::ptr::null_mut());
-
-type Wrapper = unsafe extern "C" fn(usize, usize, usize, usize, usize) -> usize;
 
 const WRAPPERS: [(&CStr, Wrapper); 15] = {
     use libc::*;
@@ -42,7 +37,7 @@ const WRAPPERS: [(&CStr, Wrapper); 15] = {
 unsafe extern "C" fn wrapper<const NUMBER: c_long>(a: usize, b: usize, c: usize, d: usize, e: usize) -> usize {
     // SAFETY: the caller says so.
     let (call, arguments) =
-        (|c: usize| unsafe { libc::syscall(NUMBER, a, b, c, d, e, 0usize) as usize }, [a, b, c, d, e]);
+        (|c: usize| unsafe { libc::syscall(NUMBER, a, b, c, d, e, 0usize) as usize }, [a, b, c, d, e, 0]);
     match NUMBER {
         libc::SYS_open => retry_open(|| call(c), arguments),
         // SAFETY: the caller says so, and the loader keeps the path.
@@ -53,11 +48,12 @@ unsafe extern "C" fn wrapper<const NUMBER: c_long>(a: usize, b: usize, c: usize,
     }
 }
 
-#[used]
-#[unsafe(link_section = ".init_array")]
-static ON_LOAD: extern "C" fn(c_int) = on_load;
+/// Whether this is such a child, and no command or script.
+pub(crate) fn is_child() -> bool {
+    !OWN_PATH.load(Relaxed).is_null()
+}
 
-extern "C" fn on_load(_: c_int) {
+pub(crate) fn on_load() {
     // SAFETY: the program has yet to start, so nothing else uses its environment, which ends with a null.
     unsafe {
         let (list, mut own) = (libc::environ, core::mem::zeroed::<libc::Dl_info>());
@@ -65,27 +61,7 @@ extern "C" fn on_load(_: c_int) {
         list.add(at).copy_from(list.add(at + 1), strings(list.cast()).count() - at);
         if libc::dladdr(on_load as _, &raw mut own) != 0 {
             OWN_PATH.store(own.dli_fname.cast_mut(), Relaxed);
-            WRAPPERS.into_iter().for_each(|(name, wrapper)| redirect(name, wrapper));
-        }
-    }
-}
-
-/// Leaves a function that the MPI library has redirected.
-///
-/// # Safety
-/// The `wrapper` must do for libc's function, which no thread may be in.
-unsafe fn redirect(name: &CStr, wrapper: Wrapper) {
-    // SAFETY: glibc starts each function on a 16-byte boundary, which leaves room for the jump.
-    unsafe {
-        let library = libc::dlopen(c"libc.so.6".as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-        let entry = libc::dlsym(library, name.as_ptr()).cast::<u8>();
-        let protect =
-            |more| libc::mprotect((entry as usize / PAGE * PAGE) as _, PAGE, libc::PROT_READ | libc::PROT_EXEC | more);
-        let is_free = !entry.is_null() && entry.addr().is_multiple_of(16) && *entry.cast::<[u8; 2]>() != LOAD;
-        if is_free && protect(libc::PROT_WRITE) == 0 {
-            let jump = LOAD.into_iter().chain((wrapper as usize).to_le_bytes()).chain([0xff, 0xe0]);
-            jump.enumerate().for_each(|(at, byte)| *entry.add(at) = byte);
-            protect(0);
+            WRAPPERS.into_iter().for_each(|(name, wrapper)| redirect(c"libc.so.6", name, wrapper));
         }
     }
 }

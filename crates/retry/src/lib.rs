@@ -1,23 +1,40 @@
 //! Keeps `EINTR` from a supervised command. Seccomp lets a signal interrupt any call that waits for the supervisor, and
-//! programs rightly do not expect that of `mkdir` or `rename`.
+//! programs rightly do not expect that of `mkdir` or `rename`. It also keeps `ENOSPC` from them.
 //!
 //! This is not part of the MPI library, which would take the place of any other MPI that a command uses.
 
 #![cfg_attr(panic = "abort", no_std)]
 #![expect(unsafe_code, reason = "it stands in for libc's functions")]
 
+mod full_disk;
 mod in_children;
+mod redirect;
 
 use core::ffi::{c_char, c_int, c_void};
 use core::mem::{MaybeUninit, transmute};
 use core::ptr::null_mut;
 use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
+use full_disk::{awaits_room, from_template, write_to};
+
 #[link(name = "c")]
 unsafe extern "C" {}
 
+#[used]
+#[unsafe(link_section = ".init_array")]
+static ON_LOAD: extern "C" fn(c_int) = on_load;
+
+extern "C" fn on_load(_: c_int) {
+    in_children::on_load();
+    // Before glibc 2.34, libpthread had a copy.
+    for library in [c"libc.so.6", c"libpthread.so.0"].into_iter().filter(|_| !in_children::is_child()) {
+        // SAFETY: it does for libc's, and the program has yet to start.
+        unsafe { redirect::redirect(library, c"write", full_disk::write) };
+    }
+}
+
 /// As they lie in registers. None of these functions takes more, or any but integers and pointers.
-type Arguments = [usize; 5];
+type Arguments = [usize; 6];
 
 /// Defines each function as `$way`, which gets a call of libc's and the arguments.
 macro_rules! interpose {
@@ -25,37 +42,42 @@ macro_rules! interpose {
         /// # Safety
         /// As for libc's.
         #[unsafe(no_mangle)]
-        unsafe extern "C" fn $name(a: usize, b: usize, c: usize, d: usize, e: usize) -> usize {
+        unsafe extern "C" fn $name(a: usize, b: usize, c: usize, d: usize, e: usize, f: usize) -> usize {
             static REAL: AtomicPtr<c_void> = AtomicPtr::new(null_mut());
-            let (name, arguments) = (concat!(stringify!($name), "\0").as_ptr().cast(), [a, b, c, d, e]);
+            let (name, arguments) = (concat!(stringify!($name), "\0").as_ptr().cast(), [a, b, c, d, e, f]);
             // SAFETY: the caller keeps the contract of the function that has this name.
             $way(|| unsafe { call(&REAL, name, arguments) }, arguments)
         }
     )*};
 }
 
-interpose!(retry => mkdir mkdirat mknod mknodat __xmknod __xmknodat mkfifo mkfifoat symlink symlinkat link linkat);
-interpose!(retry => unlink unlinkat rmdir remove rename renameat renameat2 chmod lchmod fchmodat);
+interpose!(retry_change => mkdir mkdirat mknod mknodat __xmknod __xmknodat mkfifo mkfifoat symlink symlinkat link linkat);
+interpose!(retry_change => rename renameat renameat2);
+interpose!(retry => unlink unlinkat rmdir remove chmod lchmod fchmodat);
 interpose!(retry => truncate truncate64 ftruncate ftruncate64);
 interpose!(retry => faccessat __xstat __xstat64 __lxstat __lxstat64 __fxstatat __fxstatat64);
 interpose!(retry => shmget shmat shmctl msgget msgctl semget semctl);
 interpose!(retry_open => open open64 __open_2 __open64_2 creat creat64);
 interpose!(retry_open_at => openat openat64 __openat_2 __openat64_2);
 interpose!(retry_stream => fopen fopen64);
-interpose!(defer_signals => mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps mkostemps64);
+interpose!(from_template => mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps mkostemps64);
 interpose!(defer_signals => mkdtemp tmpfile tmpfile64);
 interpose!(reopen => freopen freopen64);
+interpose!(write_to::<0> => writev pwrite pwrite64 pwritev pwritev64 pwritev2 pwritev64v2 sendfile sendfile64);
+interpose!(write_to::<2> => copy_file_range splice);
 
 /// # Safety
 /// `name` must be a C string, and the arguments valid for that function.
-unsafe fn call(real: &AtomicPtr<c_void>, name: *const c_char, [a, b, c, d, e]: Arguments) -> usize {
+unsafe fn call(real: &AtomicPtr<c_void>, name: *const c_char, [a, b, c, d, e, f]: Arguments) -> usize {
     type Function = unsafe extern "C" fn(usize, ...) -> usize;
     // SAFETY: the caller says so, and a function ignores the registers that it takes nothing from.
     unsafe {
         if real.load(Relaxed).is_null() {
             real.store(libc::dlsym(libc::RTLD_NEXT, name), Relaxed);
         }
-        transmute::<*mut c_void, Option<Function>>(real.load(Relaxed)).unwrap_or_else(|| libc::abort())(a, b, c, d, e)
+        transmute::<*mut c_void, Option<Function>>(real.load(Relaxed)).unwrap_or_else(|| libc::abort())(
+            a, b, c, d, e, f,
+        )
     }
 }
 
@@ -66,11 +88,16 @@ fn is_interrupted() -> bool {
 
 /// An open of one waits for its other end, and a program may limit that wait by an alarm. `errno` stays if it is one.
 fn is_pipe(folder: c_int, path: usize) -> bool {
-    let mut status = MaybeUninit::<libc::stat>::uninit();
-    // SAFETY: the kernel checks the path, and fills the structure if it succeeds.
+    kind_of(folder, path) == libc::S_IFIFO
+}
+
+/// The type in its mode, or 0. An empty path means the descriptor itself.
+fn kind_of(folder: c_int, path: usize) -> libc::mode_t {
+    let mut status = MaybeUninit::<libc::stat>::zeroed();
+    // SAFETY: the kernel checks the path, and the structure consists of integers.
     unsafe {
-        libc::syscall(libc::SYS_newfstatat, folder, path, status.as_mut_ptr(), 0) == 0
-            && status.assume_init_ref().st_mode & libc::S_IFMT == libc::S_IFIFO
+        libc::syscall(libc::SYS_newfstatat, folder, path, status.as_mut_ptr(), libc::AT_EMPTY_PATH);
+        status.assume_init_ref().st_mode & libc::S_IFMT
     }
 }
 
@@ -87,16 +114,24 @@ fn retry(real: impl Fn() -> usize, _: Arguments) -> usize {
     repeat(real, |result| result as c_int == -1 && is_interrupted())
 }
 
+fn retry_change(real: impl Fn() -> usize, _: Arguments) -> usize {
+    repeat(real, |result| result as c_int == -1 && (is_interrupted() || awaits_room(None)))
+}
+
+fn opens_again(folder: c_int, path: usize) -> bool {
+    if is_interrupted() { !is_pipe(folder, path) } else { awaits_room(None) }
+}
+
 fn retry_open(real: impl Fn() -> usize, [path, ..]: Arguments) -> usize {
-    retry_open_at(real, [libc::AT_FDCWD as usize, path, 0, 0, 0])
+    retry_open_at(real, [libc::AT_FDCWD as usize, path, 0, 0, 0, 0])
 }
 
 fn retry_open_at(real: impl Fn() -> usize, [folder, path, ..]: Arguments) -> usize {
-    repeat(real, |result| result as c_int == -1 && is_interrupted() && !is_pipe(folder as c_int, path))
+    repeat(real, |result| result as c_int == -1 && opens_again(folder as c_int, path))
 }
 
 fn retry_stream(real: impl Fn() -> usize, [path, ..]: Arguments) -> usize {
-    repeat(real, |stream| stream == 0 && is_interrupted() && !is_pipe(libc::AT_FDCWD, path))
+    repeat(real, |stream| stream == 0 && opens_again(libc::AT_FDCWD, path))
 }
 
 fn reopen(real: impl Fn() -> usize, arguments: Arguments) -> usize {

@@ -1,30 +1,31 @@
 #!/usr/bin/env python3
-# Bug E10. Expected to fail.
-"""The job's disk is full for a while. That must cost a command only time."""
+# Bug E10.
+"""The job's disk is full for a while. That must cost a command or a script only time, however it writes."""
 import sys
 
 sys.dont_write_bytecode = True
+from full_disk import full_disk
 from harness import *
-from short_models import model
+from short_models import model, script
+
+COMMAND = ("echo > /dev/full || touch begun; seq 9999 > stdio & cp ../bin/numbers copy & cat ../bin/numbers > cat & "
+           "echo \"$(seq 9999)\" > shell & wait")
+NUMBERS = "".join(f"{number}\n" for number in range(1, 10000))
 
 
 def test(folder):
-    cwd, program = fresh(folder, "run"), model(folder, 'system("echo begun >&2; touch begun; echo 42 > result");')
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=1M", "tmpfs", cwd], check=True)
-    cleanups.append(lambda: subprocess.run(["umount", "--lazy", cwd], check=False))
-    (cwd / "filler").write_bytes(bytes(1 << 20))
-    job = Job(cwd, "-n", 1, program)
-    job.until("the command or a pause", lambda: (cwd / "begun").exists() or job.events("paused"))
-    time.sleep(2)
-    (cwd / "filler").unlink()
-    code, result = job.wait(), (cwd / "result").read_text()
-    return (code, result) == (0, "42\n"), f"exit code {code}, and the file has {result!r}"
-
-
-if "inside" not in sys.argv:
-    if subprocess.run(["unshare", "--mount", "true"], capture_output=True, check=False).returncode:
-        sys.exit(77)
-    os.execvp("unshare", ["unshare", "--mount", sys.executable, __file__, "inside"])
+    program = model(folder, "system(argv[1]);")
+    (folder / "bin/numbers").write_text(NUMBERS)
+    for name, words in (("command", [program, COMMAND]), ("script", [script(folder / "bin", f"{COMMAND}\n{program} true")])):
+        job = Job(cwd := full_disk(folder, name), "-n", 1, *words)
+        job.until("the command", (cwd / "begun").exists)
+        wait_for("a pause or the end", lambda job=job: f"{cwd}/" in job.stderr or job.process.poll() is not None)
+        (cwd / "filler").unlink()
+        code = job.wait()
+        wrong = [it for it in ("stdio", "copy", "cat", "shell") if (cwd / it).read_text() != NUMBERS]
+        if code != 0 or wrong:
+            return False, f"exit code {code}, and the {name}'s files {wrong} are wrong: {job.last_words()}"
+    return True, "all files are whole"
 
 
 main(test)

@@ -3,13 +3,15 @@
 //! A command's waiter stays for as long as its process group has members, or anything has its output open. Meanwhile it holds
 //! the lock of a file in [`Background`], which it removes once that work has ended by itself and is durable. So a file
 //! without a lock stands for work that was cut short. Removing the file releases the work; removing the waiter's other
-//! file, among the commands' records, ends it.
+//! file, among the commands' records, ends it. What the work prints is kept beside the first, with the stream's number added to its name.
 
 use std::ffi::{CStr, CString, OsString};
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, Timespec, flock};
@@ -17,6 +19,7 @@ use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
 
 use super::capture::Capture;
+use super::script_signals::SHUTDOWN_SPREAD;
 
 /// A file has one of these, the boot's id, and the command's text.
 const AWAITED: u8 = b'a';
@@ -25,6 +28,8 @@ const DETACHED: u8 = b'd';
 /// This counts only in that boot, since nothing has been synced yet.
 const ENDED: u8 = b'e';
 const CUT_SHORT: u8 = b'c';
+const STREAMS: [&[u8]; 2] = [b".1", b".2"];
+const PLAIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 const TEXT_AT: usize = 64;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 /// Work that is just ending gets this long. A process closes its output, which wakes the waiter, before it can be reaped.
@@ -40,13 +45,37 @@ impl Background {
     }
 
     pub fn names(&self) -> Vec<OsString> {
-        Vec::from_iter(fs::read_dir(&self.0).into_iter().flatten().flatten().map(|entry| entry.file_name()))
+        self.entries().map(|entry| entry.file_name()).filter(|name| Path::new(name).extension().is_none()).collect()
+    }
+
+    fn entries(&self) -> impl Iterator<Item = fs::DirEntry> {
+        fs::read_dir(&self.0).into_iter().flatten().flatten()
+    }
+
+    /// Removes and gives the stdout and the stderr that are kept here.
+    pub fn take_output(&self) -> [Vec<u8>; 2] {
+        let (Ok(folder), mut entries) = (open_folder(&self.0), Vec::from_iter(self.entries())) else {
+            return Default::default();
+        };
+        entries.sort_by_cached_key(|entry| entry.metadata().and_then(|it| it.modified()).ok());
+        let take = |name: OsString| {
+            let file = File::from(rustix::fs::openat(&folder, &name, PLAIN, Mode::empty()).ok()?);
+            let bytes = super::disk::read(&file, 0, file.metadata().ok()?.len()).ok();
+            rustix::fs::unlinkat(&folder, name, AtFlags::empty()).ok();
+            bytes
+        };
+        STREAMS.map(|end| {
+            let names =
+                entries.iter().map(|entry| entry.file_name()).filter(|name| name.as_encoded_bytes().ends_with(end));
+            names.filter_map(take).flatten().collect()
+        })
     }
 
     /// Forgets the work of commands that will run again.
     pub fn retain(&self, kept: &[OsString]) {
         let Ok(folder) = open_folder(&self.0) else { return };
-        let others = self.names().into_iter().filter(|name| !kept.contains(name));
+        let is_kept = |name: &OsString| kept.iter().any(|it| Some(&**it) == Path::new(name).file_stem());
+        let others = self.entries().map(|entry| entry.file_name()).filter(|name| !is_kept(name));
         others.for_each(|name| _ = rustix::fs::unlinkat(&folder, name, AtFlags::empty()));
     }
 
@@ -120,6 +149,37 @@ pub(super) fn end_group(command: Pid) {
     while retry_on_intr(|| process::waitpgid(command, WaitOptions::empty())).is_ok() {}
 }
 
+/// The copy on disk of what is printed to one stream.
+struct Saved {
+    name: CString,
+    file: Option<File>,
+    length: u64,
+}
+
+impl Saved {
+    /// Adds what is new in `output`, of which the first bytes have been `told` to a rank. After an error it may be called again.
+    fn update(&mut self, folder: &File, output: &File, told: u64) -> io::Result<()> {
+        let (mut buffer, end) = ([0; 1 << 15], rustix::fs::fstat(output)?.st_size as u64);
+        while told + self.length < end {
+            let count = output.read_at(&mut buffer, told + self.length)?;
+            let file = self.file.take().map_or_else(|| create(folder, &self.name), Ok)?;
+            self.file.insert(file).write_all_at(&buffer[..count], self.length)?;
+            self.length += count as u64;
+        }
+        Ok(())
+    }
+}
+
+fn create(folder: &File, name: &CStr) -> rustix::io::Result<File> {
+    rustix::fs::openat(folder, name, PLAIN | OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, Mode::RUSR | Mode::WUSR)
+        .map(File::from)
+}
+
+fn create_locked(folder: &File, name: &CStr) -> io::Result<File> {
+    let file = create(folder, name)?;
+    Ok(retry_on_intr(|| flock(&file, FlockOperation::LockExclusive)).map(|()| file)?)
+}
+
 /// What a waiter needs for its part. It is a copy of a process with threads, so it only makes system calls.
 pub(super) struct Watch {
     pub folder: File,
@@ -127,6 +187,7 @@ pub(super) struct Watch {
     /// That of the other file.
     leash: CString,
     contents: Vec<u8>,
+    saved: [Saved; 2],
 }
 
 impl Watch {
@@ -136,27 +197,65 @@ impl Watch {
         contents.resize(TEXT_AT, 0);
         contents.extend(text);
         let leash = CString::new([name.to_bytes(), b".left"].concat())?;
-        Ok(Watch { folder: open_folder(&background.0)?, name: name.into(), leash, contents })
+        let saved =
+            |end| CString::new([name.to_bytes(), end].concat()).map(|name| Saved { name, file: None, length: 0 });
+        let saved = [saved(STREAMS[0])?, saved(STREAMS[1])?];
+        Ok(Watch { folder: open_folder(&background.0)?, name: name.into(), leash, contents, saved })
     }
 
     /// Makes both files, before the command's end is told.
     pub fn begin(&self, records: &File) -> io::Result<[File; 2]> {
-        let make = |folder, name| {
-            let flags = OFlags::RDWR | OFlags::CREATE | OFlags::EXCL;
-            let file = File::from(rustix::fs::openat(folder, name, flags, Mode::RUSR | Mode::WUSR)?);
-            retry_on_intr(|| flock(&file, FlockOperation::LockExclusive)).map(|()| file)
-        };
-        let (leash, file) = (make(records, &self.leash)?, make(&self.folder, &self.name)?);
+        let leash = create_locked(records, &self.leash)?;
+        Ok([self.announce()?, leash])
+    }
+
+    fn announce(&self) -> io::Result<File> {
         // On a full disk the later states are missing too, which errs on the safe side.
-        file.write_all_at(&self.contents, 0).ok();
-        Ok([file, leash])
+        create_locked(&self.folder, &self.name).inspect(|file| _ = file.write_all_at(&self.contents, 0))
+    }
+
+    /// False if the disk has not taken it all.
+    fn save(&mut self, output: &[File; 2], told: [u64; 2]) -> bool {
+        (0..2).all(|stream| self.saved[stream].update(&self.folder, &output[stream], told[stream]).is_ok())
+    }
+
+    /// For work that has ended by itself.
+    fn retire(&self) {
+        if rustix::fs::syncfs(&self.folder).is_ok() {
+            rustix::fs::unlinkat(&self.folder, &*self.name, AtFlags::empty()).ok();
+            self.folder.sync_all().ok();
+        }
+    }
+
+    /// Has a thread do a waiter's part for what a script has left running. The launcher ends that when it `has_left`.
+    pub fn keep_on_thread(
+        mut self,
+        output: [File; 2],
+        mut capture: Capture,
+        has_left: Arc<AtomicBool>,
+    ) -> io::Result<()> {
+        let file = self.announce();
+        let keep = move || {
+            while output.iter().any(is_held) | !self.save(&output, [0; 2]) {
+                capture.wait(None, &LOOK_AGAIN);
+            }
+            let note = |state| file.iter().for_each(|file| _ = file.write_all_at(&[state], 0));
+            note(DETACHED);
+            std::thread::sleep(SHUTDOWN_SPREAD);
+            if !has_left.load(SeqCst) {
+                note(ENDED);
+                self.retire();
+            }
+        };
+        std::thread::Builder::new().spawn(keep).map(drop)
     }
 
     /// Returns when the work of `command` has ended or is released. It `has_failed` if a call of its may have, for want of a launcher.
     pub fn keep(
-        &self,
+        &mut self,
         [file, leash]: [File; 2],
         (command, output, capture): (Pid, &[File; 2], &mut Capture),
+        told: [u64; 2],
         records: &File,
         has_failed: impl Fn() -> bool,
     ) {
@@ -171,7 +270,7 @@ impl Watch {
             due_since = due_since.or_else(|| is_gone(records, &self.leash).then(Instant::now));
             // The output counts as held until the ends of its pipes are read, which may have come since the last wait.
             capture.copy();
-            let is_awaited = output.iter().any(is_held);
+            let is_awaited = output.iter().any(is_held) | !self.save(output, told);
             let is_over = !has_members && !is_awaited;
             let state = match is_awaited {
                 true if !must_end => AWAITED,
@@ -193,9 +292,6 @@ impl Watch {
         }
         drop(leash);
         rustix::fs::unlinkat(records, &*self.leash, AtFlags::empty()).ok();
-        if noted == ENDED && rustix::fs::syncfs(&self.folder).is_ok() {
-            rustix::fs::unlinkat(&self.folder, &*self.name, AtFlags::empty()).ok();
-            self.folder.sync_all().ok();
-        }
+        (noted == ENDED).then(|| self.retire());
     }
 }

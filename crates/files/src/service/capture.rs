@@ -25,6 +25,11 @@ impl Capture {
         Ok(Capture([Some((out.0, stdout)), Some((errors.0, stderr))]))
     }
 
+    /// Of pipes that do not block.
+    pub fn of(streams: [Option<(PipeReader, File)>; 2]) -> Capture {
+        Capture(streams)
+    }
+
     /// Gives `spare` for each that it has closed.
     pub fn descriptors<'a>(&'a self, spare: BorrowedFd<'a>) -> [[BorrowedFd<'a>; 2]; 2] {
         self.0.each_ref().map(|it| it.as_ref().map_or([spare; 2], |(pipe, file)| [pipe.as_fd(), file.as_fd()]))
@@ -43,6 +48,16 @@ impl Capture {
         };
         self.copy();
         is_ready && also.is_some()
+    }
+
+    /// Has a thread copy until the pipes' ends.
+    pub fn finish_on_thread(mut self) -> io::Result<()> {
+        let finish = move || {
+            while self.0.iter().any(Option::is_some) {
+                self.wait(None, &Timespec { tv_sec: 60, tv_nsec: 0 });
+            }
+        };
+        std::thread::Builder::new().spawn(finish).map(drop)
     }
 
     pub fn close(&mut self) {

@@ -1,32 +1,34 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::ffi::{OsStr, OsString};
+use std::ffi::{CString, OsStr, OsString};
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use holdfast_sandbox::{Groups, Policy, Sandbox};
 use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
 use rustix::io::Errno;
 use rustix::process::Pid;
-use serde_bytes::ByteBuf;
 
-use super::background::is_held;
+use super::background::{self, Background, is_held};
 use super::capture::{Capture, Shared};
 use super::disk;
-use super::late_output::LateOutput;
+use super::full_disk::FullDisk;
+use super::late_output::{LateOutput, ON_DISK};
 use super::rank_folders::RankFolders;
+use super::script::Script;
 use super::script_signals::ScriptSignals;
 use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
 use super::used_mounts::UsedMounts;
-use super::waiter::{Orders, Record, Waiter};
+use super::waiter::{End, Orders, Record, Waiter};
 use crate::inherited::{self, BY_MARK};
 use crate::wire::{Answer, Variables};
 
@@ -52,6 +54,8 @@ pub(super) struct Commands {
     used_mounts: UsedMounts,
     pub groups: Groups,
     pub watch: OnceLock<Watch>,
+    has_left: Arc<AtomicBool>,
+    pub full_disk: FullDisk,
     pub signals: ScriptSignals,
     filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
@@ -88,6 +92,8 @@ impl Commands {
             used_mounts,
             groups,
             watch,
+            has_left: Arc::default(),
+            full_disk: FullDisk::default(),
             signals: ScriptSignals::default(),
             filters,
             waited: Mutex::new(Some(HashSet::new())),
@@ -149,8 +155,7 @@ impl Commands {
         let capture = capture.map(|it| it.on_thread(&output)).transpose()?;
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
-        let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell, is_supervised| {
-            self.policy.retry_library.iter().filter(|_| is_supervised).for_each(|it| preload(shell, it));
+        let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell| {
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
         });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
@@ -181,23 +186,23 @@ impl Commands {
         self.waited().take().into_iter().flatten().for_each(|id| self.groups.forget(id));
     }
 
-    fn wait(&self, mut child: Child, waiter: Option<(Waiter, Pid)>) -> io::Result<ExitStatus> {
-        let Some((waiter, id)) = waiter else { return self.groups.wait(&mut child) };
+    fn wait(&self, mut child: Child, waiter: Option<(Waiter, Pid)>) -> io::Result<End> {
+        let Some((waiter, id)) = waiter else { return Ok((self.groups.wait(&mut child)?, None)) };
         drop(child.stdin.take());
         let end = waiter.wait();
         match end {
             None => self.groups.kill(id),
             // Only the waiter ends it now, which must not take a kill for the work's own end.
-            Some((_, true)) => self.groups.forget(id),
+            Some((_, Some(_))) => self.groups.forget(id),
             Some(_) => {}
         }
         self.groups.note_reaped(id);
         self.waited().iter_mut().for_each(|waited| waited.retain(|id| self.groups.has(*id)));
-        if let Some((status, true)) = end {
+        if let Some(end @ (_, Some(_))) = end {
             std::thread::Builder::new().spawn(move || child.wait()).ok();
-            return Ok(status);
+            return Ok(end);
         }
-        child.wait().map(|_| end.map_or(ExitStatus::from_raw(libc::SIGKILL), |(status, _)| status))
+        child.wait().map(|_| end.unwrap_or((ExitStatus::from_raw(libc::SIGKILL), None)))
     }
 
     /// Starts `command`, which is in its sandbox. It has a supervisor if there are `terms`, if it needs names made, or
@@ -208,7 +213,7 @@ impl Commands {
         command: Command,
         terms: Option<Terms>,
     ) -> (io::Result<Child>, Option<Supervised>) {
-        self.spawn_by(rank, command, (terms, None), |command, _| self.groups.spawn(command))
+        self.spawn_by(rank, command, (terms, None), |command| self.groups.spawn(command))
     }
 
     fn spawn_by(
@@ -216,7 +221,7 @@ impl Commands {
         rank: u32,
         mut command: Command,
         (terms, orders): (Option<Terms>, Option<&Orders>),
-        spawn: impl FnOnce(&mut Command, bool) -> io::Result<Child>,
+        spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
         let making = Some(self.policy.clone());
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
@@ -242,7 +247,7 @@ impl Commands {
                 .filter(|watch| watch.is_needed() || self.policy.system_v.is_some())
                 .and_then(|_| unlogged())
         });
-        terms = terms.map(|it| Terms { report: self.used_mounts.before(it.report), ..it });
+        terms = terms.map(|it| Terms { report: self.full_disk.before(rank, self.used_mounts.before(it.report)), ..it });
         if let Some(watch) = self.watch.get() {
             terms = terms.map(|it| Terms { report: watch.before(rank, it.report), ..it });
         }
@@ -251,7 +256,8 @@ impl Commands {
             command.current_dir("/");
         }
         let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
-        let child = spawn(&mut command, supervisor.is_some());
+        self.policy.retry_library.iter().filter(|_| supervisor.is_some()).for_each(|it| preload(&mut command, it));
+        let child = spawn(&mut command);
         drop(command);
         supervisor.is_none().then(|| self.used_mounts.add_all());
         if is_only_watched {
@@ -265,7 +271,7 @@ impl Commands {
 
     /// Ends its input, and waits for it.
     pub fn finish(&self, Running { child, output, capture, supervised, waiter }: Running) -> io::Result<Answer> {
-        let (id, status) = (child.id(), self.wait(child, waiter)?);
+        let (id, (status, kept_from)) = (child.id(), self.wait(child, waiter)?);
         supervised.into_iter().for_each(Supervised::finish);
         // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
         if status.signal().is_some() {
@@ -273,11 +279,16 @@ impl Commands {
         }
         capture.iter().for_each(|capture| capture.lock().expect("a panic aborts").copy());
         self.unfinished().remove(&id);
-        let (stdout, stderr) = (contents(&output[0])?, contents(&output[1])?);
+        let told = kept_from.unwrap_or([output[0].metadata()?.len(), output[1].metadata()?.len()]);
+        let (stdout, stderr) = (disk::read(&output[0], 0, told[0])?.into(), disk::read(&output[1], 0, told[1])?.into());
         capture.iter().try_for_each(|capture| capture.lock().expect("a panic aborts").hold(held))?;
-        for (stream, (file, told)) in output.into_iter().zip([stdout.len() as u64, stderr.len() as u64]).enumerate() {
+        for (stream, (file, told)) in output.into_iter().zip(told).enumerate() {
             if is_held(&file) || file.metadata()?.len() > told {
-                self.background().get_or_insert_default().add(stream, file, told);
+                self.background().get_or_insert_default().add(
+                    stream,
+                    file,
+                    if kept_from.is_some() { ON_DISK } else { told },
+                );
             }
         }
         Ok(Answer::Ran { wait_status: status.into_raw(), stdout, stderr })
@@ -315,17 +326,29 @@ impl Commands {
         self.filters.lock().expect("a panic aborts")
     }
 
-    /// Counts whatever writes to `pipe` as left running. `first` has been read from it already.
-    pub fn await_end_of(&self, stream: usize, pipe: Option<OwnedFd>, first: &[u8]) -> io::Result<()> {
-        let output = unnamed_file()?;
-        let mut held = held(&output)?;
-        held.write_all(first)?;
-        if let Some(pipe) = pipe {
-            rustix::io::ioctl_fionbio(&pipe, false)?;
-            std::thread::Builder::new().spawn(move || io::copy(&mut File::from(pipe), &mut held))?;
+    /// Counts whatever writes to the `script`'s pipes as left running. With a `background`, a later launcher learns of that.
+    pub fn await_rest_of(&self, script: Script, background: Option<&Background>) -> io::Result<()> {
+        let text = b"the job's script";
+        let watch = |it| background::Watch::new(it, &CString::new(script.name.clone()).ok()?, text).ok();
+        let watch = background.filter(|_| script.has_processes()).and_then(watch);
+        let (output, mut pipes) = ([unnamed_file()?, unnamed_file()?], [None, None]);
+        let streams = Vec::from_iter(script.into_late_output());
+        let watch = watch.filter(|_| streams.iter().any(|(_, (pipe, _))| pipe.is_some()));
+        for (stream, (pipe, first)) in streams {
+            let (mut held, told) = (held(&output[stream])?, if watch.is_some() { ON_DISK } else { 0 });
+            held.write_all(&first)?;
+            pipes[stream] = pipe.map(|pipe| (pipe.into(), held));
+            self.background().get_or_insert_default().add(stream, output[stream].try_clone()?.into(), told);
         }
-        self.background().get_or_insert_default().add(stream, output.into(), 0);
-        Ok(())
+        match watch {
+            Some(watch) => watch.keep_on_thread(output, Capture::of(pipes), self.has_left.clone()),
+            None => Capture::of(pipes).finish_on_thread(),
+        }
+    }
+
+    pub fn kill_all(&self) {
+        self.has_left.store(true, SeqCst);
+        self.groups.kill_all();
     }
 
     fn background(&self) -> MutexGuard<'_, Option<LateOutput>> {
@@ -360,8 +383,4 @@ fn held(file: &File) -> io::Result<File> {
     let held = File::options().write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
     flock(&held, FlockOperation::LockShared)?;
     Ok(held)
-}
-
-fn contents(file: &File) -> io::Result<ByteBuf> {
-    Ok(disk::read(file, 0, file.metadata()?.len())?.into())
 }

@@ -13,6 +13,11 @@ impl FileService {
         self.blocked.first().map(|rank| (*rank, self.no_room.as_str()))
     }
 
+    /// The file for which a command or script waits likewise. Other requests go on meanwhile.
+    pub fn no_room_for_command(&self) -> Option<String> {
+        self.errands.no_room()
+    }
+
     /// What that request has met instead, if its disk is not full. Only a service without a witness waits for that, since
     /// no other will repeat the request.
     pub fn outage(&self) -> Option<Errno> {

@@ -57,13 +57,18 @@ impl Waiting {
         self.0.lock().expect("a panic aborts").remove(&rank)
     }
 
-    fn put_back(&self, rank: u32, script: Script, progress: Progress, commands: &Commands) -> Answer {
+    fn put_back(
+        &self,
+        rank: u32,
+        script: Script,
+        progress: Progress,
+        commands: &Commands,
+        background: Option<&Background>,
+    ) -> Answer {
         if script.is_waiting() {
             self.0.lock().expect("a panic aborts").insert(rank, script);
         } else {
-            script
-                .into_late_output()
-                .for_each(|(stream, (pipe, first))| _ = commands.await_end_of(stream, pipe, &first));
+            commands.await_rest_of(script, background).ok();
         }
         Answer::Script(progress)
     }
@@ -87,7 +92,7 @@ fn inherit(record: Record, report: Option<Report>) -> std::io::Result<Answer> {
 
 impl Drop for Errands {
     fn drop(&mut self) {
-        self.commands.groups.kill_all();
+        self.commands.kill_all();
     }
 }
 
@@ -183,7 +188,8 @@ impl Errands {
         let commands = self.commands.clone();
         match *request {
             Request::Run { command, .. } if let Some((record, true)) = self.records.get(&rank).cloned() => {
-                let report = self.supervise(files, command, true).map(|terms| terms.report);
+                let report =
+                    self.supervise(files, command, true).map(|terms| commands.full_disk.before(rank, terms.report));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
                 self.start(rank, move || inherit(record, report));
             }
@@ -215,11 +221,13 @@ impl Errands {
     }
 
     pub fn take_late_output(&self) -> [Vec<u8>; 2] {
-        let waiting = std::mem::take(&mut *self.scripts.0.lock().expect("a panic aborts"));
-        for (stream, (_, bytes)) in waiting.into_values().flat_map(Script::into_late_output) {
-            self.commands.await_end_of(stream, None, &bytes).ok();
-        }
-        self.commands.take_late_output()
+        let (waiting, mut output) =
+            (std::mem::take(&mut *self.scripts.0.lock().expect("a panic aborts")), self.commands.take_late_output());
+        waiting
+            .into_values()
+            .flat_map(Script::into_late_output)
+            .for_each(|(stream, (_, bytes))| output[stream].extend(bytes));
+        output
     }
 
     /// Whether a script or a filter may be passing on what a rank has written.
@@ -231,6 +239,10 @@ impl Errands {
         self.resumed
             .iter()
             .any(|ended| poll(&mut [PollFd::new(ended, PollFlags::IN)], Some(&Default::default())) != Ok(1))
+    }
+
+    pub fn no_room(&self) -> Option<String> {
+        self.commands.full_disk.reason()
     }
 
     pub fn relay_signals(&self) {
@@ -252,9 +264,7 @@ impl Errands {
     pub fn resume_script(&mut self, rank: u32, code: i32) {
         let Some(mut script) = self.scripts.take(rank) else { return };
         self.resumed.extend(script.resume(code));
-        for (stream, (pipe, first)) in script.into_late_output() {
-            self.commands.await_end_of(stream, pipe, &first).ok();
-        }
+        self.commands.await_rest_of(script, None).ok();
     }
 
     pub fn has_background(&self) -> Option<bool> {
@@ -263,7 +273,7 @@ impl Errands {
 
     /// Their ends are told at once from then on, since no rank gets a reply.
     pub fn kill_commands(&mut self) {
-        self.commands.groups.kill_all();
+        self.commands.kill_all();
         let held = self.awaited.drain().flat_map(|(_, (id, ends))| ends.into_iter().map(move |event| (id, event)));
         self.due.extend(held);
     }
@@ -283,22 +293,22 @@ impl Errands {
         self.commands.groups.forget_all();
     }
 
-    pub fn start_script(&self, rank: u32, command: std::io::Result<Command>) {
+    pub fn start_script(&self, rank: u32, command: std::io::Result<Command>, background: Option<Background>) {
         let (scripts, commands) = (self.scripts.clone(), self.commands.clone());
         self.start(rank, move || {
             let mut command = command?;
             commands.surround(rank, &mut command)?;
             let (script, progress) = Script::start(command, rank, &commands)?;
-            Ok(scripts.put_back(rank, script, progress, &commands))
+            Ok(scripts.put_back(rank, script, progress, &commands, background.as_ref()))
         });
     }
 
-    pub fn cue_script(&self, rank: u32, cue: Cue) {
+    pub fn cue_script(&self, rank: u32, cue: Cue, background: Option<Background>) {
         let (scripts, commands) = (self.scripts.clone(), self.commands.clone());
         self.start(rank, move || {
             let mut script = scripts.take(rank).ok_or(Errno::SRCH)?;
             let progress = script.follow(&cue)?;
-            Ok(scripts.put_back(rank, script, progress, &commands))
+            Ok(scripts.put_back(rank, script, progress, &commands, background.as_ref()))
         });
     }
 

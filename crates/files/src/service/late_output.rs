@@ -8,6 +8,9 @@ use super::{FileService, disk};
 use crate::wire::script::Cue;
 use crate::wire::{Request, first_frame};
 
+/// How much has been passed on of a file whose rest goes to the [`super::background`].
+pub(super) const ON_DISK: u64 = i64::MAX as u64;
+
 #[derive(Default)]
 pub(super) struct LateOutput {
     /// Each file with its stream, 0 for stdout and 1 for stderr, and how much of it has been passed on.
@@ -81,6 +84,8 @@ impl FileService {
 
     /// The stdout and stderr of what commands and scripts have left running, for when the job has ended.
     pub fn take_late_output(&mut self) -> [Vec<u8>; 2] {
-        self.errands.take_late_output()
+        let mut output = self.files.background().map(|it| it.take_output()).unwrap_or_default();
+        output.iter_mut().zip(self.errands.take_late_output()).for_each(|(output, more)| output.extend(more));
+        output
     }
 }

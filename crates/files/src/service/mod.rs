@@ -14,6 +14,7 @@ mod disk;
 mod disk_errors;
 mod episode;
 mod errands;
+mod full_disk;
 mod grants;
 mod guards;
 mod handover;
@@ -237,7 +238,7 @@ impl FileService {
 
     /// Answers [`Action::StartScript`].
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
-        self.errands.start_script(rank, command);
+        self.errands.start_script(rank, command, self.files.background());
     }
 
     /// The next thing to do.
@@ -435,7 +436,7 @@ impl FileService {
                 self.hold_for_errand(rank, request);
                 match cue {
                     Cue::Start => self.actions.push_back(Action::StartScript { rank }),
-                    _ => self.errands.cue_script(rank, cue.clone()),
+                    _ => self.errands.cue_script(rank, cue.clone(), self.files.background()),
                 }
             }
             _ => {

@@ -23,6 +23,8 @@ use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reac
 use crate::wire::{FileId, frame};
 
 pub(super) struct Script {
+    /// No other has it.
+    pub name: String,
     child: Child,
     groups: Groups,
     /// Where it began.
@@ -57,7 +59,7 @@ impl Script {
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
         let handed_over = listen_in_sandbox(&mut command, &name)?;
-        command.env(SOCKET_VARIABLE, name).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.env(SOCKET_VARIABLE, &name).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() });
         let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
         let (mut child, groups) = (commands.spawn_supervised(rank, command, None).0?, commands.groups.clone());
@@ -70,7 +72,7 @@ impl Script {
         }
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
-            Script { child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
+            Script { name, child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
         let reached = script.await_program(listener, &streams, |signals| commands.signals.follow(signals, rank))?;
         let progress = script.progress(reached);
         Ok((script, progress))
@@ -79,6 +81,11 @@ impl Script {
     /// Whether it will take another cue.
     pub fn is_waiting(&self) -> bool {
         self.stand_in.is_some()
+    }
+
+    /// Whether any is left in its group.
+    pub fn has_processes(&self) -> bool {
+        process::test_kill_process_group(Pid::from_child(&self.child)).is_ok()
     }
 
     /// Its stdout and stderr, if something that it has left running still has them, or has printed since the last cue.

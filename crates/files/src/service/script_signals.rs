@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use crate::wire::script::TERMINATING;
 
 /// A shutdown signals the stand-ins too, and must not end the job. The launcher has left by the end of this time.
-const SHUTDOWN_SPREAD: Duration = Duration::from_millis(500);
+pub(super) const SHUTDOWN_SPREAD: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct Signals {

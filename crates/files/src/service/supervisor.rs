@@ -11,6 +11,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
 use std::sync::mpsc::{Sender, channel};
@@ -25,6 +26,7 @@ use rustix::net::{
 };
 use rustix::process::{self, Pid, WaitOptions};
 
+use super::background::is_locked;
 use super::making::{Maker, is_waiting};
 use super::system_calls::{self, Change};
 use super::waiter;
@@ -42,6 +44,8 @@ pub(super) enum Event {
     Changes(Change, Sender<()>),
     /// It has been refused something, so the job must stop. The reason goes on from "a command ".
     Refused(String),
+    /// It waits for room on a disk, for this file if that is known. It says so several times a second.
+    NoRoom(Option<PathBuf>),
     /// What it changes cannot be learnt.
     Unseen,
     /// Its rank gets its result, but it has left something running.
@@ -143,6 +147,11 @@ pub(super) fn relay(socket: &OwnedFd, report: &dyn Fn(Event), mut maker: Option<
             maker.check_move(change).inspect_err(|error| maker.respond(&call, Some(Err(*error)))).is_err()
         };
         match Change::of(&call) {
+            _ if system_calls::asks_for_room(&call) => {
+                report(Event::NoRoom(
+                    std::fs::read_link(format!("/proc/{}/fd/{}", call.pid, call.data.args[0] as i32)).ok(),
+                ));
+            }
             Ok(Some(change)) if maker.as_ref().is_some_and(|maker| refuses(maker, &change)) => {}
             Ok(Some(change)) => {
                 let (logged, wait) = channel();
@@ -257,7 +266,8 @@ fn serve(listener: OwnedFd, first: BorrowedFd, Terms { mark: (marks, mark), reco
         let call = unsafe { std::mem::transmute::<[u64; NOTIFICATION / 8], seccomp_notif>(words) };
         // A launcher that has judged one of those has answered it already.
         let is_refused = SystemV::picks(&call.data);
-        if !is_logged && !is_refused && mark.is_some() && system_calls::may_change(&call) {
+        let asks_for_room = system_calls::asks_for_room(&call);
+        if !is_logged && !is_refused && !asks_for_room && mark.is_some() && system_calls::may_change(&call) {
             if door.is_some_and(|(_, record)| waiter::expects_heir(record)) {
                 return false;
             }
@@ -266,9 +276,13 @@ fn serve(listener: OwnedFd, first: BorrowedFd, Terms { mark: (marks, mark), reco
                 record.iter().for_each(|(record, _)| waiter::note_unserved(record));
             }
         }
-        let (error, flags) =
-            if is_refused { (-libc::EACCES, 0) } else { (0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32) };
-        let response = libc::seccomp_notif_resp { id: call.id, val: 0, error, flags };
+        let (val, error, flags) = match () {
+            _ if is_refused => (0, -libc::EACCES, 0),
+            // What outlives the job gets the error.
+            _ if asks_for_room => ((is_logged || record.as_ref().is_some_and(|it| is_locked(&it.0))).into(), 0, 0),
+            _ => (0, 0, libc::SECCOMP_USER_NOTIF_FLAG_CONTINUE as u32),
+        };
+        let response = libc::seccomp_notif_resp { id: call.id, val, error, flags };
         // SAFETY: the kernel reads one response.
         unsafe { libc::ioctl(listener.as_raw_fd(), RESPOND as _, &raw const response) };
         true

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::os::unix::fs::FileExt;
 
+use holdfast_image_format::retrying::NO_ROOM;
 use holdfast_image_format::supervision::LOOKS;
 use libc::{BPF_JSET, c_long, seccomp_notif};
 use rustix::fs::OFlags;
@@ -151,6 +152,11 @@ fn only_reads(notification: &seccomp_notif) -> bool {
 pub(super) fn is_look(notification: &seccomp_notif) -> bool {
     let has_name = call_of(notification).is_some() || LOOKS.iter().any(|it| it.0 == notification.data.nr.into());
     notification.data.arch == NATIVE && has_name && only_reads(notification)
+}
+
+/// See [`NO_ROOM`].
+pub(super) fn asks_for_room(notification: &seccomp_notif) -> bool {
+    c_long::from(notification.data.nr) == libc::SYS_mkdirat && notification.data.args[1..3] == [0, NO_ROOM]
 }
 
 /// False if it only opens something like `/dev/null`. Allocates nothing.

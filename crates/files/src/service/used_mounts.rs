@@ -127,7 +127,7 @@ impl UsedMounts {
                     }
                 }
                 Event::Unseen => mounts.add_all(),
-                Event::Returned | Event::Ended | Event::Refused(_) => {}
+                Event::Returned | Event::Ended | Event::Refused(_) | Event::NoRoom(_) => {}
             }
             report(event)
         })

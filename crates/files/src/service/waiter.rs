@@ -275,14 +275,17 @@ impl Waiter {
         Some((Pid::from_raw(i32::from_ne_bytes(id))?, supervisor::receive(self.0.as_fd(), RecvFlags::empty()).ok()))
     }
 
-    /// Waits for the command, and tells whether the waiter stays for what that has left running. None if it has been killed.
-    pub fn wait(mut self) -> Option<(ExitStatus, bool)> {
-        let mut words = [[0; 4]; 2];
+    /// Waits for the command. If the waiter stays for what that has left running, it keeps the stdout and stderr beyond
+    /// these lengths. None if it has been killed.
+    pub fn wait(mut self) -> Option<End> {
+        let mut words = [[0; 8]; 4];
         self.0.read_exact(words.as_flattened_mut()).ok()?;
-        let [status, stays] = words.map(i32::from_ne_bytes);
-        Some((ExitStatus::from_raw(status), stays != 0))
+        let [status, stays, told @ ..] = words.map(u64::from_ne_bytes);
+        Some((ExitStatus::from_raw(status as i32), (stays != 0).then_some(told)))
     }
 }
+
+pub(super) type End = (ExitStatus, Option<[u64; 2]>);
 
 impl Post {
     /// Returns only in the command's process, or if there is none.
@@ -344,10 +347,13 @@ impl Post {
             self.write_end(status.as_raw()).ok();
         }
         flock(&self.record, FlockOperation::Unlock).ok();
-        self.tell([status.as_raw(), files.is_some().into()].map(i32::to_ne_bytes).as_flattened());
+        let told = self.output.each_ref().map(|file| rustix::fs::fstat(file).map_or(0, |it| it.st_size as u64));
+        self.tell(
+            [status.as_raw() as u64, files.is_some().into(), told[0], told[1]].map(u64::to_ne_bytes).as_flattened(),
+        );
         let has_failed = || self.needs_launcher && is_set(&self.record, UNSERVED_AT);
         if let Some(files) = files {
-            self.watch.keep(files, (command, &self.output, &mut self.capture), &self.folder, has_failed);
+            self.watch.keep(files, (command, &self.output, &mut self.capture), told, &self.folder, has_failed);
         }
     }
 

@@ -269,11 +269,12 @@ impl Session {
             self.files.relay_signals();
             self.wait(&mut events, due)?;
         };
+        let mut late_output = Default::default();
         if let Parting::Ended(ending) = &parting {
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
+            late_output = self.files.take_late_output();
         }
-        let late_output = self.files.take_late_output();
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
         } else {

@@ -117,7 +117,7 @@ impl Unlogged {
         let Some(command) = self.commands.get_mut(&id) else { return };
         match event {
             Event::Changes(..) => command.has_changed = true,
-            Event::Refused(_) => {}
+            Event::Refused(_) | Event::NoRoom(_) => {}
             Event::Unseen => command.is_unseen = true,
             Event::Returned => command.is_awaited = false,
             Event::Ended => _ = self.commands.remove(&id),
@@ -150,7 +150,7 @@ impl UndoLog {
         self.watcher.order(Order::Prove);
         let is_seen = match event {
             Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
-            Event::Refused(_) => true,
+            Event::Refused(_) | Event::NoRoom(_) => true,
             Event::Unseen => false,
             Event::Returned => (command.is_awaited = false, true).1,
             Event::Ended => return self.note_ends(command).or(Ok(())),
