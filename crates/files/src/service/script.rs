@@ -1,7 +1,7 @@
 //! One rank's wrapper script, as it runs at the launcher. Its calls block, so they are errands.
 
 use std::cell::LazyCell;
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -23,6 +23,8 @@ use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reac
 use crate::wire::{FileId, frame};
 
 pub(super) struct Script {
+    /// No other has it.
+    pub name: String,
     child: Child,
     groups: Groups,
     /// Where it began.
@@ -50,15 +52,6 @@ fn listen_in_sandbox(command: &mut Command, name: &str) -> io::Result<UnixStream
     Ok(ours)
 }
 
-/// The stand-in writes the number of each signal that it gets to this `pipe`.
-fn relay_signals(pipe: OwnedFd, rank: u32, commands: &Commands) -> io::Result<()> {
-    let Some(hooks) = commands.hooks.get().cloned() else { return Ok(()) };
-    let signals = io::BufReader::new(io::PipeReader::from(pipe)).bytes().map_while(Result::ok);
-    std::thread::Builder::new()
-        .spawn(move || signals.for_each(|signal| (hooks.signal_rank)(rank, signal.into())))
-        .map(drop)
-}
-
 impl Script {
     /// Runs `command` until it starts the MPI program or ends. Only rank 0's script reads the launcher's input.
     pub fn start(mut command: Command, rank: u32, commands: &Commands) -> io::Result<(Script, Progress)> {
@@ -66,7 +59,7 @@ impl Script {
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
         let handed_over = listen_in_sandbox(&mut command, &name)?;
-        command.env(SOCKET_VARIABLE, name).stdout(Stdio::piped()).stderr(Stdio::piped());
+        command.env(SOCKET_VARIABLE, &name).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() });
         let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
         let (mut child, groups) = (commands.spawn_supervised(rank, command, None).0?, commands.groups.clone());
@@ -79,8 +72,8 @@ impl Script {
         }
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
-            Script { child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
-        let reached = script.await_program(listener, &streams, |signals| relay_signals(signals, rank, commands))?;
+            Script { name, child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
+        let reached = script.await_program(listener, &streams, |signals| commands.signals.follow(signals, rank))?;
         let progress = script.progress(reached);
         Ok((script, progress))
     }
@@ -88,6 +81,11 @@ impl Script {
     /// Whether it will take another cue.
     pub fn is_waiting(&self) -> bool {
         self.stand_in.is_some()
+    }
+
+    /// Whether any is left in its group.
+    pub fn has_processes(&self) -> bool {
+        process::test_kill_process_group(Pid::from_child(&self.child)).is_ok()
     }
 
     /// Its stdout and stderr, if something that it has left running still has them, or has printed since the last cue.
@@ -98,17 +96,18 @@ impl Script {
 
     /// Tells it of the program's end, and does not wait. Gives what is readable once the script has ended.
     pub fn resume(&mut self, code: i32) -> io::Result<OwnedFd> {
-        self.stand_in.take().ok_or(Errno::SRCH)?.write_all(&frame(&Cue::Exit { code }))?;
+        // The script may have killed it.
+        self.stand_in.take().ok_or(Errno::SRCH)?.write_all(&frame(&Cue::Exit { code })).ok();
         self.pidfd.try_clone()
     }
 
     pub fn follow(&mut self, cue: &Cue) -> io::Result<Progress> {
         let stand_in = self.stand_in.take().ok_or(Errno::SRCH)?;
-        (&stand_in).write_all(&frame(cue))?;
+        let told = (&stand_in).write_all(&frame(cue));
         let reached = if let Cue::Exit { .. } = cue {
             self.await_end()?
         } else {
-            self.await_any(&[stand_in.as_fd()])?;
+            told.and_then(|()| self.await_any(&[stand_in.as_fd()]))?;
             Reached::Transferred(script::receive(self.stand_in.insert(stand_in))?)
         };
         Ok(self.progress(reached))

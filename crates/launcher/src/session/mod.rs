@@ -146,8 +146,9 @@ pub struct Session {
     owns_pool: bool,
     how_to_go_back: Option<String>,
     has_told_of_halt: bool,
-    /// Since when the job's end has waited for a rank, and whether the user has been told.
-    awaits_rank: Option<(Instant, bool)>,
+    /// What the job's end waits for.
+    awaits_rank: ending::Wait,
+    awaits_script: ending::Wait,
     leaving: bool,
     polled_at: Millis,
     /// What it has failed to write. It leaves without another word to the pool.
@@ -224,7 +225,8 @@ impl Session {
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             has_told_of_halt: false,
-            awaits_rank: None,
+            awaits_rank: Default::default(),
+            awaits_script: Default::default(),
             leaving: false,
             polled_at: 0,
             trouble: None,
@@ -246,14 +248,16 @@ impl Session {
             if let Some(parting) = self.parting() {
                 break parting;
             }
+            self.files.relay_signals();
             self.wait(&mut events, due)?;
         };
+        let mut late_output = Default::default();
         if let Parting::Ended(ending) = &parting {
             self.print_held(self.held_output.chunks.len());
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
+            late_output = self.files.take_late_output();
         }
-        let late_output = self.files.take_late_output();
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
         } else {
