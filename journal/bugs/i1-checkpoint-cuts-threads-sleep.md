@@ -11,10 +11,18 @@ Since 2.41 all cancellable calls share two `syscall` instructions, which get the
 stores an argument in a dead stack slot. `cancellable.rs` changes one byte, so that it stores the number. A rank whose
 glibc is that new and lacks the stub stops, and names the version.
 
-**Rejected, untried.** `/proc/self/task/*/syscall` needs no knowledge of code, but a thread can lie down between the look and the signal.
-The frame of the stub's caller has the number too, but its layout differs even between Debian's 2.41 and 2.43.
+That left a wait by the program's own instruction. So the sender now reads `/proc/self/task/*/syscall` just before the signal, which carries the number
+and a digest of the registers. The code is read only for a thread that has lain down since. Failing that, it is taken to be in its last wait if all its registers are as then.
+If the call is still unknown, and is the program's own, the process ends itself and the rank replays, so that the result stays right.
 
-**Test.** `tests/bugs/process/checkpoint-cuts-threads-sleep.py`, with Debian's 2.41 and 2.43. CI runs it on 2.41.
+Waits whose limit the kernel forgets (`sigtimedwait`, `epoll_wait`, `semtimedop`, `io_getevents`) were cut short even through libc, as were `semop`, `msgrcv` and `msgsnd`.
+They are resumed too: the first kind from a stub of ours, with the time that is left.
 
-**Cost.** On such a glibc, a process searches libc's code as it starts. The fix still depends on the shape of code: a wait in a
-program's own stub is not resumed, and the first of the two shapes is the compiler's choice and is not checked at the start.
+**Tried.** With one look and no memory of the last wait, a thread that sleeps for 1 µs at a time cost 15 replays for 38 saved checkpoints, and one with sleeps of 1 ms cost 2 for 77.
+**Rejected, untried.** The frame of the stub's caller has the number too, but its layout differs even between Debian's 2.41 and 2.43. A timer on the thread's processor time would
+never interrupt a call, but adds a scheduler's tick to each snapshot.
+
+**Tests.** `tests/bugs/process/checkpoint-cuts-threads-sleep.py`, which CI runs on glibc 2.41; `checkpoint-cuts-wait-without-libc.py`; and `crates/image/tests/programs/sleep.c`.
+
+**Cost.** On such a glibc, a process searches libc's code as it starts. A snapshot reads a small file up to four times for each thread. A forgotten limit counts from the
+wait's first checkpoint, so the wait may last up to twice as long. A timed wait without libc that `SIGSTOP` has met before any checkpoint bars snapshots, by name, until it ends.

@@ -15,6 +15,13 @@ use crate::error::{Context, Error, Failure};
 use crate::procfs::{self, PATH_MAX};
 use crate::{inheritance, limits};
 
+/// Each registers for the command of half its value.
+const BARRIERS: [u64; 3] = [1 << 4, 1 << 6, 1 << 8];
+const ARCH_GET_XCOMP_PERM: u64 = 0x1022;
+const ARCH_REQ_XCOMP_PERM: u64 = 0x1023;
+/// AMX's component of the processor's state.
+const TILE_DATA: u64 = 18;
+
 /// The kernel's `struct sigaction`.
 #[repr(C)]
 #[derive(Clone, Copy, Default)]
@@ -65,6 +72,9 @@ pub struct Attributes {
     umask: Mode,
     is_subreaper: bool,
     refuses_huge_pages: bool,
+    /// The commands that have registered it for `membarrier`.
+    barriers: u64,
+    may_use_tiles: bool,
     folder: [u8; PATH_MAX],
     is_in_first_folder: bool,
     landmarks: Landmarks,
@@ -91,6 +101,8 @@ impl Attributes {
             umask,
             is_subreaper: rustix::process::child_subreaper().is_ok_and(|it| it.is_some()),
             refuses_huge_pages: rustix::thread::transparent_huge_pages_are_disabled().unwrap_or(false),
+            barriers: registered_barriers(),
+            may_use_tiles: may_use_tiles(),
             folder: link(c"/proc/self/cwd"),
             is_in_first_folder: inheritance::is_in_first_folder(),
             landmarks: Landmarks { auxiliary_vector_length: vector_length as u32, ..Landmarks::read()? },
@@ -113,6 +125,14 @@ impl Attributes {
         }
         if self.refuses_huge_pages {
             rustix::thread::disable_transparent_huge_pages(true).ok();
+        }
+        for command in BARRIERS.into_iter().filter(|command| self.barriers & command != 0) {
+            // SAFETY: touches no memory.
+            unsafe { syscall!(libc::SYS_membarrier, command) }.to("register for membarrier")?;
+        }
+        if self.may_use_tiles {
+            // SAFETY: touches no memory. Libraries ask as they start, and may never use them, so a refusal is no failure.
+            let _ = unsafe { syscall!(libc::SYS_arch_prctl, ARCH_REQ_XCOMP_PERM, TILE_DATA) };
         }
         self.limits.restore().to("set a resource limit")?;
         for (action, signal) in self.actions.iter().zip(1..) {
@@ -165,6 +185,19 @@ impl Landmarks {
             program: -1,
         })
     }
+}
+
+/// Before Linux 6.3 only a try tells.
+fn registered_barriers() -> u64 {
+    // SAFETY: touches no memory.
+    BARRIERS.into_iter().filter(|command| unsafe { syscall!(libc::SYS_membarrier, command / 2) }.is_ok()).sum()
+}
+
+fn may_use_tiles() -> bool {
+    let mut components = 0_u64;
+    // SAFETY: the kernel writes one word.
+    let _ = unsafe { syscall!(libc::SYS_arch_prctl, ARCH_GET_XCOMP_PERM, &raw mut components) };
+    components >> TILE_DATA & 1 == 1
 }
 
 /// A child that has ended counts too, until the program has collected its status.

@@ -13,7 +13,8 @@ use rustix::pipe::{PipeFlags, SpliceFlags};
 use crate::draft::{DESCRIPTORS_MAX, Draft};
 use crate::error::{Context, Failure};
 use crate::inheritance;
-use crate::procfs::{self, DescriptorPath, PATH_MAX};
+use crate::procfs::{self, NumberedPath, PATH_MAX};
+use crate::sharing::is_shared;
 
 const BOUNCE_BYTES: usize = 256 << 10;
 
@@ -140,12 +141,16 @@ impl Saver<'_, '_> {
         let refuse = |what| Err(Failure::Descriptor { number: open.number, what });
         let deleted = open.status.st_nlink == 0 || name.ends_with(b" (deleted)");
         let is_kernels = name.starts_with(b"/proc/") || name.starts_with(b"/sys/");
+        let is_memory = name.starts_with(b"/memfd:") || name.starts_with(b"/dev/shm/");
         let is_input = open.access() == OFlags::RDONLY && !open.flags.contains(OFlags::PATH) && !is_kernels;
         let kind = match open.kind() {
             FileType::Socket => return refuse("a socket"),
             FileType::Fifo if name.starts_with(b"pipe:") && self.is_private_pipe(open) => SourceKind::Pipe,
             FileType::Fifo => return refuse("a pipe to another process"),
             _ if !name.starts_with(b"/") => return refuse("a kernel object"),
+            FileType::RegularFile if deleted && is_memory && is_shared((open.status.st_dev, open.status.st_ino)) => {
+                return refuse("memory that another process may share");
+            }
             FileType::RegularFile if deleted => SourceKind::Nameless,
             FileType::RegularFile if name.starts_with(b"/dev/shm/") && !is_input => {
                 return refuse("named shared memory");
@@ -170,7 +175,8 @@ impl Saver<'_, '_> {
             SourceKind::Pipe => (source.size, source.identity) = self.save_pipe(open)?,
             SourceKind::Nameless => self.save_nameless(open)?,
             SourceKind::Input => {
-                let sample = procfs::read(DescriptorPath::of(open.number).get(), &mut self.bounce[..SAMPLE_LENGTH]);
+                let sample =
+                    procfs::read(NumberedPath::of_descriptor(open.number).get(), &mut self.bounce[..SAMPLE_LENGTH]);
                 source.identity = sample_identity(sample.to("read an open file")?);
             }
             SourceKind::Path | SourceKind::Installed => {}
@@ -213,7 +219,7 @@ impl Saver<'_, '_> {
 
     fn save_nameless(&mut self, open: &Open) -> Result<(), Failure> {
         // The process's descriptor may be for writing only; but the file's mode may forbid opening another.
-        let reopened = procfs::open(DescriptorPath::of(open.number).get());
+        let reopened = procfs::open(NumberedPath::of_descriptor(open.number).get());
         self.save_contents(open, reopened.as_ref().map_or(open.file(), AsFd::as_fd))
     }
 

@@ -31,7 +31,7 @@ pub enum Failure {
     Child,
     Timer,
     QueuedSignal,
-    StubbornThread { tid: i32 },
+    Thread { tid: i32, what: &'static str },
     System { action: &'static str, errno: i32 },
 }
 
@@ -47,7 +47,7 @@ impl From<Failure> for Error {
             Failure::Child => format!("a child process ({})", procfs::children().join(", ")),
             Failure::Timer => "a timer made by timer_create".into(),
             Failure::QueuedSignal => "a real-time signal that is pending".into(),
-            Failure::StubbornThread { tid } => format!("a thread that does not stop ({})", procfs::task_name(tid)),
+            Failure::Thread { tid, what } => format!("{what} ({})", procfs::task_name(tid)),
             Failure::System { action, errno } => {
                 return Error::System { action, cause: io::Error::from_raw_os_error(errno) };
             }

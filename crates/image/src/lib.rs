@@ -6,6 +6,7 @@
 //! Other threads are stopped wherever they happen to be, perhaps holding a lock. So nothing here allocates or takes a
 //! lock while they stand still, and system calls are made directly.
 
+mod advice;
 mod attributes;
 mod buffer;
 mod context;
@@ -21,6 +22,7 @@ mod memory;
 mod pages;
 mod procfs;
 mod scratch;
+pub mod sharing;
 pub mod stack;
 mod threads;
 pub mod unnoticed;
@@ -109,6 +111,7 @@ pub fn detach_from_files(staged: &std::path::Path) -> Result<(), Error> {
 }
 
 fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Failure> {
+    standstill.refuse_nameless_waits()?;
     // A timer that falls due between the two would be in the image both as a timer and as a signal.
     let mut pending = standstill.note_pending_signals()?;
     let attributes = loop {
@@ -121,6 +124,7 @@ fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclu
         let scratch = Scratch::new();
         let mut draft = Draft::new(buffer, &scratch)?;
         descriptors::save(&mut draft, exclusions.descriptors)?;
+        advice::note(&scratch, exclusions.ranges)?;
         memory::save(&mut draft, exclusions.ranges)?;
         draft.finish(resume)
     });
@@ -141,6 +145,8 @@ fn settle_in(attributes: &Attributes) -> Result<(), Failure> {
     buffer::forget_mappings();
     unnoticed::note_processor();
     inheritance::renew_streams();
+    sharing::forget_all();
+    advice::restore()?;
     attributes.restore()
 }
 

@@ -8,7 +8,7 @@ use std::ffi::CStr;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd};
 
-use holdfast_image_format::addresses::{FILE_WINDOW, PAGE, RESERVED, USER_END, WINDOW};
+use holdfast_image_format::addresses::{FILE_WINDOW, PAGE, WINDOW};
 use holdfast_image_format::{Backing, Region, Source, SourceKind, Span, identity, syscall};
 use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::Errno;
@@ -59,11 +59,9 @@ pub fn save(draft: &mut Draft, excluded: &[Range<usize>]) -> Result<(), Failure>
         draft,
     };
     for mapping in mappings {
-        let mut rest = mapping.addresses;
-        while let Some(addresses) = first_included(rest, excluded) {
+        for addresses in maps::included(mapping.addresses, excluded) {
             let offset = mapping.offset + (addresses.start - mapping.addresses.start);
             saver.save(Mapping { addresses, offset, ..mapping }, &mut pages)?;
-            rest = Span::between(addresses.end(), rest.end());
         }
     }
     Ok(())
@@ -131,20 +129,6 @@ fn is_swap_in_use() -> bool {
     }
 }
 
-/// The first stretch of `addresses` that nothing excludes. The kernel may have joined excluded memory to other memory.
-fn first_included(addresses: Span, excluded: &[Range<usize>]) -> Option<Span> {
-    let whole_pages =
-        |range: &Range<usize>| range.start as u64 / PAGE * PAGE..(range.end as u64).next_multiple_of(PAGE);
-    let holes =
-        excluded.iter().filter(|range| !range.is_empty()).map(whole_pages).chain([RESERVED, USER_END..u64::MAX]);
-    let mut start = addresses.start;
-    while let Some(hole) = holes.clone().find(|hole| hole.contains(&start)) {
-        start = hole.end;
-    }
-    let end = holes.map(|hole| hole.start).filter(|&next| next > start).fold(addresses.end(), u64::min);
-    (start < end).then(|| Span::between(start, end))
-}
-
 impl Saver<'_, '_> {
     fn save(&mut self, mapping: Mapping, pages: &mut PageMap) -> Result<(), Failure> {
         let (backing, source, contents) = self.classify(mapping, pages)?;
@@ -206,6 +190,7 @@ impl Saver<'_, '_> {
         let name = mapping.name;
         let refuse = |what| Err(Failure::Mapping { address: mapping.addresses.start, what });
         let is_nameless = name.ends_with(b" (deleted)") || name.starts_with(b"[anon_shmem:");
+        let is_writable = mapping.protection & libc::PROT_WRITE as u64 != 0;
         if name == b"[vdso]" {
             Ok((Backing::Kernel, 0, Contents::All))
         } else if name.starts_with(b"[vvar") {
@@ -214,19 +199,22 @@ impl Saver<'_, '_> {
             refuse("a tracer's probes")
         } else if self.stack.contains(&mapping.addresses.start)
             || crate::stack::MAIN.contains(&(mapping.addresses.start as usize))
+            || crate::advice::grows_down(mapping.addresses.start)
         {
             Ok((Backing::Stack, 0, Contents::WrittenUnlessZero))
         } else if !mapping.shared && (mapping.inode == 0 || name == b"/dev/zero") {
             Ok((Backing::Anonymous, 0, Contents::WrittenUnlessZero))
         } else if name.starts_with(b"/SYSV") {
             refuse("System V shared memory")
-        } else if mapping.shared && is_nameless && is_segment(name) {
+        } else if mapping.shared && is_segment(name) && (is_nameless || !is_writable) {
             refuse("POSIX shared memory")
+        } else if mapping.shared && is_nameless && crate::sharing::is_shared((mapping.device, mapping.inode)) {
+            refuse("memory that another process may share")
         } else if is_nameless && name != b"/[aio] (deleted)" {
             if mapping.shared { self.shared_nameless(mapping) } else { self.copy(mapping, pages) }
         } else if !name.starts_with(b"/") || is_nameless {
             refuse("a mapping of a kernel object")
-        } else if mapping.shared && mapping.protection & libc::PROT_WRITE as u64 != 0 {
+        } else if mapping.shared && is_writable {
             refuse("a writable shared mapping of a file")
         } else {
             Ok(match self.installed(mapping)? {

@@ -8,6 +8,8 @@ use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use rustix::fs::{CWD, Mode, OFlags, RawDir};
 use rustix::io::{Errno, Result};
 
+use crate::error::{Context, Failure};
+
 pub const PATH_MAX: usize = 4096;
 
 pub fn open(path: impl rustix::path::Arg) -> Result<OwnedFd> {
@@ -26,6 +28,24 @@ pub fn read(path: impl rustix::path::Arg, buffer: &mut [u8]) -> Result<&[u8]> {
     }
 }
 
+/// For a file of any length. Each line must fit in the buffer.
+pub fn each_line(
+    path: &CStr,
+    buffer: &mut [u8],
+    mut visit: impl FnMut(&[u8]) -> std::result::Result<(), Failure>,
+) -> std::result::Result<(), Failure> {
+    const ACTION: &str = "read a list in /proc/self";
+    let (file, mut length) = (open(path).to(ACTION)?, 0);
+    while let count @ 1.. = rustix::io::read(&file, &mut buffer[length..]).to(ACTION)? {
+        length += count;
+        let whole = buffer[..length].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
+        buffer[..whole].split(|&byte| byte == b'\n').filter(|line| !line.is_empty()).try_for_each(&mut visit)?;
+        buffer.copy_within(whole..length, 0);
+        length -= whole;
+    }
+    if length == 0 { Ok(()) } else { Err(Errno::NOBUFS).to(ACTION) }
+}
+
 /// Reads a link, and leaves a zero byte after it.
 pub fn read_link<'a>(path: &CStr, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
     let length = rustix::fs::readlinkat_raw(CWD, path, &mut *buffer)?;
@@ -33,14 +53,23 @@ pub fn read_link<'a>(path: &CStr, buffer: &'a mut [u8]) -> Result<&'a [u8]> {
     Ok(&buffer[..length])
 }
 
-/// The path through which a descriptor can be named or opened afresh.
-pub struct DescriptorPath([u8; 32]);
+/// A path with a number in it.
+pub struct NumberedPath([u8; 48]);
 
-impl DescriptorPath {
-    pub fn of(number: RawFd) -> DescriptorPath {
-        let mut path = [0; 32];
-        write!(&mut path[..], "/proc/self/fd/{number}").expect("the buffer holds any number");
-        DescriptorPath(path)
+impl NumberedPath {
+    fn new(text: std::fmt::Arguments) -> NumberedPath {
+        let mut path = [0; _];
+        (&mut path[..]).write_fmt(text).expect("the buffer holds any number");
+        NumberedPath(path)
+    }
+
+    /// Through which a descriptor can be named or opened afresh.
+    pub fn of_descriptor(number: RawFd) -> NumberedPath {
+        NumberedPath::new(format_args!("/proc/self/fd/{number}"))
+    }
+
+    pub fn of_thread(tid: i32, file: &str) -> NumberedPath {
+        NumberedPath::new(format_args!("/proc/self/task/{tid}/{file}"))
     }
 
     pub fn get(&self) -> &CStr {
@@ -49,7 +78,7 @@ impl DescriptorPath {
 }
 
 pub fn descriptor_name(number: RawFd, buffer: &mut [u8]) -> Result<&[u8]> {
-    read_link(DescriptorPath::of(number).get(), buffer)
+    read_link(NumberedPath::of_descriptor(number).get(), buffer)
 }
 
 /// Visits the numbers in a folder in rising order. Returns the descriptor that it used, which is closed by then.

@@ -40,6 +40,11 @@ fn every_kind_of_memory_survives_and_behaves_as_before() {
 }
 
 #[test]
+fn flags_of_mappings_and_settings_of_threads_survive() {
+    unaffected("flags.c");
+}
+
+#[test]
 fn signals_limits_folder_and_floating_point_modes_survive() {
     unaffected("process.c");
 }

@@ -60,10 +60,12 @@ unsafe fn call_once(number: c_long, [a, b, c, d, e, f]: Arguments) -> Result<usi
     // SAFETY: this is Linux's convention on x86-64, and the caller vouches for the rest.
     unsafe {
         std::arch::asm!(
+            // A checkpoint that interrupts the call finds its number there.
+            "mov rax, r12",
             "syscall",
             // Or the program's next call could have the mark.
             "mov r9d, 0",
-            inlateout("rax") number => result,
+            in("r12") number, out("rax") result,
             in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e, inout("r9") f => _,
             lateout("rcx") _, lateout("r11") _,
             options(nostack),

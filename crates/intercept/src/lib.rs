@@ -32,6 +32,7 @@ mod redirect;
 mod replaced;
 mod script_tools;
 mod settings;
+mod sharing;
 mod singles;
 mod sleeps;
 mod staged;

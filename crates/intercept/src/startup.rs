@@ -81,6 +81,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
             files::direct::close();
             files::children::before_snapshot();
             clocks::before_snapshot();
+            crate::sharing::before_snapshot();
             crate::supervisor::before_snapshot();
         },
         after_snapshot: |restored| {

@@ -23,7 +23,8 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     // SAFETY: the caller says so.
     let result = unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) };
     files::children::note_result(number, arguments, result);
-    result
+    // SAFETY: the caller says so.
+    result.inspect(|&result| unsafe { crate::sharing::note_result(number, arguments, result) })
 }
 
 /// The call of `openat` that does the same as one of `openat2`, if there is one.

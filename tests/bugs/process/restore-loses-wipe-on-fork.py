@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug I16. Expected to fail.
+# Bug I16.
 """MADV_WIPEONFORK must outlast a restore."""
 import sys
 

@@ -5,14 +5,15 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+use holdfast_image_format::syscall;
 use libc::{REG_EFL, REG_R8, REG_R10, REG_RAX, REG_RBP, REG_RBX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
+use super::calls::{self, Registers, SYSCALL, Sighting};
 use super::frame;
 use super::mask::swap_mask;
+use super::time_limit::{self, Limit};
 
-type Registers = [i64; 23];
-
-const SYSCALL: [u8; 2] = [0x0f, 0x05];
+const SYS_IO_PGETEVENTS: i64 = 333;
 
 /// How many threads are in the stop signal's handler.
 static IN_HANDLER: AtomicU32 = AtomicU32::new(0);
@@ -49,47 +50,75 @@ enum Wait {
     Repeatable,
     /// The kernel remembers its deadline, until the handler returns.
     Remembered,
+    Limited(Limit),
 }
 
-/// The call that the signal made fail, if it is a wait that we can resume.
-///
-/// The kernel does not say which call that was, but glibc loads the number right before the instruction: as a constant,
-/// or since 2.41 from the stack.
-///
-/// # Safety
-/// The registers must be those of an interrupted thread of this process.
-unsafe fn failed_wait(registers: &Registers) -> Option<(i64, Wait)> {
-    let register = |name: i32| registers[name as usize];
-    // The instruction leaves its return address in rcx.
-    if register(REG_RAX) != -i64::from(libc::EINTR) || register(REG_RCX) != register(REG_RIP) {
-        return None;
-    }
-    // SAFETY: this is code that the thread has just run.
-    let code = unsafe { (register(REG_RIP) as *const [u8; 11]).sub(1).read_unaligned() };
-    // SAFETY: it is given only a slot that the thread has just used.
-    let slot =
-        |base: i32, offset: u8| unsafe { ((register(base) + i64::from(offset as i8)) as *const i64).read_unaligned() };
-    let number = match code.strip_suffix(&SYSCALL)? {
-        // `mov eax, number`, perhaps with one `mov edi, [rsp + offset]` after it.
-        [.., 0xb8, low, high, 0, 0] | [0xb8, low, high, 0, 0, 0x8b, 0x7c, 0x24, _] => {
-            u16::from_le_bytes([*low, *high]).into()
+/// A call that the signal has made fail.
+#[derive(Clone, Copy)]
+pub struct Failed {
+    number: i64,
+    /// By [`time_limit`].
+    was_resumed: bool,
+}
+
+impl Failed {
+    /// The handler must end in [`begin_again`] or [`carry_on`].
+    ///
+    /// # Safety
+    /// `interrupted` must be the context of the handler that is running.
+    pub unsafe fn find(interrupted: *mut libc::ucontext_t, seen: Sighting) -> Option<Failed> {
+        // SAFETY: the caller's promise.
+        let registers = unsafe { &mut (*interrupted).uc_mcontext.gregs };
+        let [result, after_call, next] = [REG_RAX, REG_RCX, REG_RIP].map(|name| registers[name as usize]);
+        time_limit::stop_clock();
+        // The instruction leaves its return address in rcx.
+        if result != -i64::from(libc::EINTR) || after_call != next {
+            return None;
         }
-        // `mov rax, [rsp + offset]`, or the same with a frame pointer.
-        [.., 0x48, 0x8b, 0x44, 0x24, offset] => slot(REG_RSP, *offset),
-        [.., 0x48, 0x8b, 0x45, offset] => slot(REG_RBP, *offset),
-        // `mov [rsp + 8], r11` in the stub for cancellable calls, where `holdfast_intercept` has put the number in r11.
-        [.., 0x4c, 0x89, 0x5c, 0x24, 8] => slot(REG_RSP, 8),
-        _ => return None,
-    };
-    let wait = match number {
-        libc::SYS_clock_nanosleep if register(REG_RSI) as i32 & libc::TIMER_ABSTIME != 0 => Wait::Repeatable,
-        libc::SYS_clock_nanosleep | libc::SYS_nanosleep | libc::SYS_poll | libc::SYS_futex => Wait::Remembered,
-        libc::SYS_select | libc::SYS_pselect6 | libc::SYS_ppoll => Wait::Repeatable,
-        libc::SYS_pause | libc::SYS_rt_sigsuspend => Wait::Repeatable,
-        libc::SYS_rt_sigtimedwait if register(REG_RDX) == 0 => Wait::Repeatable,
-        _ => return None,
-    };
-    Some((number, wait))
+        if let Some(number) = time_limit::take_back(registers) {
+            return Some(Failed { number, was_resumed: true });
+        }
+        // SAFETY: the thread has just left a call.
+        let number = unsafe { seen.number(registers) };
+        if number.is_none() && seen != Sighting::NONE && calls::is_programs_code(next) {
+            end_process();
+        }
+        Some(Failed { number: number?, was_resumed: false })
+    }
+
+    /// Whether the kernel has resumed it after a `SIGSTOP`, before it was ever seen. It can go on, but not begin again.
+    pub fn is_nameless(self) -> bool {
+        self.number == libc::SYS_restart_syscall
+    }
+
+    fn wait(self, registers: &Registers) -> Option<Wait> {
+        let register = |name: i32| registers[name as usize];
+        let limited_at = |name| if register(name) == 0 { Wait::Repeatable } else { Wait::Limited(Limit::At(name)) };
+        Some(match self.number {
+            libc::SYS_clock_nanosleep if register(REG_RSI) as i32 & libc::TIMER_ABSTIME != 0 => Wait::Repeatable,
+            libc::SYS_clock_nanosleep | libc::SYS_nanosleep | libc::SYS_poll | libc::SYS_futex => Wait::Remembered,
+            libc::SYS_restart_syscall => Wait::Remembered,
+            libc::SYS_select | libc::SYS_pselect6 | libc::SYS_ppoll => Wait::Repeatable,
+            libc::SYS_pause | libc::SYS_rt_sigsuspend => Wait::Repeatable,
+            libc::SYS_semop | libc::SYS_msgrcv | libc::SYS_msgsnd => Wait::Repeatable,
+            libc::SYS_epoll_wait | libc::SYS_epoll_pwait if (register(REG_R10) as i32) < 0 => Wait::Repeatable,
+            libc::SYS_epoll_wait | libc::SYS_epoll_pwait => Wait::Limited(Limit::Milliseconds),
+            libc::SYS_rt_sigtimedwait => limited_at(REG_RDX),
+            libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => limited_at(REG_R10),
+            libc::SYS_io_getevents | SYS_IO_PGETEVENTS => limited_at(REG_R8),
+            _ => return None,
+        })
+    }
+}
+
+/// The program would take the failure for the end of its wait. A replay gives the right result instead.
+fn end_process() {
+    let line = b"holdfast: a checkpoint has met a thread just as that began a wait without libc, so its rank replays\n";
+    // SAFETY: the kernel reads that line.
+    unsafe {
+        let _ = syscall!(libc::SYS_write, 2, line.as_ptr(), line.len());
+        let _ = syscall!(libc::SYS_kill, rustix::process::getpid().as_raw_pid(), libc::SIGKILL);
+    }
 }
 
 /// Whether the signal has found the thread asleep in a system call, which has failed or is to be made again.
@@ -112,12 +141,16 @@ fn rewind(registers: &mut Registers, number: i64) {
 ///
 /// # Safety
 /// `interrupted` must be the context of the handler that is running.
-pub unsafe fn begin_again(interrupted: *mut libc::ucontext_t) {
+pub unsafe fn begin_again(interrupted: *mut libc::ucontext_t, failed: Option<Failed>) {
+    time_limit::start_clock();
+    let Some(failed @ Failed { number, was_resumed }) = failed else { return };
     // SAFETY: the caller's promise.
     unsafe {
         let registers = &mut (*interrupted).uc_mcontext.gregs;
-        if let Some((number, _)) = failed_wait(registers) {
-            rewind(registers, number);
+        match failed.wait(registers) {
+            Some(Wait::Limited(limit)) if time_limit::resume(registers, number, limit, was_resumed) => {}
+            Some(_) => rewind(registers, number),
+            None => {}
         }
     }
 }
@@ -126,12 +159,12 @@ pub unsafe fn begin_again(interrupted: *mut libc::ucontext_t) {
 ///
 /// # Safety
 /// `interrupted` must be the context of the handler that is running, which must hold nothing that needs dropping.
-pub unsafe fn carry_on(interrupted: *mut libc::ucontext_t, in_handler: InHandler) {
+pub unsafe fn carry_on(interrupted: *mut libc::ucontext_t, failed: Option<Failed>, in_handler: InHandler) {
     // SAFETY: the caller's promise.
     unsafe {
         let (registers, vectors) = (&mut (*interrupted).uc_mcontext.gregs, (*interrupted).uc_mcontext.fpregs.cast());
-        match (failed_wait(registers), frame::saved_components(vectors)) {
-            (Some((_, Wait::Remembered)), Some(components)) => {
+        match (failed.and_then(|it| it.wait(registers)), frame::saved_components(vectors)) {
+            (Some(Wait::Remembered), Some(components)) => {
                 // `sigreturn` would make the kernel forget the deadline, so its work is done by hand. If the program's
                 // own signal comes first, the kernel forgets after all, and the wait fails with EINTR as it should.
                 rewind(registers, libc::SYS_restart_syscall);
@@ -139,8 +172,7 @@ pub unsafe fn carry_on(interrupted: *mut libc::ucontext_t, in_handler: InHandler
                 drop(in_handler);
                 load_and_jump(registers, vectors, components)
             }
-            (Some((number, _)), _) => rewind(registers, number),
-            (None, _) => {}
+            _ => begin_again(interrupted, failed),
         }
     }
 }

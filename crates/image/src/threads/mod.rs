@@ -4,6 +4,7 @@
 //! which starts a new thread at every other mark. All wait again until the capturing thread lets them go.
 
 mod attendance;
+mod calls;
 mod frame;
 pub(crate) mod interrupted;
 mod mask;
@@ -13,18 +14,21 @@ pub mod pending;
 pub mod requests;
 pub mod scheduling;
 mod tids;
+mod time_limit;
 
 pub(crate) use tids::rename_robust_mutexes;
 pub use tids::{NAME_CLOCK, revived_clock};
 
 use std::ffi::c_void;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use holdfast_image_format::{Resume, syscall};
 use rustix::io::Errno;
 
 use self::attendance::{ATTENDANCE, Entry, Stage};
+use self::calls::Sighting;
+use self::interrupted::Failed;
 use self::mask::SignalMask;
 use self::own_state::OwnState;
 use self::pending::Pending;
@@ -40,6 +44,8 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const RECHECK: Duration = Duration::from_millis(2);
 
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
+/// A stopped thread whose wait [has no name](Failed::is_nameless), or zero.
+static IN_NAMELESS_WAIT: AtomicI32 = AtomicI32::new(0);
 
 /// Where a thread finds itself after its mark.
 pub enum Woke<T> {
@@ -55,8 +61,10 @@ pub struct Standstill {
 
 impl Standstill {
     pub fn begin() -> Result<Standstill, Failure> {
+        calls::find_known_code();
         let _mask = SignalMask::block_all();
         interrupted::wait_until_all_have_left();
+        IN_NAMELESS_WAIT.store(0, SeqCst);
         let standstill = Standstill { own: ATTENDANCE.begin_round(rustix::thread::gettid().as_raw_pid()), _mask };
         // A thread may start another before it stops, and a listing may skip one while others end.
         while thread_count()? != ATTENDANCE.present().count() {
@@ -71,6 +79,14 @@ impl Standstill {
                 .try_for_each(wait_until_stopped)?;
         }
         Ok(standstill)
+    }
+
+    /// Fails if a thread's wait could not begin again in a restored process.
+    pub fn refuse_nameless_waits(&self) -> Result<(), Failure> {
+        match IN_NAMELESS_WAIT.load(SeqCst) {
+            0 => Ok(()),
+            tid => Err(Failure::Thread { tid, what: "a wait without libc that has been stopped and continued" }),
+        }
     }
 
     /// Notes the signals that wait for each thread, and gives those that wait for any.
@@ -136,7 +152,9 @@ struct Request {
     signal: i32,
     errno: i32,
     code: i32,
-    sender: [i32; 3],
+    padding: i32,
+    /// In place of the sender.
+    seen: Sighting,
     entry: u32,
     round: u32,
     unused: [u64; 12],
@@ -147,8 +165,8 @@ fn ask_to_stop(tid: i32) -> Result<(), Failure> {
         return Ok(());
     }
     let (entry, round) = ATTENDANCE.add(tid).ok_or(Errno::NOBUFS).to("stop so many threads")?;
-    let request = Request { signal: STOP_SIGNAL, code: libc::SI_QUEUE, entry, round, ..Request::default() };
-    let pid = rustix::process::getpid().as_raw_pid();
+    let (pid, seen) = (rustix::process::getpid().as_raw_pid(), Sighting::of(tid));
+    let request = Request { signal: STOP_SIGNAL, code: libc::SI_QUEUE, seen, entry, round, ..Request::default() };
     // SAFETY: the kernel reads one `siginfo_t`.
     match unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, pid, tid, STOP_SIGNAL, &raw const request) } {
         Err(errno) if errno.0 == libc::ESRCH => Ok(()),
@@ -169,7 +187,7 @@ fn wait_until_stopped(entry: &Entry) -> Result<(), Failure> {
         }
     }
     if entry.withdraw() {
-        return Err(Failure::StubbornThread { tid: entry.tid() });
+        return Err(Failure::Thread { tid: entry.tid(), what: "a thread that does not stop" });
     }
     wait_until_stopped(entry)
 }
@@ -178,7 +196,7 @@ fn wait_until_stopped(entry: &Entry) -> Result<(), Failure> {
 /// Only the kernel may call this, as a handler with `SA_SIGINFO`.
 unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interrupted: *mut libc::ucontext_t) {
     // SAFETY: the kernel passes a whole `siginfo_t`.
-    let Request { code, entry, round, .. } = unsafe { request.read() };
+    let Request { code, seen, entry, round, .. } = unsafe { request.read() };
     if code != libc::SI_QUEUE {
         let handler = GLIBC_HANDLER.load(SeqCst);
         if handler > libc::SIG_IGN {
@@ -189,7 +207,13 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
         return;
     }
     let mut in_handler = Some(interrupted::InHandler::enter());
+    let mut failed = None;
     stack::on_signal_stack(|| {
+        // SAFETY: this is the context that the kernel gave to this handler.
+        failed = unsafe { Failed::find(interrupted, seen) };
+        if failed.is_some_and(Failed::is_nameless) {
+            IN_NAMELESS_WAIT.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+        }
         let layout = frame::Layout::of_this_processor();
         let woke = ATTENDANCE.claim(entry, round).map(|entry| attend(entry, || ATTENDANCE.wait_for_end_of(round)));
         if let Some(Woke::Restored) = woke {
@@ -197,13 +221,13 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
             in_handler = None;
             // SAFETY: this is the context that the kernel gave to this handler, which holds nothing that needs dropping.
             unsafe {
-                interrupted::begin_again(interrupted);
+                interrupted::begin_again(interrupted, failed);
                 frame::return_on_this_processor(interrupted, layout);
             }
         }
     });
     // SAFETY: likewise.
-    unsafe { interrupted::carry_on(interrupted, in_handler.expect("a restored thread does not come here")) };
+    unsafe { interrupted::carry_on(interrupted, failed, in_handler.expect("a restored thread does not come here")) };
 }
 
 /// Marks the calling thread's place and runs `body`.

@@ -8,6 +8,7 @@ use crate::error::{Context, Failure};
 
 const ARCH_SET_GS: u64 = 0x1001;
 const ARCH_GET_GS: u64 = 0x1004;
+const ONLY_ASKING: u64 = 0xffff_ffff;
 
 pub struct OwnState {
     gs_base: u64,
@@ -17,6 +18,8 @@ pub struct OwnState {
     robust_list: u64,
     robust_list_length: u64,
     alternate_stack: libc::stack_t,
+    timer_slack: u64,
+    personality: u64,
     niceness: i32,
     policy: scheduling::Policy,
 }
@@ -32,6 +35,8 @@ impl OwnState {
             let _ =
                 syscall!(libc::SYS_get_robust_list, 0, &raw mut state.robust_list, &raw mut state.robust_list_length);
             let _ = syscall!(libc::SYS_sigaltstack, 0, &raw mut state.alternate_stack);
+            state.timer_slack = syscall!(libc::SYS_prctl, libc::PR_GET_TIMERSLACK).unwrap_or(0);
+            state.personality = syscall!(libc::SYS_personality, ONLY_ASKING).unwrap_or(ONLY_ASKING);
             OwnState { niceness: scheduling::niceness(), policy: scheduling::policy(), ..state }
         }
     }
@@ -46,6 +51,8 @@ impl OwnState {
             syscall!(libc::SYS_prctl, libc::PR_SET_NAME, self.name.as_ptr()).to("name a thread")?;
             syscall!(libc::SYS_set_tid_address, self.cached_tid).to("make a thread joinable")?;
             syscall!(libc::SYS_sigaltstack, &raw const alternate_stack, 0).to("set a signal stack")?;
+            let _ = syscall!(libc::SYS_prctl, libc::PR_SET_TIMERSLACK, self.timer_slack);
+            let _ = syscall!(libc::SYS_personality, self.personality);
             if self.gs_base != 0 {
                 syscall!(libc::SYS_arch_prctl, ARCH_SET_GS, self.gs_base).to("set the base of gs")?;
             }

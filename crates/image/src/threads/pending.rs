@@ -1,6 +1,5 @@
 //! Signals that have been sent and not yet taken, mostly because the program blocks them.
 
-use std::io::Write;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use holdfast_image_format::syscall;
@@ -8,7 +7,7 @@ use rustix::io::Errno;
 
 use super::STOP_SIGNAL;
 use crate::error::{Context, Failure};
-use crate::procfs;
+use crate::procfs::{self, NumberedPath};
 
 /// From this one on a signal may be queued several times, with values that cannot be read without taking it.
 const FIRST_QUEUED: i32 = 34;
@@ -54,10 +53,8 @@ pub fn forget_all_but(pending: u64) {
 impl Pending {
     pub fn of(tid: i32) -> Result<Pending, Failure> {
         const ACTION: &str = "read a thread's status";
-        let (mut path, mut buffer) = ([0; 48], [0; STATUS_BYTES]);
-        write!(&mut path[..], "/proc/self/task/{tid}/status").expect("the buffer holds any number");
-        let path = std::ffi::CStr::from_bytes_until_nul(&path).expect("the buffer is longer than any path");
-        let status = procfs::read(path, &mut buffer).to(ACTION)?;
+        let mut buffer = [0; STATUS_BYTES];
+        let status = procfs::read(NumberedPath::of_thread(tid, "status").get(), &mut buffer).to(ACTION)?;
         let set = |name: &[u8]| {
             let digits = status.split(|&byte| byte == b'\n').find_map(|line| line.strip_prefix(name));
             let set = digits.and_then(|digits| u64::from_str_radix(str::from_utf8(digits).ok()?, 16).ok());

@@ -5,7 +5,8 @@ use std::sync::OnceLock;
 
 use holdfast_image_format::syscall;
 
-use super::interrupted::{self, InHandler};
+use super::calls::Sighting;
+use super::interrupted::{self, Failed, InHandler};
 use crate::attributes::Action;
 
 /// glibc keeps this one for `pthread_cancel`, so no program can block, ignore or handle it.
@@ -38,7 +39,7 @@ unsafe extern "C" fn on_request(signal: c_int, details: *mut libc::siginfo_t, co
             let errno = *libc::__errno_location();
             serve(interrupted::is_waiting(context));
             *libc::__errno_location() = errno;
-            interrupted::carry_on(context, InHandler::enter());
+            interrupted::carry_on(context, Failed::find(context, Sighting::NONE), InHandler::enter());
         } else if glibcs > libc::SIG_IGN {
             std::mem::transmute::<usize, Handler>(glibcs)(signal, details, context);
         }

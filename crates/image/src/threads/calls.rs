@@ -1,0 +1,151 @@
+//! Which system call a signal has made fail. The kernel does not tell the handler.
+//!
+//! It does tell another thread, while the call sleeps. So the sender looks, and the signal carries what it saw. Only for a thread
+//! that has lain down since is the number sought in the code, or else taken from its last wait, if all registers are as then.
+
+use std::cell::Cell;
+use std::ffi::{CStr, c_int, c_void};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use libc::{REG_R8, REG_R9, REG_R10, REG_R12, REG_RBP, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
+
+use crate::procfs::{self, NumberedPath};
+
+pub type Registers = [i64; 23];
+
+/// Some are empty.
+type Segments = [Range<u64>; 16];
+
+pub const SYSCALL: [u8; 2] = [0x0f, 0x05];
+
+/// The code of glibc and of this library.
+static KNOWN_CODE: OnceLock<Segments> = OnceLock::new();
+
+thread_local! {
+    /// The last call that was found. Once resumed, it goes by the name of `restart_syscall`.
+    static LAST: Cell<Sighting> = const { Cell::new(Sighting::NONE) };
+}
+
+/// What a thread was doing just before it was sent a signal.
+#[repr(C)]
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Sighting {
+    number: i32,
+    /// Of the arguments, the stack pointer and the place.
+    digest: u32,
+}
+
+impl Sighting {
+    /// Nobody has looked, or the kernel does not say.
+    pub const NONE: Sighting = Sighting { number: -2, digest: 0 };
+    const IN_NO_CALL: Sighting = Sighting { number: -1, digest: 0 };
+
+    /// One that mostly sleeps is seldom awake for several looks.
+    pub fn of(tid: i32) -> Sighting {
+        (0..4).map(|_| Sighting::look(tid)).find(|seen| *seen != Sighting::IN_NO_CALL).unwrap_or(Sighting::IN_NO_CALL)
+    }
+
+    fn look(tid: i32) -> Sighting {
+        let mut buffer = [0; 256];
+        let Ok(line) = procfs::read(NumberedPath::of_thread(tid, "syscall").get(), &mut buffer) else {
+            return Sighting::NONE;
+        };
+        str::from_utf8(line).ok().and_then(Sighting::parse).unwrap_or(Sighting::IN_NO_CALL)
+    }
+
+    fn parse(line: &str) -> Option<Sighting> {
+        let (mut fields, mut words) = (line.split_ascii_whitespace(), [0; 8]);
+        let number = fields.next()?.parse().ok()?;
+        for word in &mut words {
+            *word = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()? as i64;
+        }
+        Some(Sighting { number, digest: digest(words) })
+    }
+
+    /// The number of the call that the calling thread has just left.
+    ///
+    /// # Safety
+    /// The registers must be those with which it did.
+    pub unsafe fn number(self, registers: &Registers) -> Option<i64> {
+        let shown = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RSP, REG_RIP];
+        let digest = digest(shown.map(|name| registers[name as usize]));
+        let if_same = |seen: Sighting| (seen.number >= 0 && seen.digest == digest).then_some(i64::from(seen.number));
+        // SAFETY: the caller's promise.
+        let in_code = || unsafe { number_in_code(registers) };
+        let number = match if_same(self) {
+            restart @ Some(libc::SYS_restart_syscall) => {
+                let nameless = restart.filter(|_| is_programs_code(registers[REG_RIP as usize]));
+                if_same(LAST.get()).or_else(in_code).or(nameless)?
+            }
+            seen => seen.or_else(in_code).or(if_same(LAST.get()))?,
+        };
+        LAST.set(Sighting { number: number as i32, digest });
+        Some(number)
+    }
+}
+
+fn digest(words: [i64; 8]) -> u32 {
+    let mut hasher = DefaultHasher::new();
+    words.hash(&mut hasher);
+    hasher.finish() as u32
+}
+
+/// # Safety
+/// As for [`Sighting::number`].
+unsafe fn number_in_code(registers: &Registers) -> Option<i64> {
+    let register = |name: i32| registers[name as usize];
+    // SAFETY: this is code that the thread has just run.
+    let code = unsafe { (register(REG_RIP) as *const [u8; 11]).sub(1).read_unaligned() };
+    // SAFETY: it is given only a slot that the thread has just used.
+    let slot =
+        |base: i32, offset: u8| unsafe { ((register(base) + i64::from(offset as i8)) as *const i64).read_unaligned() };
+    Some(match code.strip_suffix(&SYSCALL)? {
+        // `mov eax, number`, perhaps with one `mov edi, [rsp + offset]` after it.
+        [.., 0xb8, low, high, 0, 0] | [0xb8, low, high, 0, 0, 0x8b, 0x7c, 0x24, _] => {
+            u16::from_le_bytes([*low, *high]).into()
+        }
+        // `mov rax, [rsp + offset]`, or the same with a frame pointer.
+        [.., 0x48, 0x8b, 0x44, 0x24, offset] => slot(REG_RSP, *offset),
+        [.., 0x48, 0x8b, 0x45, offset] => slot(REG_RBP, *offset),
+        // `mov [rsp + 8], r11` in the stub for cancellable calls, where `holdfast_intercept` has put the number in r11.
+        [.., 0x4c, 0x89, 0x5c, 0x24, 8] => slot(REG_RSP, 8),
+        // `mov rax, r12`, where that makes a call for the program.
+        [.., 0x4c, 0x89, 0xe0] => register(REG_R12),
+        _ => return None,
+    })
+}
+
+/// Prepares [`is_programs_code`]. The first call takes the loader's lock.
+pub fn find_known_code() {
+    /// # Safety
+    /// Only the loader may call it.
+    unsafe extern "C" fn visit(object: *mut libc::dl_phdr_info, _: usize, found: *mut c_void) -> c_int {
+        // SAFETY: the loader describes an object, and passes on the segments.
+        let (base, path, headers, found) = unsafe {
+            let libc::dl_phdr_info { dlpi_addr, dlpi_name, dlpi_phdr, dlpi_phnum, .. } = *object;
+            let headers = std::slice::from_raw_parts(dlpi_phdr, dlpi_phnum.into());
+            (dlpi_addr, CStr::from_ptr(dlpi_name).to_bytes(), headers, &mut *found.cast::<Segments>())
+        };
+        let name = path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+        let is_glibcs =
+            [&b"libc.so."[..], b"libpthread.so.", b"librt.so.", b"ld-linux"].iter().any(|it| name.starts_with(it));
+        let segments = headers.iter().filter(|it| it.p_type == libc::PT_LOAD && it.p_flags & libc::PF_X != 0);
+        let segments = segments.map(|it| base + it.p_vaddr..base + it.p_vaddr + it.p_memsz);
+        let known = segments.filter(|it| is_glibcs || it.contains(&(find_known_code as *const () as u64)));
+        found.iter_mut().filter(|it| it.end == 0).zip(known).for_each(|(free, segment)| *free = segment);
+        0
+    }
+    KNOWN_CODE.get_or_init(|| {
+        let mut found = Segments::default();
+        // SAFETY: `visit` takes those segments.
+        unsafe { libc::dl_iterate_phdr(Some(visit), (&raw mut found).cast()) };
+        found
+    });
+}
+
+/// Elsewhere a call has its number in the code, or is made again if it is interrupted.
+pub fn is_programs_code(address: i64) -> bool {
+    KNOWN_CODE.get().is_some_and(|known| !known.iter().any(|code| code.contains(&(address as u64))))
+}
