@@ -24,6 +24,7 @@ mod openmp;
 mod other_interfaces;
 mod pipes;
 mod preloading;
+mod profile;
 mod python;
 mod python_imports;
 mod python_time;

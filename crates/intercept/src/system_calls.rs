@@ -110,6 +110,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                 holdfast_rank::before_output();
                 return files::dispatch(number, arguments);
             }
+            libc::SYS_open => return files::dispatch(number, arguments).and_then(crate::profile::in_place_of),
             _ => return files::dispatch(number, arguments),
         }
         kernel::call(number, arguments)

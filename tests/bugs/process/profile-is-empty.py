@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E11. Expected to fail.
+# Bug E11.
 """The gmon.out of a program that is built with -pg must have more than its header."""
 import sys
 
