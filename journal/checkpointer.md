@@ -68,13 +68,12 @@ size and its first 64 KiB.
 
 ## Limits
 
-- Refused by name: sockets, devices, `epoll` and like objects, pipes to other processes, children (ended ones too, until
-  waited for), `timer_create` timers, System V memory, and writable shared mappings of named files.
-- Not saved: pending signals, file locks, memfd seals, and `madvise` and `mlock` settings.
+- Refused by name: sockets other than a pair of the process's own, devices, `timerfd` and like objects, pipes to other processes, children (ended ones too, until
+  waited for), `timer_create` timers, System V memory, writable shared mappings of named files, and [some kinds of mapping](bugs/i16-state-after-restore.md).
+- Not saved: file locks and memfd seals.
 - A named file open for writing is reopened at its offset with whatever it now holds. Making writes happen once is
   `crates/intercept`'s work.
 - A sleep begins again after a restore. A deadline on the monotonic clock is read against the new machine's.
-- A wait that is not made through glibc's own wrapper, or a `sigtimedwait` with a timeout, can see `EINTR`.
 - After a restore `pthread_cancel`, the scheduling calls, `setuid` with threads, naming another thread, and robust or
   priority-inheriting mutexes use the old thread id.
 - Without privileges `/proc/self/exe` names the restorer.

@@ -12,9 +12,9 @@ use rustix::pipe::{PipeFlags, SpliceFlags};
 
 use crate::draft::{DESCRIPTORS_MAX, Draft};
 use crate::error::{Context, Failure};
-use crate::inheritance;
 use crate::procfs::{self, NumberedPath, PATH_MAX};
 use crate::sharing::is_shared;
+use crate::{inheritance, objects};
 
 const BOUNCE_BYTES: usize = 256 << 10;
 
@@ -107,6 +107,7 @@ pub fn save(draft: &mut Draft, provided: &[RawFd]) -> Result<(), Failure> {
         all.push(Open::examine(number).to("examine a descriptor")?)?;
     }
     inheritance::begin_survey();
+    objects::begin_survey();
     let name = scratch.bytes(PATH_MAX)?;
     let mut saver = Saver { draft, all: &all, provided, bounce: scratch.bytes(BOUNCE_BYTES)? };
     for open in all.iter() {
@@ -131,10 +132,26 @@ impl Saver<'_, '_> {
         let mut in_place =
             self.all.iter().filter(|other| other.number < open.number || self.provided.contains(&other.number));
         if let Some(original) = in_place.find(|other| open.shares_offset_with(other)) {
+            objects::note_duplicate(open.number, original.number).ok_or(Errno::NOBUFS).to("list descriptors")?;
             return Ok((Origin::Duplicate, original.number as u64));
         }
         let name = procfs::descriptor_name(open.number, name).to("name a descriptor")?;
+        if self.note_object(open, name).is_some() {
+            let placeholder = Source { kind: SourceKind::Path, ..Source::default() };
+            return Ok((Origin::Opened, self.draft.add_source(0, b"/dev/null", placeholder)?));
+        }
         Ok((Origin::Opened, self.source(open, name)?))
+    }
+
+    fn note_object(&mut self, open: &Open, name: &[u8]) -> Option<()> {
+        let is_saved = |number| number > 2 && !self.provided.contains(&number);
+        if open.kind() == FileType::Socket {
+            let inode = objects::peer_of(open.status.st_ino)?;
+            let peer =
+                self.all.iter().find(|other| other.kind() == FileType::Socket && other.status.st_ino == inode)?;
+            return is_saved(peer.number).then(|| objects::note_socket(open.number, peer.number))?;
+        }
+        name.starts_with(b"anon_inode:").then(|| objects::note(open.number, name, is_saved, self.bounce))?
     }
 
     fn source(&mut self, open: &Open, name: &[u8]) -> Result<u64, Failure> {

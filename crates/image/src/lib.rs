@@ -19,6 +19,7 @@ pub mod limits;
 mod maps;
 pub mod marked;
 mod memory;
+mod objects;
 mod pages;
 mod procfs;
 mod scratch;
@@ -147,6 +148,7 @@ fn settle_in(attributes: &Attributes) -> Result<(), Failure> {
     inheritance::renew_streams();
     sharing::forget_all();
     advice::restore()?;
+    objects::restore()?;
     attributes.restore()
 }
 

@@ -68,6 +68,10 @@ impl NumberedPath {
         NumberedPath::new(format_args!("/proc/self/fd/{number}"))
     }
 
+    pub fn of_details(number: RawFd) -> NumberedPath {
+        NumberedPath::new(format_args!("/proc/self/fdinfo/{number}"))
+    }
+
     pub fn of_thread(tid: i32, file: &str) -> NumberedPath {
         NumberedPath::new(format_args!("/proc/self/task/{tid}/{file}"))
     }

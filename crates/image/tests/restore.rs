@@ -55,6 +55,11 @@ fn files_pipes_and_moved_streams_survive() {
 }
 
 #[test]
+fn an_event_loop_survives() {
+    unaffected("events.c");
+}
+
+#[test]
 fn threads_survive_whatever_they_are_doing() {
     unaffected("threads.c");
 }
@@ -99,7 +104,7 @@ fn what_cannot_follow_the_process_is_refused_by_name() {
     for (case, words) in [
         ("socket", &["a socket", "descriptor 3", "socket:["][..]),
         ("device", &["a device", "/dev/ptmx"]),
-        ("epoll", &["a kernel object", "eventpoll"]),
+        ("timerfd", &["a kernel object", "timerfd"]),
         ("fifo", &["a pipe to another process", "work/fifo"]),
         ("child", &["a child process", "unsaveable"]),
         ("mapping", &["a writable shared mapping", "work/shared"]),

@@ -182,7 +182,9 @@ interpose! {
 
     // Other files in /dev/shm start as the job's.
     fn shm_open(name: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
-        if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY {
+        // LLVM's and Intel's OpenMP so look for a second copy of themselves in the same process.
+        let is_private = std::ffi::CStr::from_ptr(name).to_bytes().starts_with(b"/__KMP_REGISTERED_LIB_");
+        if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY && !is_private {
             files::report(|| files::SHARED_MEMORY_NOTICE.into());
         }
         children::note_other_channel();

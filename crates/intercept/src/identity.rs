@@ -4,6 +4,7 @@ use holdfast_rank::{outcome, recording};
 use libc::{c_int, pid_t, utsname};
 use std::sync::OnceLock;
 
+use crate::interruptions::mask;
 use crate::kernel::{self, Plain, interpose};
 use crate::{Kind, files, from_program};
 
@@ -37,15 +38,39 @@ fn real_pid() -> pid_t {
     rustix::process::getpid().as_raw_nonzero().get()
 }
 
+/// Any thread may be the first to ask. Python's `asyncio` takes another answer later for a sign of `fork`.
+fn pid_among_threads() -> pid_t {
+    /// Among the keys of records.
+    const KEY: u64 = 12 << 60;
+    static AGREED: OnceLock<pid_t> = OnceLock::new();
+    if let Some(agreed) = AGREED.get() {
+        return *agreed;
+    }
+    // A handler may ask too.
+    let blocked = mask(libc::SIG_BLOCK, (1 << 31) - 1);
+    let agreed = *AGREED.get_or_init(|| {
+        let record = holdfast_rank::keyed_outcome(KEY, || Some(real_pid().to_le_bytes().into()));
+        pid_t::from_le_bytes(record.and_then(|bytes| bytes.try_into().ok()).expect("we made it"))
+    });
+    mask(libc::SIG_SETMASK, blocked);
+    agreed
+}
+
 /// Programs name files by it, and all jobs of a launcher's computer share their files. So of two ranks that have the same id,
 /// the second gets another.
 pub(crate) fn pid() -> pid_t {
     let claim = |pid: pid_t| files::claim(format!("/proc/{pid}").as_bytes());
-    first_pid(&PID, real_pid, |pid| {
-        let Some(rank) = recording().then(|| claim(pid).err()).flatten() else { return pid };
-        let mut others = (0..JOBS_MAX).map(|job| PID_MAX + job * RANKS_MAX + rank as pid_t);
-        others.find(|other| claim(*other).is_ok()).unwrap_or(PID_MAX + rank as pid_t)
-    })
+    let is_contested = PID.get().is_none() && from_program() && holdfast_rank::has_started_threads();
+    let agreed = is_contested.then(pid_among_threads);
+    first_pid(
+        &PID,
+        || agreed.unwrap_or_else(real_pid),
+        |pid| {
+            let Some(rank) = recording().then(|| claim(pid).err()).flatten() else { return pid };
+            let mut others = (0..JOBS_MAX).map(|job| PID_MAX + job * RANKS_MAX + rank as pid_t);
+            others.find(|other| claim(*other).is_ok()).unwrap_or(PID_MAX + rank as pid_t)
+        },
+    )
 }
 
 /// The kernel's name for the process that the program calls `pid`.

@@ -141,6 +141,10 @@ fn state(thread: &str, turns: &[&AtomicU32]) -> Option<State> {
         [call, address, _, _, timeout, ..] if call.parse() == Ok(libc::SYS_futex) => {
             (is_for_turn(address) || timeout == "0x0").then_some(State::Blocked)
         }
+        // An event loop that has nothing to do.
+        [call, _, _, _, timeout, ..] if matches!(call.parse(), Ok(libc::SYS_epoll_wait | libc::SYS_epoll_pwait)) => {
+            (timeout.ends_with("ffffffff") && !holdfast_image::has_children()).then_some(State::Blocked)
+        }
         _ => None,
     }
 }

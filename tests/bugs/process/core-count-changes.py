@@ -19,7 +19,7 @@ def test(folder):
     if job.wait() != 0:
         raise CannotRun(f"the job failed: {job.last_words()}")
     before, after = job.stdout.split()[-2:]
-    return before == after, f"sched_getaffinity counted {before} before a drain and {after} after it"
+    return before == after, f"pthread_getaffinity_np (in thousands) and sched_getaffinity counted {before} before a drain and {after} after it"
 
 
 main(test)

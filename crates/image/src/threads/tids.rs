@@ -169,6 +169,9 @@ unsafe fn pthread_getaffinity_np(thread: pthread_t, size: usize, set: *mut cpu_s
     type Function = extern "C" fn(pthread_t, usize, *mut cpu_set_t) -> c_int;
     // SAFETY: the caller keeps to the C function's contract.
     unsafe {
+        if thread == thread_pointer() {
+            return if libc::sched_getaffinity(0, size, set) == 0 { 0 } else { *libc::__errno_location() };
+        }
         let Some(tid) = real_tid(thread) else {
             return next!(c"pthread_getaffinity_np" as Function)(thread, size, set);
         };
