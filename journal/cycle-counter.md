@@ -24,6 +24,7 @@ With plain moves that is 0.45%, and a reading takes 188 ns. All that may belong 
 
 These read the machine's counter. If that changes a message or output, the replay stops as it always has.
 
+- LLVM's and Intel's OpenMP and TBB, which only [limit their spinning](bugs/i9-cycle-counter-differs-after-spin.md) by it.
 - Code that is made at run time, libc and the loader, and objects with text relocations.
 - Code without unwind tables, unless `shl rdx, 32` follows. Constants lie among such code, and two bytes cannot tell them from it.
 - A site with fewer than five bytes between the targets of jumps on its two sides.

@@ -2,5 +2,8 @@
 
 - **Found by** independent testing of replay and process images.
 - **How it showed.** One lost rank ended the job as not deterministic.
-- **Cause,** not confirmed by a change. `release_between_points` replays a timer's signal in a wait only once the real timer has expired too.
-- **Open.** `tests/bugs/process/alarm-in-barrier-replays-late.py` shows it. No fix has been tried. Without that condition an earlier wait at the same position would be cut short, and a short barrier still be missed.
+- **Cause.** A signal that met a wait in the kernel was handled at once. But a replay need not wait at that barrier at all.
+- **Fix.** A wait on a futex without a time limit now counts as computing, so the signal is held until the next point. `sem_wait` is excepted, since a signal or its handler may end that.
+- **Test.** `tests/bugs/process/alarm-in-barrier-replays-late.py`.
+- **Cost.** A handler waits for up to 0.25 s while the first thread is at a barrier, a lock or a join. After such a wait, signals are handled at once for 2.5 s,
+  so that a program whose threads wait for the handler loses a tenth of its time at most. Those signals replay as badly as before.

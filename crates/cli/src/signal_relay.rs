@@ -1,7 +1,7 @@
 //! Passes signals on to a job's ranks, as `mpiexec` does.
 //!
 //! A rank may be moving, or be lost before it has recorded a signal. So the machines are told again for as long as this launcher
-//! runs, and a rank knows by the stamp whether it has had that one.
+//! runs, and a rank knows by the stamp how many it has missed.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
@@ -9,6 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use holdfast_protocol::MachineId;
 use holdfast_protocol::cluster::Pool;
+use holdfast_shm::Mail;
 use holdfast_wire::{Request, request};
 use signal_hook::consts::{SIGALRM, SIGQUIT, SIGUSR1};
 
@@ -31,11 +32,11 @@ fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Recei
     let (mut stamps, mut sight) = (BTreeMap::<Addressed, u64>::new(), None::<Sight>);
     loop {
         match signals.recv_timeout(TELL_AGAIN) {
-            Ok(signal) => {
+            Ok(addressed @ (signal, _)) => {
                 // The time puts it above the stamps of the job's earlier launchers.
-                let (now, stamp) =
-                    (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), stamps.entry(signal).or_default());
-                *stamp = (*stamp + 1).max(now.as_millis() as u64);
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                stamps.entry((signal, None)).or_insert(now.as_millis() as u64 / 100 * Mail::STAMPS);
+                *stamps.entry(addressed).or_default() += 1;
             }
             Err(RecvTimeoutError::Timeout) if stamps.is_empty() => continue,
             Err(RecvTimeoutError::Timeout) => {}

@@ -166,11 +166,9 @@ pub(crate) fn real_cycles() -> i64 {
     unsafe { std::arch::x86_64::_rdtsc() as i64 & i64::MAX }
 }
 
-/// The program's cycle counter. It never reads the same twice, since programs divide by differences.
+/// The program's cycle counter.
 pub(crate) fn cycles() -> i64 {
-    thread_local!(static GIVEN: Cell<i64> = const { Cell::new(0) });
-    GIVEN.set(read(CYCLES).expect("it cannot fail").max(GIVEN.get() + 1));
-    GIVEN.get()
+    read(CYCLES).expect("it cannot fail")
 }
 
 fn real_time(clock: clockid_t) -> Result<i64> {
@@ -231,7 +229,13 @@ pub(crate) fn read(clock: clockid_t) -> Result<i64> {
     let is_shared = clock == libc::CLOCK_REALTIME || !is_own && Source::Clock(clock).with_steady(|_| ()).is_some();
     let mut replayed = true;
     let (named, number) = threads::find(clock).unzip();
-    let recorded = Clock { kind: Kind::Clock as u8, number: number.unwrap_or(clock), is_shared, later };
+    let recorded = Clock {
+        kind: Kind::Clock as u8,
+        number: number.unwrap_or(clock),
+        is_shared,
+        is_counter: clock == CYCLES,
+        later,
+    };
     let mut reading = i64::from_le_bytes(clock_reading(recorded, || {
         replayed = false;
         unrecorded(clock).unwrap_or_else(|error| -i64::from(error.raw_os_error())).to_le_bytes()
@@ -262,7 +266,7 @@ fn usage(who: c_int) -> rusage {
         // A replay may ask more or less often here, which only readings of clocks allow.
         let mut usage = LATEST.get().filter(|&(of, ..)| of == who).map_or(rusage::zeroed(), |(.., usage)| usage);
         usage.ru_utime = to_timeval((used - from_timeval(usage.ru_stime)).max(from_timeval(usage.ru_utime)));
-        let clock = Clock { kind: Kind::Usage as u8, number: who, is_shared: false, later: None };
+        let clock = Clock { kind: Kind::Usage as u8, number: who, is_shared: false, is_counter: false, later: None };
         let largest = clock_reading(clock, || real_usage(who).ru_maxrss.to_le_bytes());
         return rusage { ru_maxrss: i64::from_le_bytes(largest), ..usage };
     }

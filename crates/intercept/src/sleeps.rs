@@ -126,6 +126,15 @@ unsafe extern "C" fn sigsuspend(blocked: *const sigset_t) -> c_int {
     }
 }
 
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sem_wait(semaphore: *mut libc::sem_t) -> c_int {
+    holdfast_rank::signals::note_semaphore(semaphore as usize);
+    // SAFETY: the caller keeps the contract, and the function has that type.
+    unsafe { libcs!("sem_wait", unsafe extern "C" fn(*mut libc::sem_t) -> c_int)(semaphore) }
+}
+
 #[unsafe(no_mangle)]
 extern "C" fn pause() -> c_int {
     let blocked = [mask(libc::SIG_BLOCK, 0); size_of::<sigset_t>() / 8];

@@ -99,6 +99,7 @@ impl Runtime {
             sources: self.ports.sources.places(),
             snapshot_wanted: self.snapshot_wanted,
             installed: crate::installed::seen().bequeath(),
+            signal_stamps: crate::signals::relayed::stamps_had(),
             caller_state,
         };
         exec_state.encode()
@@ -112,6 +113,7 @@ impl Runtime {
         }
         self.snapshot_wanted = exec_state.snapshot_wanted;
         crate::installed::seen().inherit(&exec_state.installed);
+        crate::signals::relayed::inherit_stamps(exec_state.signal_stamps);
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod bursts;
 mod call_sites;
+mod counter;
 mod deadlock;
 mod demands;
 mod direct;
@@ -86,6 +87,7 @@ const WALL_TIME: Clock = Clock {
     kind: 255,
     number: 0,
     is_shared: true,
+    is_counter: false,
     later: Some(|value, seconds| (f64::from_le_bytes(value) + seconds).to_le_bytes()),
 };
 /// A library may lie elsewhere in a rank that has started again, but its code keeps its place within a page.
@@ -269,7 +271,10 @@ pub fn outcome_bytes(kind: u8, live: impl FnOnce() -> Vec<u8>) -> Vec<u8> {
 /// and in a loop of empty polls for a quarter of the wait so far. Once the program has threads, scheduling may decide how
 /// many readings it makes.
 pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
-    signals::point();
+    // Threads spin on that one while they wait for each other.
+    if !(clock.is_counter && has_started_threads()) {
+        signals::point();
+    }
     lock_order::before_reading(clock.kind == WALL_TIME.kind);
     if has_started_threads() && (recording() || unnumbered::is_named() && caller() == Caller::OtherThread) {
         // That tells the readings in a parallel region from those around it, also where all come through one function.
@@ -283,11 +288,12 @@ pub fn clock_reading(clock: Clock, live: impl FnOnce() -> [u8; 8]) -> [u8; 8] {
         return visit().read_clock_unnumbered(clock, place as u16, live);
     }
     let Some(mut runtime) = try_enter() else {
-        return if caller() == Caller::OtherThread { unnumbered::unrecorded::read(clock, live) } else { live() };
+        let is_other = caller() == Caller::OtherThread;
+        return counter::above_last(clock, if is_other { unnumbered::unrecorded::read(clock, live) } else { live() });
     };
     let own = runtime.read_clock(clock.kind, clock.number, live);
     unnumbered::unrecorded::note(clock, own);
-    runtime.as_in_first_run(clock.kind, clock.number, own)
+    counter::above_last(clock, runtime.as_in_first_run(clock.kind, clock.number, own))
 }
 
 /// Seconds on a job-wide clock that never runs backwards, even across restores. Recorded.

@@ -28,7 +28,7 @@ use rustix::time::ClockId;
 
 use crate::link::seconds;
 use crate::runtime::Runtime;
-use crate::turns;
+use crate::{counter, turns};
 
 /// The kind of such a record.
 pub(crate) const UNNUMBERED: u8 = 253;
@@ -55,6 +55,8 @@ pub struct Clock {
     pub number: i32,
     /// All threads read this one clock, and it never goes back.
     pub is_shared: bool,
+    /// It counts cycles, and gives no thread one value twice.
+    pub is_counter: bool,
     /// For a clock that goes on while the rank is lost: what it reads so many seconds after it read the value.
     pub later: Option<fn(Value, f64) -> Value>,
 }
@@ -128,6 +130,8 @@ struct Run {
     messages: u64,
     made: u64,
     value: Value,
+    /// What the clock stood at then. Only a counter is ahead of that.
+    tick: Value,
     repeats_left: u16,
     was_repeated: bool,
     /// The process that read the value, by its [`Unnumbered::restored_at`]. None for a replayed one.
@@ -307,7 +311,10 @@ impl Runtime {
             let last = latest.map_or(i64::MIN, |(value, _)| i64::from_le_bytes(value));
             let floor = if clock.is_shared { last } else { i64::MIN };
             let shown = runtime.unnumbered.shown.floor(clock);
-            let value = if runtime.read_again(key, run, floor) {
+            let is_own =
+                clock.is_counter && runtime.unnumbered.given.get(&(thread, clock.kind, clock.number)) == Some(&floor);
+            let is_replayed = runtime.read_again(key, run, if is_own { i64::MIN } else { floor });
+            let value = if is_replayed {
                 // A thread that takes more of a loop than at first runs ahead, into its readings of later steps.
                 let gives_way = !HAS_COMMUNICATED.get() && holdfast_image::thread_name() != FIRST_THREAD;
                 let recorded = i64::from_le_bytes(run.value);
@@ -315,22 +322,23 @@ impl Runtime {
                 earlier.flatten().map_or(recorded, |(value, _)| value)
             } else {
                 // A replay is behind the time. Were it told the true one, a time limit that held at first would be over.
-                let (ceiling, previous) = (runtime.ceiling(key, last), run.value);
+                let (ceiling, previous) = (runtime.ceiling(key, last), run.tick);
                 let latest = latest.filter(|_| runtime.has_more_to_replay());
                 let restored_at = runtime.unnumbered.restored_at;
                 let since = |at| (now - if (restored_at..=now).contains(&at) { at } else { restored_at }).max(0.0);
                 let behind = clock.later.zip(latest).map(|(later, (value, at))| later(value, since(at)));
-                runtime.read_afresh(key, run, || {
+                let value = runtime.read_afresh(clock, key, run, || {
                     let value = i64::from_le_bytes(behind.unwrap_or_else(live)).min(ceiling.unwrap_or(i64::MAX));
                     value.max(floor).max(shown).to_le_bytes()
                 });
-                if run.value != previous {
+                if run.tick != previous {
                     run.held = Held::new(now);
-                } else if ceiling == Some(i64::from_le_bytes(run.value)) {
+                } else if ceiling == Some(i64::from_le_bytes(run.tick)) {
                     runtime.note_held(key, &mut run.held, now);
                 }
-                i64::from_le_bytes(run.value)
+                i64::from_le_bytes(value)
             };
+            let has_record = !run.was_repeated && (!is_replayed || value == i64::from_le_bytes(run.value));
             // A repetition was behind the other threads in the first run too.
             let value = value.max(if run.was_repeated { floor } else { floor.max(shown) }).to_le_bytes();
             run.made += 1;
@@ -340,6 +348,11 @@ impl Runtime {
             if clock.is_shared {
                 runtime.unnumbered.note_given((thread, clock.kind, clock.number), value);
             }
+            let value = if clock.is_counter {
+                runtime.count(clock, key, has_record.then_some(run.value), value)
+            } else {
+                value
+            };
             let stream = thread ^ (u64::from(place) + 1) << 32;
             runtime.rerun.as_mut().map_or(value, |rerun| rerun.in_place_of(clock.kind, clock.number, stream, value))
         })
@@ -371,7 +384,7 @@ impl Runtime {
         let (thread, messages, site @ (kind, number, is_shared, _), _) = key;
         if let Some((value, repeats_left)) = self.unnumbered.take(key) {
             self.unnumbered.repeated.remove(&(kind, number));
-            *run = Run { value, repeats_left, was_repeated: false, read_by: None, ..*run };
+            *run = Run { value, tick: value, repeats_left, was_repeated: false, read_by: None, ..*run };
         } else if run.repeats_left > 0 && run.read_by != Some(self.unnumbered.restored_at) {
             // A repetition after the last record is this process's own, and must be kept in order like any new reading.
             if is_shared && self.unnumbered.unread.range(key..(thread, messages, site, u64::MAX)).next().is_none() {
@@ -402,24 +415,35 @@ impl Runtime {
         readings.searched = Some(cursor);
     }
 
-    fn read_afresh(&mut self, key: Key, run: &mut Run, live: impl FnOnce() -> Value) {
+    /// Gives the reading before a counter's is raised.
+    fn read_afresh(&mut self, clock: Clock, key: Key, run: &mut Run, live: impl FnOnce() -> Value) -> Value {
         let (thread, _, (kind, number, is_shared, _), _) = key;
         if self.unnumbered.repeated.get(&(kind, number)).is_some_and(|(last, ..)| last.0 != thread) {
             self.record_repetitions();
         }
-        let (value, stands_still) = self.tick(kind, number, live);
-        let is_repeat = stands_still && run.made > 0 && value == run.value;
+        let (tick, stands_still) = self.tick(kind, number, live);
+        let is_repeat = stands_still && run.made > 0 && tick == run.tick;
         if is_repeat && run.repeats_left > 0 {
             (run.repeats_left, run.was_repeated) = (run.repeats_left - 1, true);
             if is_shared {
-                self.unnumbered.repeated.insert((kind, number), (key, value, run.repeats_left));
+                self.unnumbered.repeated.insert((kind, number), (key, tick, run.repeats_left));
             }
-            return;
+            return tick;
         }
         self.unnumbered.repeated.remove(&(kind, number));
         let repeats_left = if is_repeat || run.was_repeated { REPEATS } else { 0 };
-        *run = Run { value, repeats_left, was_repeated: false, read_by: Some(self.unnumbered.restored_at), ..*run };
+        let (value, read_by) = (counter::above_last(clock, tick), Some(self.unnumbered.restored_at));
+        *run = Run { value, tick, repeats_left, was_repeated: false, read_by, ..*run };
         self.append_reading((key, value, repeats_left));
+        tick
+    }
+
+    /// What a counter gives. A `recorded` reading is given as it is, however many more turns a loop has taken before.
+    fn count(&mut self, clock: Clock, key: Key, recorded: Option<Value>, reading: Value) -> Value {
+        let given = recorded.map_or_else(|| counter::above_last(clock, reading), counter::exactly);
+        let repeated = self.unnumbered.repeated.get_mut(&(clock.kind, clock.number));
+        repeated.into_iter().filter(|last| last.0 == key).for_each(|last| last.1 = given);
+        given
     }
 
     fn append_reading(&mut self, record: Record) {

@@ -101,6 +101,8 @@ pub struct ExecState {
     pub snapshot_wanted: bool,
     /// What it has seen of installed files.
     pub installed: Vec<u8>,
+    /// By signal, the stamp of the last that it has had from the launcher.
+    pub signal_stamps: [u64; 32],
     /// Whatever else the new program must be told.
     pub caller_state: Vec<u8>,
 }
@@ -141,13 +143,15 @@ pub enum Mail {
     SeekLull,
     /// Go on after a snapshot.
     CarryOn,
-    /// The launcher has had this signal. A later one has a greater stamp.
+    /// The launcher has had this signal. The next one has the next stamp.
     Signal(i32, u64),
 }
 
 impl Mail {
     /// With the stamp in its lower 48 bits, the value of a real signal that says the same as a [`Mail::Signal`].
     pub const STAMPED: u64 = 0x4846 << 48;
+    /// A launcher counts each signal from a multiple of this, which is above the stamps of the job's earlier launchers.
+    pub const STAMPS: u64 = 1 << 12;
 }
 
 /// From a rank to the agent.

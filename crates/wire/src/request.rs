@@ -39,7 +39,7 @@ pub enum Request {
     Check(CheckOrder),
     /// Which version of an installed file this job's ranks would read here.
     FileVersion(JobId, std::ffi::OsString),
-    /// The job's launcher has had these signals for one rank or all, each for the last time at this stamp.
+    /// The job's launcher has had these signals for one rank or all. A rank's stamp is the sum of the numbers that concern it.
     Signals(JobId, Vec<((i32, Option<u32>), u64)>),
 }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug I10. Expected to fail.
+# Bug I10.
 """An alarm that came while the first thread slept at an OpenMP barrier must replay there."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug I9. Expected to fail.
+# Bug I9.
 """A replay must read the same rdtsc after a loop that has read it a varying number of times."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug I7. Expected to fail.
+# Bug I7.
 """A rank must get each signal that the launcher has had during its replay."""
 import signal
 import sys

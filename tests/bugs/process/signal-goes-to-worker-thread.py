@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug I11. Expected to fail.
+# Bug I11.
 """A signal that the first thread has recorded must be handled by that thread."""
 import sys
 

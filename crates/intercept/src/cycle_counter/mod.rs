@@ -57,7 +57,8 @@ fn patch_new_objects() {
     let Ok(mut searched) = SEARCHED.try_lock() else { return };
     let objects = loaded::objects();
     searched.retain(|start, _| objects.iter().any(|object| object.span().start == *start));
-    for object in objects.iter().filter(|object| !is_beneath_us(object) && !has_no_reads(object)) {
+    for object in objects.iter().filter(|object| !is_beneath_us(object) && !has_no_reads(object) && !only_spins(object))
+    {
         searched.entry(object.span().start).or_insert_with(|| Trampolines::install(object, &sites::find(object)));
     }
 }
@@ -75,6 +76,12 @@ fn is_beneath_us(object: &Object) -> bool {
 /// that out adds half a MiB to each image.
 fn has_no_reads(object: &Object) -> bool {
     [&b"/libm.so.6"[..], b"/libgcc_s.so.1"].iter().any(|name| object.path.ends_with(name))
+}
+
+/// LLVM's and Intel's OpenMP and TBB read the counter to limit their spinning, and as often as that takes.
+fn only_spins(object: &Object) -> bool {
+    let name = object.path.rsplit(|&byte| byte == b'/').next().unwrap_or_default();
+    matches!(name.split(|byte| b".-".contains(byte)).next(), Some(b"libomp" | b"libiomp5" | b"libtbb"))
 }
 
 /// What a trampoline calls. It changes only `rax` and `rdx`, as `rdtsc` does.

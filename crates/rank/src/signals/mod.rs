@@ -6,11 +6,14 @@
 //! A fault cannot wait, and its handler runs *nested* in the library's call. If it then needs the runtime, it takes that
 //! over, and the call must never go on. `journal/signal-handlers.md` has the alternatives.
 
+mod activity;
+mod first_thread;
 mod moments;
 mod origin;
+pub(crate) mod relayed;
 mod reminder;
 
-pub use moments::{Sleep, change_timer, let_through, point};
+pub use moments::{Sleep, change_timer, let_through, note_semaphore, point};
 pub(crate) use moments::{before_send, before_snapshot, same_point};
 pub use origin::skip_timer;
 
@@ -134,8 +137,11 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
     restart_loaders_open(&mut interrupted.uc_mcontext.gregs);
     if origin::may_be_recorded(signal) && runtime::under_agent() && action(signal)[1] as c_int & libc::SA_SIGINFO != 0 {
         // SAFETY: the kernel has just given both.
-        if unsafe { !moments::admit(details.cast::<origin::Details>().read(), holdfast_image::is_waiting(interrupted)) }
-        {
+        let (details, activity, blocked) = unsafe {
+            let blocked = (&raw const interrupted.uc_sigmask).cast::<u64>().read();
+            (details.cast::<origin::Details>().read(), activity::Activity::of(interrupted), blocked)
+        };
+        if !moments::admit(details, activity, blocked & !bit(signal)) {
             undo_reset(signal);
             return nothing as *const () as usize;
         }
@@ -196,10 +202,25 @@ pub fn mask(how: c_int, signals: u64) -> u64 {
     old
 }
 
+/// The blocked signals that wait for this thread or its process.
+fn pending() -> u64 {
+    let mut signals = 0_u64;
+    // SAFETY: the set is eight bytes long.
+    unsafe { kernel(libc::SYS_rt_sigpending, [&raw mut signals as usize, 8, 0, 0]) };
+    signals
+}
+
 /// Runs `act` with all signals blocked.
 #[cold]
 fn undisturbed<T>(act: impl FnOnce() -> T) -> T {
-    let (before, result) = (mask(libc::SIG_BLOCK, !0), act());
+    with_own_mask(|_| act())
+}
+
+/// As [`undisturbed`], and tells `act` which signals were blocked before.
+#[cold]
+fn with_own_mask<T>(act: impl FnOnce(u64) -> T) -> T {
+    let before = mask(libc::SIG_BLOCK, !0);
+    let result = act(before);
     mask(libc::SIG_SETMASK, before);
     result
 }
@@ -263,7 +284,7 @@ pub fn endless_wait<T>(request: impl FnOnce() -> T) -> T {
 
 /// While the launcher is awaited: runs nested the handlers that an [`endless_wait`] has kept waiting for too long.
 pub(crate) fn deliver_overdue(runtime: &mut runtime::Runtime) {
-    while moments::is_due() && undisturbed(|| runtime.release_due_signal()) {}
+    while moments::is_due() && with_own_mask(|blocked| runtime.release_due_signal(blocked)) {}
     if IS_IN_ENDLESS_WAIT.get() && DEFERRED.get() != 0 && crate::machine_time() > DEFERRED_AT.get() + PATIENCE {
         IS_OVERDUE.set(true);
         unblock();

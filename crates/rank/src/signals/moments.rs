@@ -10,14 +10,17 @@ use std::time::Duration;
 
 use rustix::time::ClockId;
 
+use super::activity::{self, Activity};
 use super::origin::{self, Details, Origin};
-use super::{bit, is_inside, reminder, undisturbed};
+use super::{bit, first_thread, is_inside, relayed, reminder, undisturbed, with_own_mask};
 use crate::runtime::{self, Runtime, this_thread};
 
 /// A send counts as so many points, which puts a replay back in step whose threads have made it poll more or less often.
 const POINTS_A_SEND: u64 = 1 << 24;
-/// The processor time after which a signal is handled without a point.
+/// The time of computing, or of being blocked, after which a signal is handled without a point.
 const PATIENCE: Duration = Duration::from_millis(250);
+/// A thread that was blocked so long may have been waiting for the handler. For this time its signals do not wait again.
+const IMPATIENCE: Duration = Duration::from_millis(2500);
 /// A replay that has threads and sends nothing for so long may be waiting for a signal that another thread took at first.
 const REPLAYS_PATIENCE: Duration = Duration::from_secs(20);
 /// How often the thread is interrupted while a signal is due, and while one waits for the end of a replay.
@@ -28,11 +31,15 @@ const FIRST_KEY: u64 = 13 << 60;
 const NEVER: u64 = u64::MAX;
 
 static THREAD: AtomicUsize = AtomicUsize::new(0);
+/// Whether that is the one that the kernel prefers.
+static IS_MAIN_THREAD: AtomicBool = AtomicBool::new(false);
 static POSITION: AtomicU64 = AtomicU64::new(0);
 /// One bit for each signal.
 static HELD: AtomicU64 = AtomicU64::new(0);
 /// Those that have been sent again, and whose handlers are to run.
 static RELEASED: AtomicU64 = AtomicU64::new(0);
+/// Likewise, but to the first thread alone.
+static FOR_FIRST: AtomicU64 = AtomicU64::new(0);
 /// The key of the next record; and its position, if an earlier process has made it.
 static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
 static DUE_AT: AtomicU64 = AtomicU64::new(NEVER);
@@ -43,6 +50,8 @@ static HAS_HANDLED: AtomicBool = AtomicBool::new(false);
 /// How long that had lasted at a recorded signal.
 static SLEPT: AtomicU64 = AtomicU64::new(NEVER);
 static COMPUTED: Stopwatch = Stopwatch::new(ClockId::ThreadCPUTime);
+static WAITED: Stopwatch = Stopwatch::new(ClockId::Monotonic);
+static IMPATIENT_UNTIL: AtomicU64 = AtomicU64::new(0);
 static STOOD: Stopwatch = Stopwatch::new(ClockId::Monotonic);
 
 /// What the thread was doing when a handler ran.
@@ -50,6 +59,7 @@ const AT_POINT: u64 = 0;
 const ASLEEP: u64 = 1;
 const WAITING: u64 = 2;
 const COMPUTING: u64 = 3;
+const BLOCKED: u64 = 4;
 
 struct Record {
     position: u64,
@@ -118,6 +128,9 @@ pub(crate) fn before_send() {
 fn advance(rounding: u64) {
     if is_first_thread() {
         POSITION.store((POSITION.load(Relaxed) | rounding) + 1, Relaxed);
+        if relayed::may_be_owed() & !HELD.load(Relaxed) != 0 {
+            undisturbed(hold_owed);
+        }
         same_point();
     }
 }
@@ -125,7 +138,7 @@ fn advance(rounding: u64) {
 /// For a wait that has let go of the runtime, which a replay need not do.
 #[inline]
 pub(crate) fn same_point() {
-    while is_due() && !runtime::is_held_here() && undisturbed(|| runtime::visit().release_due_signal()) {}
+    while is_due() && !runtime::is_held_here() && with_own_mask(|it| runtime::visit().release_due_signal(it)) {}
 }
 
 /// Whether [`same_point`] has work to do.
@@ -149,6 +162,36 @@ fn hold(details: Details) {
     HELD.fetch_or(bit(details.signal()), Relaxed);
 }
 
+/// Holds the launcher's next signal of each kind, unless it would be merged with another.
+#[cold]
+fn hold_owed() {
+    relayed::owed().filter(|next| (HELD.load(Relaxed) | super::pending()) & bit(next.signal()) == 0).for_each(hold);
+}
+
+/// For another thread. False if the signal is its own to handle.
+fn pass_to_first_thread(details: Details) -> bool {
+    let is_deferred = || FOR_FIRST.load(Relaxed) & bit(details.signal()) != 0;
+    let is_passed = IS_MAIN_THREAD.load(Relaxed) && first_thread::would_take(details.signal(), is_deferred);
+    if is_passed {
+        if details.origin() == Origin::Launcher {
+            details
+        } else {
+            hold(details);
+            Details::of_other_thread(details.signal())
+        }
+        .send_to(rustix::process::getpid());
+    }
+    is_passed
+}
+
+/// The caller is about to wait for the semaphore at that address.
+#[inline]
+pub fn note_semaphore(address: usize) {
+    if is_first_thread() {
+        activity::SEMAPHORE.store(address, Relaxed);
+    }
+}
+
 /// The thread may leave the library and wait without passing a point.
 fn remind_later(signal: c_int) {
     if !reminder::is_every(SOON) {
@@ -162,9 +205,9 @@ pub fn let_through(signal: c_int) {
     admit_again(signal);
 }
 
-/// For a signal that has been admitted, and is sent once more.
+/// For a signal that has been admitted, and is sent to the calling thread once more.
 pub(super) fn admit_again(signal: c_int) {
-    RELEASED.fetch_or(bit(signal), Relaxed);
+    if is_first_thread() { &FOR_FIRST } else { &RELEASED }.fetch_or(bit(signal), Relaxed);
 }
 
 /// Runs `change`, which sets the timer that sends `signal`. It is told whether the timer's signal has been taken back, in
@@ -186,23 +229,33 @@ pub(super) fn after_change() {
     }
 }
 
-/// Whether the handler of a signal that has just come is to run now.
-pub(super) fn admit(details: Details, is_waiting: bool) -> bool {
-    let (origin, signal) = (details.origin(), details.signal());
-    let is_released = origin != Origin::Reminder && RELEASED.fetch_and(!bit(signal), Relaxed) & bit(signal) != 0;
+/// Whether the handler of a signal that has just come is to run now. The program has `blocked` some others on this thread.
+pub(super) fn admit(details: Details, activity: Activity, blocked: u64) -> bool {
+    let (origin, signal, is_first) = (details.origin(), details.signal(), is_first_thread());
+    let take = |signals: &AtomicU64| signals.fetch_and(!bit(signal), Relaxed) & bit(signal) != 0;
+    is_first.then(|| first_thread::note_taken(signal));
     match origin {
-        _ if is_released => return true,
+        _ if origin != Origin::Reminder && (is_first && take(&FOR_FIRST) || take(&RELEASED)) => return true,
         // One that has come amid a snapshot is sent again by the restored process itself.
         Origin::Family if !reminder::is_suspended() => return true,
-        Origin::Launcher if !details.take_stamp() => return false,
+        Origin::Launcher if !relayed::hear(details) => return false,
         Origin::Reminder => {}
-        _ if !is_first_thread() || !runtime::uses_mpi(this_thread()) => return true,
+        _ if !is_first && origin != Origin::Family && pass_to_first_thread(details) => return false,
+        _ if !is_first || !runtime::uses_mpi(this_thread()) => {
+            return match origin {
+                Origin::Launcher => relayed::take(details),
+                Origin::OtherThread => take(&HELD),
+                _ => true,
+            };
+        }
+        Origin::Launcher | Origin::OtherThread => {}
         _ => hold(details),
     }
     // The kernel puts the mask back as the handler returns, and then delivers what is released here.
     super::mask(libc::SIG_BLOCK, !0);
+    hold_owed();
     if !is_inside() {
-        runtime::visit().release_between_points(is_waiting);
+        runtime::visit().release_between_points(activity, blocked);
     } else if origin != Origin::Reminder {
         remind_later(signal);
     }
@@ -253,6 +306,7 @@ impl Runtime {
     /// On the first thread, as the process joins.
     pub fn expect_signals(&mut self) {
         THREAD.store(this_thread(), Relaxed);
+        IS_MAIN_THREAD.store(rustix::thread::gettid() == rustix::process::getpid(), Relaxed);
         // The rank's earlier programs have keys of their own.
         NEXT_KEY.store(FIRST_KEY + (self.journal.index << 40 >> 4), Relaxed);
         self.find_next_signal();
@@ -262,7 +316,8 @@ impl Runtime {
     pub fn resume_signals(&mut self) {
         undisturbed(|| {
             reminder::suspend(false);
-            [&COMPUTED, &STOOD].into_iter().for_each(|stopwatch| stopwatch.position.store(NEVER, Relaxed));
+            IMPATIENT_UNTIL.store(0, Relaxed);
+            [&COMPUTED, &WAITED, &STOOD].into_iter().for_each(|stopwatch| stopwatch.position.store(NEVER, Relaxed));
             self.find_next_signal();
             is_first_thread().then(|| reminder::set(first_held().map(|signal| (signal, LATER))));
         });
@@ -271,13 +326,14 @@ impl Runtime {
     /// The launcher has had this signal. The rank may hear so many times.
     pub fn hold_launchers_signal(&mut self, signal: c_int, stamp: u64) {
         let details = Details::of_launcher(signal, stamp);
-        match details.take_stamp() {
+        match relayed::hear(details) {
             true if is_first_thread() => undisturbed(|| {
-                hold(details);
-                remind_later(signal);
+                hold_owed();
+                first_held().into_iter().for_each(remind_later);
             }),
-            true => self.release(details),
-            false => {}
+            true if origin::may_be_recorded(signal) && super::has_handler(signal) && pass_to_first_thread(details) => {}
+            true if relayed::take(details) => self.release(details, !0),
+            _ => {}
         }
     }
 
@@ -289,89 +345,108 @@ impl Runtime {
         DUE_AT.store(self.next_signal().map_or(NEVER, |record| record.position), Relaxed);
     }
 
-    /// At a point, with all signals blocked. False if none is left to be released there.
+    /// At a point, with all signals blocked, of which the program had `blocked` some. False if none is left to be released there.
     #[cold]
-    pub(super) fn release_due_signal(&mut self) -> bool {
+    pub(super) fn release_due_signal(&mut self, blocked: u64) -> bool {
         let position = POSITION.load(Relaxed);
         match (self.next_signal(), first_held()) {
-            (Some(record), _) if record.position < position || record.doing <= ASLEEP => self.replay_signal(&record),
+            // It might be merged with that, and in a replay not.
+            _ if FOR_FIRST.load(Relaxed) & blocked != 0 => return false,
+            (Some(record), _) if record.position < position || record.doing <= ASLEEP => {
+                self.replay_signal(&record, blocked)
+            }
             (Some(record), _) => {
                 COMPUTED.at(position);
                 reminder::set(Some((record.details.signal(), SOON)));
                 return false;
             }
-            (None, Some(signal)) => self.record_signal(signal, AT_POINT, 0),
+            (None, Some(signal)) => self.record_signal(signal, AT_POINT, 0, blocked),
             (None, None) => return false,
         }
         true
     }
 
-    fn release_between_points(&mut self, is_waiting: bool) {
+    fn release_between_points(&mut self, activity: Activity, blocked: u64) {
         let (position, since) = (POSITION.load(Relaxed), ASLEEP_SINCE.load(Relaxed));
-        let computed = COMPUTED.at(position);
+        let (computed, is_waiting) = (COMPUTED.at(position), activity != Activity::Computing);
         if let Some(record) = self.next_signal().filter(|record| record.position <= position) {
             let signal = record.details.signal();
             let is_due = match record.doing {
                 // The kernel would merge it with the last.
-                _ if RELEASED.load(Relaxed) & bit(signal) != 0 => false,
+                _ if (RELEASED.load(Relaxed) | FOR_FIRST.load(Relaxed)) & bit(signal) != 0 => false,
                 WAITING => {
                     is_waiting && (record.details.origin() != Origin::Timer || HELD.load(Relaxed) & bit(signal) != 0)
                 }
                 // Flags are mostly read just after one point or just before the next.
                 COMPUTING => is_waiting || computed >= Duration::from_nanos(record.time / 2),
+                BLOCKED => activity == Activity::Blocked || computed >= PATIENCE / 2,
                 _ => true,
             };
-            return if is_due { self.replay_signal(&record) } else { reminder::set(Some((signal, SOON))) };
+            return if is_due { self.replay_signal(&record, blocked) } else { reminder::set(Some((signal, SOON))) };
         }
         let Some(signal) = first_held() else { return reminder::set(None) };
         let is_stuck =
             || holdfast_image::has_started_threads() && STOOD.at(position / POINTS_A_SEND) > REPLAYS_PATIENCE;
-        match () {
-            _ if is_replay() && !(DUE_AT.load(Relaxed) == NEVER && is_stuck()) => reminder::set(Some((signal, LATER))),
-            _ if is_waiting && ASLEEP_AT.load(Relaxed) == position => {
-                self.record_signal(signal, ASLEEP, nanoseconds(ClockId::Monotonic).saturating_sub(since));
+        let now = nanoseconds(ClockId::Monotonic);
+        let (doing, time) = match activity {
+            _ if is_replay() && !(DUE_AT.load(Relaxed) == NEVER && is_stuck()) => {
+                return reminder::set(Some((signal, LATER)));
             }
-            _ if is_waiting => self.record_signal(signal, WAITING, 0),
-            _ if computed >= PATIENCE => self.record_signal(signal, COMPUTING, computed.as_nanos() as u64),
-            _ => reminder::set(Some((signal, SOON))),
-        }
+            _ if is_waiting && ASLEEP_AT.load(Relaxed) == position => (ASLEEP, now.saturating_sub(since)),
+            Activity::Waiting => (WAITING, 0),
+            Activity::Blocked if now < IMPATIENT_UNTIL.load(Relaxed) => (WAITING, 0),
+            Activity::Blocked if WAITED.at(NEXT_KEY.load(Relaxed)) >= PATIENCE => {
+                IMPATIENT_UNTIL.store(now + IMPATIENCE.as_nanos() as u64, Relaxed);
+                (BLOCKED, 0)
+            }
+            _ if computed >= PATIENCE => (COMPUTING, computed.as_nanos() as u64),
+            _ => return reminder::set(Some((signal, SOON))),
+        };
+        self.record_signal(signal, doing, time, blocked);
     }
 
-    fn record_signal(&mut self, signal: c_int, doing: u64, time: u64) {
+    fn record_signal(&mut self, signal: c_int, doing: u64, time: u64, blocked: u64) {
         let record = Record { position: POSITION.load(Relaxed), doing, time, details: Details::kept(signal) };
         self.append_keyed(NEXT_KEY.fetch_add(1, Relaxed), &record.encode());
-        self.release_recorded(&record);
+        self.release_recorded(&record, blocked);
     }
 
-    fn replay_signal(&mut self, record: &Record) {
-        let (details, signal) = (record.details, record.details.signal());
-        let held = (HELD.load(Relaxed) & bit(signal) != 0).then(|| Details::kept(signal));
-        match details.origin() {
-            Origin::Timer if held.is_none() => origin::skip_timer(signal),
-            Origin::Launcher => _ = details.take_stamp(),
-            _ => {}
+    fn replay_signal(&mut self, record: &Record, blocked: u64) {
+        let signal = record.details.signal();
+        if record.details.origin() == Origin::Timer && HELD.load(Relaxed) & bit(signal) == 0 {
+            origin::skip_timer(signal);
         }
         NEXT_KEY.fetch_add(1, Relaxed);
         self.find_next_signal();
-        self.release_recorded(record);
-        // The launcher may have had another since.
-        held.into_iter().filter(|held| held.origin() == Origin::Launcher && !held.has_value_of(details)).for_each(hold);
+        self.release_recorded(record, blocked);
     }
 
-    fn release_recorded(&mut self, record: &Record) {
-        SLEPT.store(record.time, Relaxed);
+    fn release_recorded(&mut self, &Record { time, details, .. }: &Record, blocked: u64) {
+        SLEPT.store(time, Relaxed);
         reminder::set(None);
-        self.release(record.details);
+        (details.origin() == Origin::Launcher).then(|| relayed::take(details));
+        self.release(details, blocked);
+        // Its handler runs before the next can be released.
+        relayed::owed().filter(|next| bit(next.signal()) == bit(details.signal()) & !blocked).for_each(hold);
         reminder::set(first_held().map(|signal| (signal, LATER)));
     }
 
-    fn release(&mut self, details: Details) {
+    fn release(&mut self, details: Details, blocked: u64) {
+        let signal = details.signal();
         if details.origin() != Origin::Timer {
             // If the rank dies of it, so will every replay.
-            self.link.note(&holdfast_shm::Note::Signals(details.signal()));
+            self.link.note(&holdfast_shm::Note::Signals(signal));
         }
-        HELD.fetch_and(!bit(details.signal()), Relaxed);
-        super::has_handler(details.signal()).then(|| admit_again(details.signal()));
-        details.send_again();
+        HELD.fetch_and(!bit(signal), Relaxed);
+        if blocked & bit(signal) != 0 || !super::has_handler(signal) {
+            super::has_handler(signal).then(|| RELEASED.fetch_or(bit(signal), Relaxed));
+            return details.send_again();
+        }
+        // Like ones are merged, as the kernel has it. But that would keep a reminder, and drop this one.
+        for pending in std::iter::from_fn(|| Details::take_pending(signal)).take(2) {
+            (pending.origin() == Origin::Launcher).then(|| relayed::hear(pending));
+        }
+        admit_again(signal);
+        details.send_to(rustix::thread::gettid());
     }
 }

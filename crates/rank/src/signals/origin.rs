@@ -4,12 +4,14 @@ use std::ffi::c_int;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use holdfast_shm::Mail;
+use rustix::process::Pid;
 
 use super::{kernel, reminder};
 
-/// By signal: the details of the last that was held, and the stamp of the last that the launcher has passed on.
+/// By signal: the details of the last that was held.
 static KEPT: [[AtomicU64; 4]; 65] = [const { [const { AtomicU64::new(0) }; _] }; _];
-static STAMPS: [AtomicU64; 65] = [const { AtomicU64::new(0) }; _];
+/// The value of an [`Origin::OtherThread`].
+const PASSED: u64 = u64::from_le_bytes(*b"passed  ");
 
 /// What timers and users send. `SIGTERM` and its like concern one machine, and must not follow a rank to the next.
 /// A profiler's `SIGPROF` is of no use at another moment.
@@ -28,6 +30,8 @@ pub(super) enum Origin {
     Family,
     /// It is none of the program's.
     Reminder,
+    /// Another thread has taken the signal, and has held it for the first.
+    OtherThread,
 }
 
 /// The beginning of a `siginfo_t`: the signal, the code, the sender's process and user, and a value.
@@ -40,6 +44,10 @@ impl Details {
         Details([signal as u64, (libc::SI_QUEUE as u32).into(), 0, Mail::STAMPED | stamp])
     }
 
+    pub fn of_other_thread(signal: c_int) -> Details {
+        Details([signal as u64, (libc::SI_QUEUE as u32).into(), 0, PASSED])
+    }
+
     pub fn signal(self) -> c_int {
         self.0[0] as c_int
     }
@@ -48,6 +56,7 @@ impl Details {
         let [_, code, sender, value] = self.0;
         match code as c_int {
             libc::SI_TIMER if value == reminder::VALUE => Origin::Reminder,
+            libc::SI_QUEUE if value == PASSED => Origin::OtherThread,
             libc::SI_QUEUE if value >> 48 == Mail::STAMPED >> 48 => Origin::Launcher,
             // Fortran's handler ends the rank, which a signal to one process must not do for good.
             _ if self.signal() == libc::SIGQUIT => Origin::Family,
@@ -60,13 +69,9 @@ impl Details {
         }
     }
 
-    /// For one of the launcher's. False if the rank has had it.
-    pub fn take_stamp(self) -> bool {
-        STAMPS[self.signal() as usize].fetch_max(self.0[3], Relaxed) < self.0[3]
-    }
-
-    pub fn has_value_of(self, other: Details) -> bool {
-        self.0[3] == other.0[3]
+    /// For one of the launcher's.
+    pub fn stamp(self) -> u64 {
+        self.0[3] & !Mail::STAMPED
     }
 
     pub fn keep(self) {
@@ -82,6 +87,22 @@ impl Details {
         let (whole, process) = ([self.0, [0; 4], [0; 4], [0; 4]], rustix::process::getpid().as_raw_pid() as usize);
         // SAFETY: the details are as long as a `siginfo_t`.
         unsafe { kernel(libc::SYS_rt_sigqueueinfo, [process, self.signal() as usize, whole.as_ptr() as usize, 0]) }
+    }
+
+    pub fn send_to(self, thread: Pid) {
+        let (whole, process) = ([self.0, [0; 4], [0; 4], [0; 4]], rustix::process::getpid().as_raw_pid() as usize);
+        let arguments = [process, thread.as_raw_pid() as usize, self.signal() as usize, whole.as_ptr() as usize];
+        // SAFETY: the details are as long as a `siginfo_t`.
+        unsafe { kernel(libc::SYS_rt_tgsigqueueinfo, arguments) }
+    }
+
+    /// Takes that signal, if it is pending.
+    pub fn take_pending(signal: c_int) -> Option<Details> {
+        let (mut whole, set, no_time) = ([[0; 4]; 4], super::bit(signal), [0_i64; 2]);
+        let arguments = [&raw const set as usize, whole.as_mut_ptr() as usize, no_time.as_ptr() as usize, 8];
+        // SAFETY: the details are as long as a `siginfo_t`.
+        unsafe { kernel(libc::SYS_rt_sigtimedwait, arguments) };
+        Some(Details(whole[0])).filter(|details| details.signal() == signal)
     }
 }
 
