@@ -236,6 +236,10 @@ pub(super) fn admit(details: Details, activity: Activity, blocked: u64) -> bool 
     is_first.then(|| first_thread::note_taken(signal));
     match origin {
         _ if origin != Origin::Reminder && (is_first && take(&FOR_FIRST) || take(&RELEASED)) => return true,
+        Origin::Machine => {
+            super::LAST_UNRECORDED.store(signal, Relaxed);
+            return true;
+        }
         // One that has come amid a snapshot is sent again by the restored process itself.
         Origin::Family if !reminder::is_suspended() => return true,
         Origin::Launcher if !relayed::hear(details) => return false,
@@ -438,6 +442,8 @@ impl Runtime {
             self.link.note(&holdfast_shm::Note::Signals(signal));
         }
         HELD.fetch_and(!bit(signal), Relaxed);
+        // If the program blocks it, a snapshot must keep it.
+        origin::may_be_shutdowns(signal).then(|| holdfast_image::note_blocked_signal(signal));
         if blocked & bit(signal) != 0 || !super::has_handler(signal) {
             super::has_handler(signal).then(|| RELEASED.fetch_or(bit(signal), Relaxed));
             return details.send_again();

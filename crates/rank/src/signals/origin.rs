@@ -13,10 +13,14 @@ static KEPT: [[AtomicU64; 4]; 65] = [const { [const { AtomicU64::new(0) }; _] };
 /// The value of an [`Origin::OtherThread`].
 const PASSED: u64 = u64::from_le_bytes(*b"passed  ");
 
-/// What timers and users send. `SIGTERM` and its like concern one machine, and must not follow a rank to the next.
-/// A profiler's `SIGPROF` is of no use at another moment.
+/// What timers, users and scripts send. A profiler's `SIGPROF` is of no use at another moment.
 pub(super) fn may_be_recorded(signal: c_int) -> bool {
     matches!(signal, libc::SIGALRM | libc::SIGVTALRM | libc::SIGUSR1 | libc::SIGUSR2 | libc::SIGQUIT)
+        || may_be_shutdowns(signal)
+}
+
+pub(super) fn may_be_shutdowns(signal: c_int) -> bool {
+    matches!(signal, libc::SIGTERM | libc::SIGINT | libc::SIGHUP)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,6 +32,8 @@ pub(super) enum Origin {
     Other,
     /// The rank or its child, which send it again in a replay. Its handler runs at once.
     Family,
+    /// `SIGTERM` or its like, which concerns one machine, and must not follow the rank to the next. Its handler runs at once.
+    Machine,
     /// It is none of the program's.
     Reminder,
     /// Another thread has taken the signal, and has held it for the first.
@@ -58,6 +64,7 @@ impl Details {
             libc::SI_TIMER if value == reminder::VALUE => Origin::Reminder,
             libc::SI_QUEUE if value == PASSED => Origin::OtherThread,
             libc::SI_QUEUE if value >> 48 == Mail::STAMPED >> 48 => Origin::Launcher,
+            _ if may_be_shutdowns(self.signal()) => Origin::Machine,
             // Fortran's handler ends the rank, which a signal to one process must not do for good.
             _ if self.signal() == libc::SIGQUIT => Origin::Family,
             libc::SI_KERNEL => Origin::Timer,
