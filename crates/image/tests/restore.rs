@@ -40,6 +40,11 @@ fn every_kind_of_memory_survives_and_behaves_as_before() {
 }
 
 #[test]
+fn flags_of_mappings_and_settings_of_threads_survive() {
+    unaffected("flags.c");
+}
+
+#[test]
 fn signals_limits_folder_and_floating_point_modes_survive() {
     unaffected("process.c");
 }
@@ -47,6 +52,11 @@ fn signals_limits_folder_and_floating_point_modes_survive() {
 #[test]
 fn files_pipes_and_moved_streams_survive() {
     unaffected("descriptors.c");
+}
+
+#[test]
+fn an_event_loop_survives() {
+    unaffected("events.c");
 }
 
 #[test]
@@ -94,7 +104,7 @@ fn what_cannot_follow_the_process_is_refused_by_name() {
     for (case, words) in [
         ("socket", &["a socket", "descriptor 3", "socket:["][..]),
         ("device", &["a device", "/dev/ptmx"]),
-        ("epoll", &["a kernel object", "eventpoll"]),
+        ("timerfd", &["a kernel object", "timerfd"]),
         ("fifo", &["a pipe to another process", "work/fifo"]),
         ("child", &["a child process", "unsaveable"]),
         ("mapping", &["a writable shared mapping", "work/shared"]),
