@@ -124,8 +124,13 @@ impl SupervisedRank for Supervised {
 
     fn stop_job(&self, reason: String) {
         // The call that has failed must not return to the rank.
-        let (killed, wait) = channel();
-        self.send(FromSupervisor::Stop(format!("rank {} {reason}", self.rank), killed));
-        wait.recv().ok();
+        loop {
+            let (killed, wait) = channel();
+            self.send(FromSupervisor::Stop(format!("rank {} {reason}", self.rank), killed));
+            if wait.recv() != Ok(false) {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }

@@ -27,7 +27,7 @@ impl Job {
                     process.abort.get_or_insert((1, reason));
                     signal_group(child, Signal::KILL);
                 }
-                killed.send(()).ok();
+                killed.send(!matches!(process.state, State::Spawning(_))).ok();
             }
         }
     }
