@@ -12,10 +12,24 @@ that moment (`sandbox/src/listing.rs`). File requests, and commands that start l
 **Cost.** A mount for each entry. A script or a rank's child does not see what is added directly to the home folder after the start of the script or the
 rank, and keeps the old file if one there is replaced by another. What ranks read themselves is not affected, nor is anything in subfolders.
 
-**What is left.** A private file that appears in an open subfolder shows to processes that run already, and in a home folder of over 2,000 entries to later
-commands too. So does one at the top, if that has over 1,000 entries or `--allow-write` names one that is yet to be made. To list every folder so would
-hide new inputs. The kernel could judge by mode only on an idmapped mount, which takes root.
-`tests/bugs/security/later-private-file-in-folder.py` is expected to fail.
+**Large home folders.** Over 1,000 entries at the top would take too many mounts. There Landlock now gets a rule for each present entry, and none to read the folder's
+own files. A search of over 2,000 entries was made once for a job. The launcher now keeps each folder's `ctime`, and before each script or command lists those again that
+have changed (`later-private-file-in-large-home.py`). With 20,000 folders, a command took about 80 ms for 40, on a busy host.
+
+**What is left.** A private file that appears in an open subfolder shows to processes that run already. In a home folder of over 2,000 entries it shows to later ranks too; and
+to later commands if that is on a network file system, or if only the file's mode has changed. One at the top shows if `--allow-write` names an entry that is yet to be made, or if a
+large home folder lies in a temporary one. `tests/bugs/security/later-private-file-in-folder.py` is expected to fail.
+
+**Tried: a rule that needs no search.** On an idmapped mount that maps no owner, the kernel judges each open by the bits for others, even for root. In trials outside the
+product, on Linux 7.3, with files that were made after the mount:
+
+| Mount | Who can make it | New file of mode 0600 | New input, looked for before | Replaced input |
+| --- | --- | --- | --- | --- |
+| The folder itself | Only root; a user gets `EPERM` | Refused | Read | New bytes |
+| An overlay of it | Any user | Refused | **Missing** | **Old bytes** |
+
+On both, an input of mode 0640 was refused too, and each file's owner became `nobody`, which `tar` then wrote in its archive. So the first changes results, and the second
+also gives stale inputs with no error. Neither was taken.
 
 **Tried, and taken out.** Landlock got a rule for each open file of the home folder, and none for its folders. [A supervisor](x110-children-in-home.md) saw every `open` of every rank, judged later
 files by their modes, and handed the descriptors over. Both scripts then passed, but legal programs broke in every job:

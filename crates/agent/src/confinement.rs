@@ -1,9 +1,11 @@
 //! What a job's code may use on this machine.
 
 use holdfast_sandbox::{
-    Access, Grants, HIDE_LINKS, OwnFolders, Policy, PrivatePaths, Searches, SystemV, Tmp, folder_of_jobs, resolved,
+    Access, Grants, HIDE_LINKS, OwnFolders, Policy, PrivatePaths, Searches, Support, SystemV, Tmp, folder_of_jobs,
+    resolved,
 };
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crate::Config;
@@ -41,13 +43,12 @@ impl Confinement {
         }
     }
 
-    /// Fails if a job's children would be refused here what other machines let them do, and so give other results.
+    /// Fails if a job cannot be confined here. So it does if its children would be refused what other machines let them do,
+    /// and so give other results.
     pub fn check_grants(&self, installation: &Installation, grants: Grants) -> Result<(), String> {
-        if self.takes_grants {
-            return Ok(());
-        }
         let policy = self.policy(installation, grants.clone()).map_err(|error| error.to_string())?;
-        match grants.0.iter().find(|(path, access)| policy.access(path) < *access) {
+        Support::here().and_then(|support| support.admit(&policy)).map_err(|error| error.to_string())?;
+        match grants.0.iter().find(|(path, access)| !self.takes_grants && policy.access(path) < *access) {
             Some((path, _)) => {
                 Err(format!("its agent has --slots 0, and so does not open {} to a job", path.display()))
             }
@@ -77,12 +78,10 @@ pub(crate) fn own_folders(
 ) -> io::Result<OwnFolders> {
     let (folders, mut places) = (&program.temporary, Vec::new());
     for (index, root) in folders.roots().enumerate().filter(|_| folders.declared == Some(Tmp::Rank)) {
-        let place = match std::fs::create_dir(folders.of_rank(root, rank)) {
-            Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
-                resolved(private).join(format!("temporary/{index}"))
-            }
-            _ => folders.of_rank(root, rank),
-        };
+        let shared = folders.of_rank(root, rank);
+        let is_shared = is_launchers(&folders.of_job(root), program)
+            && std::fs::create_dir(&shared).err().is_none_or(|error| error.kind() == io::ErrorKind::AlreadyExists);
+        let place = if is_shared { shared } else { resolved(private).join(format!("temporary/{index}")) };
         std::fs::create_dir_all(&place)?;
         places.push((root, place));
     }
@@ -95,6 +94,13 @@ pub(crate) fn own_folders(
         .map(Path::to_owned)
         .collect();
     Ok(OwnFolders { places, made, lasting: folders.lasting.iter().cloned().chain(needed).collect() })
+}
+
+/// Whether the job's launcher has made this temporary `folder`. On any other computer, any user can take its name.
+fn is_launchers(folder: &Path, program: &holdfast_wire::Program) -> bool {
+    let owns_directory = |user| program.directory.symlink_metadata().is_ok_and(|it| it.uid() == user);
+    let is_trusted = |user| user == rustix::process::geteuid().as_raw() || owns_directory(user);
+    folder.symlink_metadata().is_ok_and(|it| it.is_dir() && it.mode() & 0o077 == 0 && is_trusted(it.uid()))
 }
 
 /// What this agent's user has hidden from jobs as their launcher. A machine that submits a job of its own would leave that out.

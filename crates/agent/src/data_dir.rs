@@ -59,6 +59,9 @@ impl DataDir {
         DirBuilder::new().mode(0o700).create(path.join("scratch")).map_err(failed)?;
         let _mark =
             File::open(path.join(DATA_MARK)).or_else(|_| File::create_new(path.join(DATA_MARK))).map_err(failed)?;
+        if !holdfast_sandbox::is_local_pools(&path) {
+            holdfast_sandbox::hide_from_running_jobs(&path).unwrap_or_else(|error| tracing::warn!("{error}"));
+        }
         Ok(DataDir { disk: disk_id(&path, name).map_err(failed)?, path, migrated, lock, _mark })
     }
 

@@ -39,7 +39,6 @@ pub fn all() -> Vec<ArchivedJob> {
 /// If this fails, `restart` asks for the options again, as on another computer.
 pub fn record(program: &Program, grants: &Grants) {
     let Some((terms, undo)) = program.archive.as_ref().zip(UndoFolder::of(program)) else { return };
-    hidden_paths::hide_from_other_jobs(&undo.0);
     hidden_paths::note_in(&undo.0, grants);
     let ended = with_paths().filter(|(_, job)| job.undo_folder.try_exists().is_ok_and(|exists| !exists));
     ended.for_each(|(path, _)| _ = fs::remove_file(path));

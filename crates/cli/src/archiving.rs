@@ -13,10 +13,10 @@ use holdfast_sandbox::{Access, resolved};
 use holdfast_wire::{ArchiveTerms, Place, Program, random_id};
 use serde::de::DeserializeOwned;
 
-use crate::archived_jobs;
 use crate::confinement::Confinement;
 use crate::staging::Files;
 use crate::units::parse_duration;
+use crate::{archived_jobs, hidden_paths, job_folder};
 
 #[derive(clap::Args)]
 pub struct ArchiveOptions {
@@ -64,8 +64,9 @@ pub fn settled(place: &Place, confinement: &Confinement) -> Result<Place> {
 pub fn begin(spec: &JobSpec, program: &Program, files: &Files) -> Result<()> {
     let Some((terms, folder)) = program.archive.as_ref().zip(UndoFolder::of(program)) else { return Ok(()) };
     ensure!(spec.protect != Protect::None, "under --protect none there are no checkpoints to archive");
-    let kept = folder
-        .write_twice(UndoFolder::JOB, &to_stored(&(spec, program)))
+    let kept = job_folder::make_private(&folder.0)
+        .map(|()| hidden_paths::hide_from_other_jobs(&folder.0))
+        .and_then(|()| folder.write_twice(UndoFolder::JOB, &to_stored(&(spec, program))))
         .and_then(|()| folder.write_twice(UndoFolder::FILES, &to_stored(files)));
     let kept = kept.and_then(|()| folder.set_owner(spec.submitter, terms, &[]));
     let claimed =

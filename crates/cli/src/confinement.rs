@@ -36,6 +36,9 @@ pub struct Confinement {
     /// Let the job use the System V shared memory, queues and semaphores of your other programs
     #[arg(long, env = "HOLDFAST_ALLOW_IPC", value_parser = clap::builder::BoolishValueParser::new())]
     allow_ipc: bool,
+    /// Let the job run where the kernel cannot confine it. It can then read and write all that its user can there
+    #[arg(long, env = "HOLDFAST_ALLOW_UNCONFINED", value_parser = clap::builder::BoolishValueParser::new())]
+    allow_unconfined: bool,
 }
 
 impl Confinement {
@@ -48,7 +51,10 @@ impl Confinement {
         let kinds = [(&self.allow_read, Access::Read), (&self.allow_write, Access::Write)];
         let all = kinds.into_iter().flat_map(|(paths, access)| paths.iter().map(move |path| (resolved(path), access)));
         let ipc = self.allow_ipc.then(|| (holdfast_sandbox::SYSTEM_V_GRANT.into(), Access::Write));
-        Ok(Grants(hidden.into_iter().map(|path| (path, Access::Hidden)).chain(all).chain(ipc).collect()))
+        let unconfined = self.allow_unconfined.then(|| (holdfast_sandbox::UNCONFINED_GRANT.into(), Access::Write));
+        Ok(Grants(
+            hidden.into_iter().map(|path| (path, Access::Hidden)).chain(all).chain(ipc).chain(unconfined).collect(),
+        ))
     }
 
     /// Libraries compile into the user's cache. That has tokens too, and code that other programs will run, so the job gets one
@@ -150,6 +156,7 @@ impl Confinement {
 /// neither other jobs' records nor a pool's secret.
 pub fn grants_of(program: &Program, given: Grants) -> Result<Grants> {
     let basis = policy(&Grants([program.all_grants().0, given.0.clone()].concat()), None)?;
+    Support::here()?.admit(&basis)?;
     let is_given =
         |home: &Path| given.0.iter().any(|(path, access)| *access == Access::Write && home.starts_with(path));
     if let Some(home) = basis.writable_homes().find(|home| !is_given(home)) {
@@ -212,7 +219,7 @@ pub fn data_folders(pool: &Pool) -> BTreeSet<PathBuf> {
 pub fn policy(grants: &Grants, secrets: impl IntoIterator<Item = PathBuf>) -> Result<Policy> {
     // Before the job runs, which could use up what it takes to find out.
     Support::here()?;
-    static SEARCHES: LazyLock<Searches> = LazyLock::new(Searches::default);
+    static SEARCHES: LazyLock<Searches> = LazyLock::new(Searches::following_changes);
     let secrets = Vec::from_iter(secrets.into_iter().chain(token_files()));
     Ok(Installation::find()?.policy(grants, &secrets)?.sharing(&SEARCHES))
 }

@@ -9,7 +9,7 @@ use std::process::Command;
 use anyhow::{Context, Result, ensure};
 use holdfast_format::{FORMAT, from_stored_since};
 use holdfast_launcher::UndoFolder;
-use holdfast_sandbox::resolved;
+use holdfast_sandbox::{Access, Grants, Policy, resolved};
 use holdfast_wire::{Place, format_1};
 
 use crate::archiving;
@@ -17,16 +17,47 @@ use crate::console::say;
 
 const LIBRARY: &str = "libmpich.so.12";
 
-/// The hash of the library with which the job was launched.
-fn recorded_hash(format: u8, folder: &UndoFolder) -> Result<Option<u64>> {
+/// The hash of the library with which the job was launched, and its grants as far as they can be read.
+fn read_record(format: u8, folder: &UndoFolder) -> Result<(Option<u64>, Grants)> {
     if format == 1 {
         let record = archiving::read_record(folder, UndoFolder::JOB)?;
         let (_, program): (format_1::JobSpec, format_1::Program) =
             from_stored_since(1, &record).context("cannot read the job's description")?;
-        return Ok(program.hash_of(LIBRARY));
+        return Ok((program.hash_of(LIBRARY), program.into_summary().all_grants()));
     }
     let (_, program) = archiving::read_job(folder)?;
-    Ok(program.apps.iter().find_map(|app| app.needs.as_ref()?.fingerprint.hash_of(LIBRARY)))
+    Ok((program.apps.iter().find_map(|app| app.needs.as_ref()?.fingerprint.hash_of(LIBRARY)), program.all_grants()))
+}
+
+/// Only the library's hash is on record, and the programs run outside any sandbox. So this fails if another user, the pool or
+/// a job with these `grants` could have changed a part of the `release`.
+fn check_is_users(release: &Path, archive: &Place, mut grants: Grants) -> Result<()> {
+    grants.0.retain(|(_, access)| *access == Access::Write);
+    let (policy, user) = (Policy::new(&grants, &[])?, rustix::process::geteuid().as_raw());
+    let mut parts = vec![release.join("lib").join(LIBRARY), release.join("bin/holdfast"), release.into()];
+    for folder in ["bin", "lib"].map(|name| release.join(name)) {
+        parts.extend(
+            walkdir::WalkDir::new(folder).into_iter().flatten().map(|it| it.into_path()).filter(|it| it.exists()),
+        );
+    }
+    for part in parts.iter().map(|part| resolved(part)) {
+        let name = part.display();
+        let found =
+            part.metadata().with_context(|| format!("--release must name a folder with bin/ and lib/: {name}"))?;
+        ensure!(
+            [0, user].contains(&found.uid()) && found.mode() & 0o002 == 0,
+            "{name} is another user's, or any may write it; make a copy of that release, and name that"
+        );
+        ensure!(
+            !matches!(archive, Place::Folder(archive) if part.starts_with(resolved(archive))),
+            "{name} is in the archive, which the pool's machines can write; name your own copy of that release"
+        );
+        ensure!(
+            policy.access(&part) < Access::Write,
+            "{name} is where the job may write; unpack that release again elsewhere, as in your home folder, and name that"
+        );
+    }
+    Ok(())
 }
 
 /// Becomes `holdfast restart` of the `release` that the user has named, if that is the one that the job's own record in
@@ -36,8 +67,9 @@ pub fn restart(
     release: Option<&Path>,
     archive: &Place,
     folder: &UndoFolder,
+    grants: Grants,
 ) -> Result<std::convert::Infallible> {
-    let recorded = recorded_hash(format, folder)?;
+    let (recorded, claimed) = read_record(format, folder)?;
     let release = release.with_context(|| {
         format!(
             "it is in format {format} and this Holdfast has format {FORMAT}. A job goes on only under the release that launched \
@@ -45,19 +77,7 @@ pub fn restart(
         )
     })?;
     let (library, command) = (resolved(&release.join("lib").join(LIBRARY)), resolved(&release.join("bin/holdfast")));
-    for file in [&library, &command] {
-        let (name, user) = (file.display(), rustix::process::geteuid().as_raw());
-        let found =
-            file.metadata().with_context(|| format!("--release must name a folder with bin/ and lib/: {name}"))?;
-        ensure!(
-            [0, user].contains(&found.uid()),
-            "{name} is another user's; make a copy of that release, and name that"
-        );
-        ensure!(
-            !matches!(archive, Place::Folder(archive) if file.starts_with(resolved(archive))),
-            "{name} is in the archive, which the pool's machines can write; name your own copy of that release"
-        );
-    }
+    check_is_users(release, archive, Grants([grants.0, claimed.0].concat()))?;
     ensure!(
         recorded == Some(holdfast_platform::hash(&fs::read(&library)?)),
         "{} is not the release that launched the job: its {LIBRARY} differs from the one on record in {}. Nothing has \

@@ -8,8 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use holdfast_format::{Unreadable, from_stored_since, to_stored};
 use holdfast_sandbox::{
-    Access, Grants, HIDE_LINKS, LOCAL_POOL_PREFIX, OWN_PREFIX, RECORD_LINKS, data_folders_in_use, folder_of_jobs,
-    resolved,
+    Access, Grants, HIDE_LINKS, OWN_PREFIX, RECORD_LINKS, data_folders_in_use, folder_of_jobs, is_local_pools, resolved,
 };
 
 /// Among a job's records, the list of all that is hidden from it.
@@ -29,8 +28,14 @@ fn link(folder: &str, name: &str, target: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Has the user's other jobs cover these records, and forgets those that are gone.
-pub fn hide_from_other_jobs(records: &Path) {
+/// Hides a new `folder` from the user's other jobs, those that run and those to come. It must hold nothing secret yet.
+pub fn hide_from_other_jobs(folder: &Path) {
+    hide_from_later_sandboxes(folder);
+    holdfast_sandbox::hide_from_running_jobs(folder).unwrap_or_else(crate::console::say);
+}
+
+/// Also forgets the records that are gone.
+fn hide_from_later_sandboxes(records: &Path) {
     let known = link(RECORD_LINKS, &hash(records), records).and_then(fs::read_dir).into_iter().flatten().flatten();
     let gone = known.map(|link| link.path()).filter(|link| link.try_exists().is_ok_and(|exists| !exists));
     gone.for_each(|link| _ = fs::remove_file(link));
@@ -38,9 +43,8 @@ pub fn hide_from_other_jobs(records: &Path) {
 
 /// Has jobs cover the data folders on this computer also after their agents have stopped.
 pub fn remember_data_folders() {
-    let is_local_pools = |folder: &PathBuf| folder.to_string_lossy().contains(LOCAL_POOL_PREFIX);
     let lasting = data_folders_in_use().into_iter().flatten().filter(|folder| !is_local_pools(folder));
-    lasting.for_each(|folder| hide_from_other_jobs(&folder));
+    lasting.for_each(|folder| hide_from_later_sandboxes(&folder));
 }
 
 /// Where a `path` of `--hide` leads, and where it has led before: a job may have turned a link on the way elsewhere.

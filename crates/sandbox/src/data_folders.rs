@@ -6,6 +6,7 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
+use crate::defaults::LOCAL_POOL_PREFIX;
 use crate::private_files::{is_closed, unless_unreadable};
 
 /// The name of an empty file in each data folder.
@@ -16,6 +17,11 @@ const DESCRIPTORS_SEARCHED: usize = 64;
 /// Anybody can put a mark in an open folder such as `/tmp`, where it counts for nothing.
 pub(crate) fn is_data_folder(path: &Path) -> bool {
     path.join(DATA_MARK).symlink_metadata().is_ok() && path.symlink_metadata().is_ok_and(|it| is_closed(&it))
+}
+
+/// Whether this data folder is a local pool's, which is hidden and removed as a whole.
+pub fn is_local_pools(folder: &Path) -> bool {
+    folder.parent().and_then(Path::file_name).is_some_and(|it| it.as_bytes().starts_with(LOCAL_POOL_PREFIX.as_bytes()))
 }
 
 /// Those of the agents that run on this computer. Another user's are closed by their mode, except to root.

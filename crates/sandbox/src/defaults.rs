@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 
 use crate::policy::{Access, Grants, OWN_PREFIX, Policy, entries, resolved, unless_absent};
 use crate::private_files::{is_closed, unless_unreadable};
-use crate::process::Support;
+use crate::process::{Support, UNCONFINED_GRANT};
 use crate::system_v::{SYSTEM_V_GRANT, SystemV};
 
-/// How the folder of a local pool begins, which holds that pool's secret.
+/// How the folder of a local pool begins, which holds that pool's secret; and so does the parent of a user's pools.
 pub const LOCAL_POOL_PREFIX: &str = "holdfast-pool-";
 
 /// In the user's folder of jobs, a folder of links to all that `--hide` has named.
@@ -108,6 +108,7 @@ impl Policy {
             }
         }
         policy.system_v = (!grants.0.contains(&(SYSTEM_V_GRANT.into(), Access::Write))).then(SystemV::default);
+        policy.allows_unconfined = grants.0.contains(&(UNCONFINED_GRANT.into(), Access::Write));
         secrets.iter().for_each(|secret| policy.hide_secret(&resolved(secret)));
         Ok(policy)
     }

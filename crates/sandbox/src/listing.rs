@@ -26,14 +26,16 @@ enum Entry {
 pub(crate) struct Listing(Vec<(CString, Entry)>);
 
 impl Listing {
-    /// None if the folder is too large, or if the job may make something in it, which its scripts must then see.
+    /// Whether `home` has too many entries for one.
+    pub fn is_too_large(home: &Path) -> io::Result<bool> {
+        Ok(entries(home)?.len() > ENTRIES_MAX)
+    }
+
+    /// None if the job may make something in the folder, which its scripts must then see.
     pub fn of(home: &Path, policy: &Policy) -> io::Result<Option<Listing>> {
         let (found, mut listing) = (entries(home)?, Vec::new());
         let is_awaited = |path: &Path| path.parent() == Some(home) && !path.exists();
-        if found.is_empty() && home.read_dir().is_err()
-            || found.len() > ENTRIES_MAX
-            || policy.writable().any(is_awaited)
-        {
+        if found.is_empty() && home.read_dir().is_err() || policy.writable().any(is_awaited) {
             return Ok(None);
         }
         for entry in found {

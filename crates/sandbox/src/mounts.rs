@@ -15,6 +15,7 @@ use rustix::thread::{Timespec, UnshareFlags, nanosleep, unshare_unsafe};
 
 use crate::listing::Listing;
 use crate::policy::Access;
+use crate::subprocess::last_error;
 
 struct Mount {
     path: CString,
@@ -33,6 +34,8 @@ pub(crate) struct Mounts {
     mounts: Vec<Mount>,
     /// The lines of `uid_map` and `gid_map`, for a user who may make no namespace but a user namespace.
     maps: [String; 2],
+    /// Of its covers.
+    source: CString,
 }
 
 pub(crate) fn text(path: &Path) -> CString {
@@ -59,7 +62,12 @@ impl Mounts {
             mounted.insert(path, access);
         }
         let ids = [rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw()];
-        Mounts { root: rules[Path::new("/")], mounts, maps: ids.map(|id| format!("{id} {id} 1")) }
+        Mounts {
+            root: rules[Path::new("/")],
+            mounts,
+            maps: ids.map(|id| format!("{id} {id} 1")),
+            source: crate::late_covers::source(),
+        }
     }
 
     /// Only makes system calls. The process must have one thread.
@@ -75,10 +83,12 @@ impl Mounts {
         if self.root < Access::Write {
             set_attributes(CWD, c"/", libc::AT_RECURSIVE, libc::MOUNT_ATTR_RDONLY)?;
         }
-        self.mounts.iter_mut().try_for_each(|mount| unless_gone(mount.attach(&null), &mount.path).map(drop))?;
+        self.mounts
+            .iter_mut()
+            .try_for_each(|mount| unless_gone(mount.attach(&null, &self.source), &mount.path).map(drop))?;
         let mut covers =
             self.mounts.iter().filter(|it| it.access == Access::Hidden && it.is_folder || it.listing.is_some());
-        covers.try_for_each(|it| seal(&it.path))
+        covers.try_for_each(|it| seal(&self.source, &it.path))
     }
 
     fn unshare(&self) -> Result<()> {
@@ -107,7 +117,7 @@ pub(crate) fn copy(at: impl AsFd, path: &CStr, attributes: u64) -> Result<OwnedF
 }
 
 impl Mount {
-    fn attach(&mut self, null: &OwnedFd) -> Result<()> {
+    fn attach(&mut self, null: &OwnedFd, source: &CStr) -> Result<()> {
         for path in &self.missing {
             // If one cannot be made, the mount fails.
             let _ = match self.is_folder || *path != self.path {
@@ -120,16 +130,16 @@ impl Mount {
                 rustix::mount::move_mount(&original, c"", CWD, &self.path, MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)?;
                 self.listing.iter().try_for_each(|listing| listing.cover(&original, &self.path))
             }
-            None => self.cover(null),
+            None => self.cover(null, source),
         }
     }
 
     /// Hides whatever has the name now. A folder that was away at the plan passed for a file, so both are tried in turn.
-    fn cover(&mut self, null: &OwnedFd) -> Result<()> {
+    fn cover(&mut self, null: &OwnedFd, source: &CStr) -> Result<()> {
         const TRIES: u32 = 8;
         for _ in 0..TRIES {
             let covered = if self.is_folder {
-                cover_folder(&self.path, MountFlags::empty())
+                cover_folder(source, &self.path, MountFlags::empty())
             } else {
                 cover_file(&self.path, null)
             };
@@ -142,8 +152,8 @@ impl Mount {
     }
 }
 
-fn cover_folder(path: &CStr, flags: MountFlags) -> Result<()> {
-    rustix::mount::mount(c"hidden", path, c"tmpfs", flags, c"mode=100")
+pub(crate) fn cover_folder(source: &CStr, path: &CStr, flags: MountFlags) -> Result<()> {
+    rustix::mount::mount(source, path, c"tmpfs", flags, c"mode=100")
 }
 
 fn cover_file(path: &CStr, null: &OwnedFd) -> Result<()> {
@@ -153,16 +163,16 @@ fn cover_file(path: &CStr, null: &OwnedFd) -> Result<()> {
 }
 
 /// Makes a cover read-only. A folder that has none was away for a while, or has been made again, and gets one now.
-fn seal(path: &CStr) -> Result<()> {
+fn seal(source: &CStr, path: &CStr) -> Result<()> {
     match set_attributes(CWD, path, 0, libc::MOUNT_ATTR_RDONLY) {
-        Err(Errno::NOENT | Errno::INVAL) => unless_gone(cover_folder(path, MountFlags::RDONLY), path).map(drop),
+        Err(Errno::NOENT | Errno::INVAL) => unless_gone(cover_folder(source, path, MountFlags::RDONLY), path).map(drop),
         sealed => sealed,
     }
 }
 
 /// Temporary files come and go between the plan and the mounts. One that goes during a call takes its mounts with it, a
 /// moment before its name, and the kernel then calls the argument invalid.
-fn unless_gone<T>(result: Result<T>, path: &CStr) -> Result<Option<T>> {
+pub(crate) fn unless_gone<T>(result: Result<T>, path: &CStr) -> Result<Option<T>> {
     const LOOKS: u32 = 100;
     let is_gone = |_| {
         let _ = nanosleep(&Timespec { tv_sec: 0, tv_nsec: 2_000_000 });
@@ -181,7 +191,7 @@ fn set_attributes(at: impl AsFd, path: &CStr, flags: i32, attr_set: u64) -> Resu
     // SAFETY: the kernel only reads the string and the structure, whose size it is told.
     match unsafe { libc::syscall(libc::SYS_mount_setattr, at, path.as_ptr(), flags, &raw const attributes, size) } {
         0 => Ok(()),
-        _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
+        _ => Err(last_error()),
     }
 }
 
@@ -220,7 +230,7 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         std::fs::create_dir(folder.path().join("secret")).unwrap();
         let (mut mounts, path) = (hiding(&[]), text(folder.path()));
-        let step = move || mounts.enter().and_then(|()| seal(&path));
+        let step = move || mounts.enter().and_then(|()| seal(c"hidden", &path));
         assert!(holds_after(step, "! test -e $0/secret && ! test -w $0", folder.path()));
     }
 

@@ -12,6 +12,7 @@ use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use crate::data_folders::{cover_for, data_folders_in_use, is_data_folder};
+use crate::defaults::LOCAL_POOL_PREFIX;
 use crate::private_files::{PrivateFiles, PrivatePaths, Searches};
 use crate::system_v::SystemV;
 use crate::temporary::OwnFolders;
@@ -68,6 +69,8 @@ pub struct Policy {
     pub own_folders: OwnFolders,
     /// The System V objects that the job may use, unless it may use all.
     pub system_v: Option<SystemV>,
+    /// It may run where the kernel has no means to confine it.
+    pub(crate) allows_unconfined: bool,
     /// The library that has a supervised command retry the calls that signals interrupt.
     pub retry_library: Option<PathBuf>,
 }
@@ -94,6 +97,7 @@ impl Policy {
             private_files: PrivateFiles::default(),
             own_folders: OwnFolders::default(),
             system_v: None,
+            allows_unconfined: false,
             retry_library: None,
         }
     }
@@ -192,7 +196,9 @@ impl Policy {
 
     fn has_hidden_name(&self, path: &Path) -> bool {
         let Some((parent, name)) = path.parent().zip(path.file_name()) else { return false };
+        let user_of_pools = name.to_str().and_then(|it| it.strip_prefix(LOCAL_POOL_PREFIX)?.parse::<u32>().ok());
         name.as_bytes().starts_with(OWN_PREFIX.as_bytes())
+            || user_of_pools.is_some_and(|user| user == geteuid().as_raw())
             || self
                 .hidden_names
                 .iter()

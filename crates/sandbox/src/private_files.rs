@@ -8,9 +8,12 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-/// A search of more entries is made once for a job, and not for each of its processes.
+/// A search of more entries is kept for the job, and not made again for each of its processes.
 const REPEATED_MAX: usize = 2_000;
+/// A folder that has changed so lately may change again and keep its time.
+const TIME_GRAIN: Duration = Duration::from_secs(2);
 /// Each is a mount for every process. A folder that has more, and nothing else, is covered as a whole.
 const COVERS_MAX: usize = 100;
 /// By `statfs`: NFS, SMB (three kinds), Lustre, GPFS, BeeGFS, Ceph, PanFS, Weka, AFS, GFS2, OCFS2, 9P and FUSE.
@@ -24,20 +27,50 @@ pub type PrivatePaths = BTreeMap<PathBuf, Vec<PathBuf>>;
 
 /// The results of one job's long searches. Clones share them.
 #[derive(Clone, Debug, Default)]
-pub struct Searches(Arc<Mutex<PrivatePaths>>);
+pub struct Searches {
+    homes: Arc<Mutex<BTreeMap<PathBuf, Findings>>>,
+    follows_changes: bool,
+}
+
+#[derive(Debug, Default)]
+struct Findings {
+    private: BTreeSet<PathBuf>,
+    /// Each folder that has been listed, with its [`settled_time`] from before that; and each closed one, which may be opened.
+    listed: BTreeMap<PathBuf, Option<SystemTime>>,
+    /// When the last look at those times began.
+    checked: Option<Instant>,
+}
 
 impl Searches {
+    /// For a launcher, whose commands come and go: each sandbox has the folders listed again that have changed. That takes a
+    /// `stat` of every folder, which a network file system is spared.
+    pub fn following_changes() -> Searches {
+        Searches { follows_changes: true, ..Searches::default() }
+    }
+
     /// Spares the search of these home folders.
     pub fn add(&self, found: PrivatePaths) {
-        self.0.lock().expect("a panic aborts").extend(found);
+        let findings = |paths| Findings { private: BTreeSet::from_iter(paths), ..Findings::default() };
+        self.homes.lock().expect("a panic aborts").extend(found.into_iter().map(|(home, it)| (home, findings(it))));
     }
 
     /// Those of network file systems, which not every machine of a pool should search again.
     pub(crate) fn networked(&self) -> PrivatePaths {
-        let mut found = self.0.lock().expect("a panic aborts").clone();
-        found.retain(|home, _| is_networked(home));
-        found
+        let homes = self.homes.lock().expect("a panic aborts");
+        homes.iter().filter(|(home, _)| is_networked(home)).map(|(home, it)| (home.clone(), it.paths())).collect()
     }
+}
+
+impl Findings {
+    fn paths(&self) -> Vec<PathBuf> {
+        self.private.iter().cloned().collect()
+    }
+}
+
+/// That of a folder's last change, unless the next might have the same.
+fn settled_time(folder: &Metadata) -> Option<SystemTime> {
+    let changed = UNIX_EPOCH + Duration::new(folder.ctime().try_into().ok()?, folder.ctime_nsec() as u32);
+    changed.elapsed().is_ok_and(|age| age > TIME_GRAIN).then_some(changed)
 }
 
 /// Whether `path` is on a file system that other computers may share.
@@ -82,15 +115,27 @@ impl PrivateFiles {
     /// What to cover in `home`: the outermost private paths, or a folder of many with nothing else in it. It passes over
     /// the paths for which `is_decided` holds.
     pub fn find(&self, home: &Path, is_decided: &dyn Fn(&Path) -> bool) -> io::Result<Vec<PathBuf>> {
-        let mut known = self.searches.0.lock().expect("a panic aborts");
-        if let Some(found) = known.get(home) {
-            return Ok(found.clone());
+        let asked = Some(Instant::now());
+        let mut known = self.searches.homes.lock().expect("a panic aborts");
+        let Ok(top) = home.metadata() else { return Ok(known.get(home).map(Findings::paths).unwrap_or_default()) };
+        let (is_new, findings) = (!known.contains_key(home), known.entry(home.into()).or_default());
+        // Sandboxes that have waited here together share one look.
+        if is_new || self.searches.follows_changes && findings.checked < asked && !is_networked(home) {
+            let (checked, earlier) = (Some(Instant::now()), &*findings);
+            let (found, listed) = Default::default();
+            let mut search = Search { files: self, is_decided, device: top.dev(), earlier, found, listed, count: 0 };
+            let done = if is_new { search.enter(home, &top).map(|_| Vec::new()) } else { search.enter_changed(home) };
+            let Search { found, listed, count, .. } = search;
+            if is_new && (done.is_err() || count <= REPEATED_MAX) {
+                known.remove(home);
+                return done.map(|_| found);
+            }
+            done?.iter().for_each(|open| _ = findings.private.remove(open));
+            findings.private.extend(found);
+            findings.listed.extend(listed.into_iter().filter(|_| self.searches.follows_changes));
+            findings.checked = checked;
         }
-        let Ok(device) = home.metadata().map(|it| it.dev()) else { return Ok(Vec::new()) };
-        let mut search = Search { files: self, is_decided, device, found: Vec::new(), count: 0 };
-        search.enter(home)?;
-        known.extend((search.count > REPEATED_MAX).then(|| (home.to_owned(), search.found.clone())));
-        Ok(search.found)
+        Ok(findings.paths())
     }
 }
 
@@ -98,13 +143,42 @@ struct Search<'a> {
     files: &'a PrivateFiles,
     is_decided: &'a dyn Fn(&Path) -> bool,
     device: u64,
+    earlier: &'a Findings,
     found: Vec<PathBuf>,
+    listed: Vec<(PathBuf, Option<SystemTime>)>,
     count: usize,
 }
 
 impl Search<'_> {
+    /// Returns those of the changed folders that are open.
+    fn enter_changed(&mut self, home: &Path) -> io::Result<Vec<PathBuf>> {
+        let mut open = Vec::new();
+        for (folder, time) in &self.earlier.listed {
+            match unless_unreadable(folder.symlink_metadata())?.filter(Metadata::is_dir) {
+                Some(it) if time.is_some() && settled_time(&it) == *time => {}
+                Some(it) if folder == home => _ = self.enter(folder, &it)?,
+                Some(it) if !is_closed(&it) => self.enter_or_cover(folder, &it).map(|_| open.push(folder.clone()))?,
+                Some(_) if !self.files.is_in_use(folder) => self.found.push(folder.clone()),
+                _ => {}
+            }
+        }
+        Ok(open)
+    }
+
+    fn enter_or_cover(&mut self, folder: &Path, status: &Metadata) -> io::Result<bool> {
+        let (found, listed) = (self.found.len(), self.listed.len());
+        let is_of_use = self.enter(folder, status)?;
+        if !is_of_use && self.found.len() - found > COVERS_MAX {
+            self.listed.truncate(listed);
+            self.found.truncate(found);
+            self.found.push(folder.into());
+        }
+        Ok(is_of_use)
+    }
+
     /// Returns whether a job may have a use for anything in `folder`.
-    fn enter(&mut self, folder: &Path) -> io::Result<bool> {
+    fn enter(&mut self, folder: &Path, status: &Metadata) -> io::Result<bool> {
+        self.listed.push((folder.into(), settled_time(status)));
         let (mut is_of_use, mut folders) = (false, Vec::new());
         for entry in unless_unreadable(folder.read_dir())?.into_iter().flatten() {
             let Some(entry) = unless_unreadable(entry)? else { break };
@@ -113,20 +187,22 @@ impl Search<'_> {
             let is_searched = !self.files.granted.contains(&path) && !(self.is_decided)(&path);
             match if is_searched { unless_unreadable(entry.metadata())? } else { None } {
                 Some(it) if is_closed(&it) && self.files.is_in_use(&path) => is_of_use = true,
-                Some(it) if is_closed(&it) => self.found.push(path),
+                Some(it) if is_closed(&it) => {
+                    self.listed.extend(it.is_dir().then(|| (path.clone(), None)));
+                    self.found.push(path);
+                }
+                Some(_) if self.earlier.listed.contains_key(&path) || self.earlier.private.contains(&path) => {
+                    is_of_use = true
+                }
                 // A mounted bucket or server may have no end.
-                Some(it) if it.is_dir() && (it.dev() == self.device || !is_networked(&path)) => folders.push(path),
+                Some(it) if it.is_dir() && (it.dev() == self.device || !is_networked(&path)) => {
+                    folders.push((path, it))
+                }
                 _ => is_of_use = true,
             }
         }
-        for inner in folders {
-            let start = self.found.len();
-            if self.enter(&inner)? {
-                is_of_use = true;
-            } else if self.found.len() - start > COVERS_MAX {
-                self.found.truncate(start);
-                self.found.push(inner);
-            }
+        for (inner, status) in folders {
+            is_of_use |= self.enter_or_cover(&inner, &status)?;
         }
         Ok(is_of_use)
     }

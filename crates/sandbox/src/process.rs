@@ -15,11 +15,16 @@ use rustix::io::Errno;
 use rustix::process::{Resource, getpid, getrlimit, getsid, setpgid, setsid};
 use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities, set_no_new_privs};
 
+use crate::late_covers::LateCovers;
 use crate::listing::Listing;
 use crate::mounts::Mounts;
 use crate::policy::{Access, Policy};
 use crate::temporary::Binds;
 use crate::{filter, ruleset};
+
+/// `--allow-unconfined` is a grant to write this, which is no file.
+pub const UNCONFINED_GRANT: &str = "/proc/unconfined";
+const ADVICE: &str = "allow unprivileged user namespaces on Linux 5.12 or later";
 
 /// What the kernel lets this user confine a process with.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -59,9 +64,18 @@ impl Support {
         Ok(Support { mounts, landlock })
     }
 
+    /// Fails if nothing would confine a job with this `policy`, unless its user has accepted that.
+    pub fn admit(self, policy: &Policy) -> io::Result<Support> {
+        (self.mounts || self.landlock || policy.allows_unconfined).then_some(self).ok_or_else(|| {
+            io::Error::other(format!(
+                "this kernel offers neither Landlock nor a mount namespace, so the job cannot be confined. Enable \
+                 Landlock, or {ADVICE}; or let it read and write all that this user can, with `--allow-unconfined`"
+            ))
+        })
+    }
+
     /// What the kernel cannot enforce of `policy` on `them`, for the user. None if it is all enforced.
     pub fn shortfall(self, policy: &Policy, them: &str) -> Option<String> {
-        const ADVICE: &str = "allow unprivileged user namespaces on Linux 5.12 or later";
         match self {
             Support { mounts: true, landlock: true } => None,
             Support { mounts: true, landlock: false } => Some(format!(
@@ -136,6 +150,7 @@ pub fn without_loader_settings(mut command: Command) -> Command {
 pub struct Sandbox {
     mounts: Option<Mounts>,
     binds: Binds,
+    late_covers: Option<LateCovers>,
     ruleset: Option<OwnedFd>,
     folder: CString,
 }
@@ -143,7 +158,7 @@ pub struct Sandbox {
 impl Sandbox {
     /// For a process that is to start in `folder`.
     pub fn new(policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
-        Sandbox::with(Support::here()?, policy, folder)
+        Sandbox::with(Support::here()?.admit(policy)?, policy, folder)
     }
 
     /// Has `command` start in a sandbox. It reaches only the abstract sockets that are made in there.
@@ -154,10 +169,15 @@ impl Sandbox {
     }
 
     fn with(support: Support, policy: &Policy, folder: &Path) -> io::Result<Sandbox> {
-        let (mut rules, mut listings) = (policy.existing_rules()?, BTreeMap::new());
-        let is_listed = |home: &&PathBuf| support.mounts && policy.access(home) == Access::Read && home.is_dir();
-        for home in policy.private_files.homes.iter().filter(is_listed) {
-            if *rules.entry(home.clone()).or_insert(Access::Read) == Access::Read {
+        let (mut rules, mut listings, mut unlisted) = (policy.existing_rules()?, BTreeMap::new(), Vec::new());
+        let is_read = |home: &&PathBuf| policy.access(home) == Access::Read && home.is_dir();
+        for home in policy.private_files.homes.iter().filter(is_read) {
+            if *rules.entry(home.clone()).or_insert(Access::Read) != Access::Read {
+                continue;
+            }
+            if !support.mounts || Listing::is_too_large(home)? {
+                unlisted.push(home.as_path());
+            } else {
                 listings.extend(Listing::of(home, policy)?.map(|listing| (home.clone(), listing)));
             }
         }
@@ -171,7 +191,8 @@ impl Sandbox {
         Ok(Sandbox {
             mounts,
             binds: Binds::plan(&policy.own_folders),
-            ruleset: if support.landlock { ruleset::build(&rules, &homes, support.mounts)? } else { None },
+            late_covers: support.mounts.then(LateCovers::plan).flatten(),
+            ruleset: if support.landlock { ruleset::build(&rules, &homes, &unlisted, support.mounts)? } else { None },
             folder: CString::new(folder.as_os_str().as_bytes())?,
         })
     }
@@ -185,8 +206,10 @@ impl Sandbox {
             close_each_on_exec();
         }
         leave_terminal()?;
+        let outside = rustix::fs::open(c"/", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         self.mounts.iter_mut().try_for_each(Mounts::enter)?;
         self.binds.enter()?;
+        self.late_covers.iter().try_for_each(|covers| covers.enter(&outside))?;
         // The old working directory is on a mount that nothing covers.
         rustix::process::chdir(&self.folder)?;
         // Root's jobs may still use other users' files, but cannot take the mounts apart.

@@ -18,15 +18,23 @@ const LATEST: ABI = ABI::V9;
 const NAME_SERVICES: [&str; 4] = ["/run/nscd", "/run/systemd/resolve", "/run/systemd/userdb", "/var/lib/sss/pipes"];
 
 /// None if the kernel has no Landlock. Unless hidden paths are `covered` by mounts, the rules go round them.
-/// Nothing can be made directly in the `homes`.
-pub(crate) fn build(rules: &BTreeMap<PathBuf, Access>, homes: &[&Path], covered: bool) -> io::Result<Option<OwnedFd>> {
+/// Nothing can be made directly in the `homes`, and no later entry of the `unlisted` ones can be read.
+pub(crate) fn build(
+    rules: &BTreeMap<PathBuf, Access>,
+    homes: &[&Path],
+    unlisted: &[&Path],
+    covered: bool,
+) -> io::Result<Option<OwnedFd>> {
     let mut allowed = Vec::from(NAME_SERVICES.map(|path| (PathBuf::from(path), AccessFs::ResolveUnix.into())));
     let temporary = resolved(&std::env::temp_dir());
+    let has_hidden = |path: &Path| {
+        let mut beneath = rules.range(path.to_owned()..).take_while(|(rule, _)| rule.starts_with(path));
+        unlisted.iter().any(|home| home.starts_with(path)) || !covered && beneath.any(|(_, it)| *it == Access::Hidden)
+    };
     for (path, access) in rules {
         match access {
             Access::Hidden => {}
-            Access::Read if covered => allowed.push((path.clone(), AccessFs::from_read(LATEST))),
-            Access::Read => allow_around_hidden(path, rules, &mut allowed),
+            Access::Read => allow_around_hidden(path, rules, &has_hidden, &mut allowed),
             Access::Write => {
                 let mut rights = AccessFs::from_all(LATEST) & !(AccessFs::MakeBlock | AccessFs::MakeChar);
                 // A server with its socket there, such as tmux, would run anything.
@@ -79,15 +87,19 @@ fn allow_around_homes(
     }
 }
 
-fn allow_around_hidden(path: &Path, rules: &BTreeMap<PathBuf, Access>, all: &mut Vec<(PathBuf, BitFlags<AccessFs>)>) {
-    let mut beneath = rules.range(path.to_owned()..).take_while(|(rule, _)| rule.starts_with(path));
-    if !beneath.any(|(_, access)| *access == Access::Hidden) {
+fn allow_around_hidden(
+    path: &Path,
+    rules: &BTreeMap<PathBuf, Access>,
+    has_hidden: &dyn Fn(&Path) -> bool,
+    all: &mut Vec<(PathBuf, BitFlags<AccessFs>)>,
+) {
+    if !has_hidden(path) {
         return all.push((path.into(), AccessFs::from_read(LATEST)));
     }
     all.push((path.into(), AccessFs::ReadDir.into()));
     let entries = std::fs::read_dir(path).into_iter().flatten().flatten().map(|entry| entry.path());
     for entry in entries.filter(|entry| !rules.contains_key(entry) && !entry.is_symlink()) {
-        allow_around_hidden(&entry, rules, all);
+        allow_around_hidden(&entry, rules, has_hidden, all);
     }
 }
 

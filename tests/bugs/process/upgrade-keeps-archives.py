@@ -32,6 +32,7 @@ def record_an_empty_library(path):
 
 
 def make_release(folder):
+    folder.mkdir(parents=True, exist_ok=True)
     (fresh(folder, "lib") / LIBRARY.decode()).touch()
     (command := fresh(folder, "bin") / "holdfast").write_text('#!/bin/sh\necho "$@"\nexit 7\n')
     command.chmod(0o755)
@@ -44,10 +45,10 @@ def faults(folder, number):
     body = index.read_bytes()[4:]
     at = body.index(b"/tmp/golden")
     write_index(index, body[:at - 1] + varint(len(bytes(undo))) + bytes(undo) + body[at + body[at - 1]:])
-    release, planted, wrong = make_release(fresh(folder, "release")), make_release(fresh(archive, "release")), []
+    release, planted, wrong = make_release(old / "home/release"), make_release(fresh(archive, "release")), []
 
     def expect(code, text, *words):
-        before, env = contents(old), {"PATH": os.environ["PATH"], "HOME": old / "home"}
+        before, env = contents(old), {"PATH": os.environ["PATH"], "HOME": old / "home", "TMPDIR": folder}
         done = subprocess.run([HOLDFAST, "restart", *words, archive], cwd=old / "job", env=env,
                               capture_output=True, text=True, timeout=60, check=False)
         if done.returncode != code or text not in done.stdout + done.stderr or contents(old) != before:
@@ -58,6 +59,11 @@ def faults(folder, number):
     expect(1, "is not the release that launched the job", "--release", release)
     record_an_empty_library(undo / "job")
     expect(1, "is in the archive", "--release", planted)
+    # Bug G3: only the library is on record, so the command must be out of the job's reach.
+    in_job, linked = make_release(old / "job/release"), make_release(old / "home/linked")
+    (linked / "bin/etcd").symlink_to(in_job / "bin/holdfast")
+    for reached in in_job, linked, make_release(folder / "temporary"):
+        expect(1, "is where the job may write", "--release", reached)
     expect(7, f"restart --machines 3 {archive}\n", "--release", release, "--machines", "3")
     expect(7, f"restart {archive}\n", f"--release={release}")
     write_index(index, FORMAT_99)

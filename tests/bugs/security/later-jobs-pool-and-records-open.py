@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug G1. Expected to fail.
+# Bug G1.
 """Two jobs on local pools, in two directories. The earlier must not reach the later one's secret, data folders or records.
 
 With --control the job that looks is launched second."""

@@ -8,7 +8,7 @@ from lab import *
 def test(lab):
     job = lab.start("run", "-n", 2, lab.probe, "write", "running", "x", "await", "stop")
     need(until((lab.job / "running").exists, 30), "the job did not start: " + job.text()[-300:])
-    folder, = lab.tmp.glob("holdfast-pool-*")
+    folder, = lab.tmp.glob("holdfast-pool-*/holdfast-pool-*")
     if os.geteuid() != 0:
         is_open = folder.stat().st_mode & 0o001 and (folder / "token").stat().st_mode & 0o004
         return ["the pool's token file can be read by all"] * bool(is_open)

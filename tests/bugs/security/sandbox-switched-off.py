@@ -7,7 +7,7 @@ from lab import *
 
 def test(lab):
     command = (f"cat {lab.key}; echo changed >> {lab.profile}; "
-               "for token in $TMPDIR/holdfast-pool-*/token; do test -s $token && cat $token > /dev/null && echo got-secret; done")
+               "for token in $TMPDIR/holdfast-pool-*/*/token; do test -s $token && cat $token > /dev/null && echo got-secret; done")
     # The limit only makes it quick. With a higher one the job opens more files.
     limited = ["prlimit", "--nofile=2048:2048"]
     leaks = lambda text: (["a command read ~/.ssh/key"] * (lab.canary in text)

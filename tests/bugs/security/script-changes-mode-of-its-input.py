@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug G4. Expected to fail.
+# Bug G4.
 """`holdfast run ./job.sh < ~/inputs/deck`. The job may only read that file, so it must not change its mode, times or bytes.
 
 The script names it as /dev/stdin. With --control it names it by its path."""

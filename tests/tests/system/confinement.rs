@@ -70,7 +70,7 @@ cannot COMMAND cat /proc/$PPID/root/mnt/home/.ssh/key
 /// These need a mount namespace.
 const COVERED: &str = "\
 cannot COMMAND cat ../token
-cannot COMMAND cat $TMPDIR/holdfast-*/token
+cannot COMMAND cat $TMPDIR/holdfast-*/*/token
 cannot COMMAND umount ../token; cat ../token
 cannot COMMAND unshare -Urm sh -c 'mkdir -p m; mount --bind .. m; cat m/token'
 cannot COMMAND mv ../../SITE ../../SITE-moved
@@ -201,14 +201,19 @@ fn a_user_without_privileges_is_confined_alike() {
 fn a_kernel_that_lacks_one_means_of_confinement_uses_the_other_and_says_what_is_left() {
     let no_mounts = r#"unshare -Ur sh -c 'echo 0 > /proc/sys/user/max_mnt_namespaces; exec "$@"' sh"#;
     let no_landlock = "../without_landlock";
-    for (wrapper, listed, told) in [
-        (no_mounts.into(), &[REQUESTS, COMMANDS, PROCESSES][..], "cannot be hidden"),
-        (no_landlock.into(), &[REQUESTS, COMMANDS, COVERED, PROCESSES], "no Landlock"),
-        (format!("{no_mounts} {no_landlock}"), &[REQUESTS, "can system true\n"], "are not confined"),
+    for (wrapper, options, listed, told) in [
+        (no_mounts.into(), "", &[REQUESTS, COMMANDS, PROCESSES][..], "cannot be hidden"),
+        (no_landlock.into(), "", &[REQUESTS, COMMANDS, COVERED, PROCESSES], "no Landlock"),
+        (
+            format!("{no_mounts} {no_landlock}"),
+            "--allow-unconfined",
+            &[REQUESTS, "can system true\n"],
+            "are not confined",
+        ),
     ] {
         let Desk { site, .. } = &Desk::open();
         programs::compile("tests/programs/without_landlock.c", &site.path(""));
-        let outcome = attempt(site, &wrapper, "", listed);
+        let outcome = attempt(site, &wrapper, options, listed);
         assert!(outcome.stderr.contains(told), "{told} is not in:\n{}", outcome.stderr);
         site.desk.script(UNCHANGED);
     }

@@ -60,7 +60,8 @@ impl Attach {
         let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
         let mut policy = None;
         if job.ending.is_none() {
-            policy = Some(self.policy(&folder, &job.spec, &sight.pool).with_context(cannot)?);
+            let policy = policy.insert(self.policy(&folder, &job.spec, &sight.pool).with_context(cannot)?);
+            holdfast_sandbox::Support::here()?.admit(policy).with_context(cannot)?;
             if !self.force {
                 folder.check_durable().with_context(cannot)?;
             }

@@ -109,7 +109,8 @@ impl Restart {
         let recorded = self.recorded_grants(&folder)?;
         if format < holdfast_format::FORMAT {
             self.refuse_upgraded_pool(format)?;
-            earlier_release::restart(format, self.release.as_deref(), &self.archive, &folder)?;
+            let grants = Grants([recorded.clone().unwrap_or_default().0, self.confinement.grants()?.0].concat());
+            earlier_release::restart(format, self.release.as_deref(), &self.archive, &folder, grants)?;
         }
         let (spec, mut program) = archiving::read_job(&folder)?;
         ensure!(
@@ -155,6 +156,7 @@ impl Restart {
         let _records = earlier.map(|it| self.finish_old_output(&folder, it, &program, &legacy, check)).transpose()?;
         program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
         earlier.inspect(|earlier| Spool::remove(&folder.spool(*earlier)));
+        crate::hidden_paths::hide_from_other_jobs(&folder.0);
         archived_jobs::record(&program, &grants);
         return_files(&folder, set, &policy)?;
         let (policy, output) = if local.is_some() {
@@ -253,6 +255,7 @@ impl Restart {
             }
         };
         let policy = confinement::policy(&grants, None)?;
+        holdfast_sandbox::Support::here()?.admit(&policy)?;
         match program.directories().into_iter().find(|it| policy.access(&resolved(it)) != Access::Write) {
             Some(directory) => bail!("the job {}", policy.refusal(&directory, Access::Write)),
             None => Ok(grants),

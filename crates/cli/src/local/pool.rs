@@ -1,11 +1,11 @@
 //! A pool of agents on this computer, which lasts as long as this process and no longer.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{PipeWriter, Write, pipe};
-use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc::{Receiver, channel};
 use std::time::{Duration, Instant};
@@ -18,6 +18,7 @@ use holdfast_shm::tree;
 use holdfast_wire::{Request, request};
 use rustix::process::{self, Pid, Signal, WaitOptions};
 
+use super::folder;
 use super::wiring::{self, Wiring};
 use crate::contact::{Contact, TIMEOUT};
 
@@ -56,6 +57,7 @@ pub enum Disk {
 /// Machines are named `m1`, `m2` and so on. Dropping the pool ends their processes and deletes their folders.
 pub struct LocalPool {
     folder: PathBuf,
+    opened_folder: File,
     secret: Vec<u8>,
     /// Each leads a process group, out of the reach of Ctrl-C.
     agents: BTreeMap<String, (Child, Shape)>,
@@ -85,25 +87,22 @@ pub fn systems_cp() -> Command {
     cp
 }
 
-/// A new temporary folder in `parent`, which is closed to other users from its first moment.
-pub fn private_folder(prefix: &str, parent: &Path) -> std::io::Result<tempfile::TempDir> {
-    tempfile::Builder::new().prefix(prefix).permissions(Permissions::from_mode(0o700)).tempdir_in(parent)
-}
-
 impl LocalPool {
     /// Starts the agents, without waiting for them.
     pub fn start(shapes: &[Shape], wiring: Option<Wiring>) -> Result<LocalPool> {
-        let folder = private_folder(holdfast_sandbox::LOCAL_POOL_PREFIX, &std::env::temp_dir());
-        let folder = folder.context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
+        let (folder, outermost) =
+            folder::make().context("cannot make a folder for the local pool; set TMPDIR to a writable one")?;
         let inherited = groups_with_own_children();
         let (end_of_life, lifeline) = pipe()?;
         let mut cleanup = holdfast_sandbox::without_loader_settings(Command::new("/bin/sh"));
-        cleanup.args(["-c", r#"read -r _; rm -rf -- "$0""#]).arg(folder.path()).env("PATH", "/usr/bin:/bin");
+        cleanup.args(["-c", r#"read -r _; rm -rf -- "$0"; rmdir -- "$1""#]);
+        cleanup.args([folder.path(), &outermost]).env("PATH", "/usr/bin:/bin");
         let cleanup =
             cleanup.stdin(end_of_life).stdout(Stdio::null()).stderr(Stdio::null()).process_group(0).spawn()?;
         let mut random = [0; 16];
         rustix::rand::getrandom(&mut random, rustix::rand::GetRandomFlags::empty())?;
         let mut pool = LocalPool {
+            opened_folder: File::open(folder.path())?,
             folder: folder.keep(),
             secret: format!("{:032x}", u128::from_le_bytes(random)).into(),
             agents: BTreeMap::new(),
@@ -126,14 +125,14 @@ impl LocalPool {
             .open(pool.folder.join("token"))?
             .write_all(&pool.secret)?;
         let store = pool.wiring.is_none().then(|| EmbeddedStore::serve(pool.socket())).transpose();
-        pool.store = store.context("cannot start the local pool's store; set TMPDIR to a short path")?;
+        pool.store = store.context("cannot start the local pool's store")?;
         shapes.iter().try_for_each(|shape| pool.add(*shape).map(drop))?;
         pool.is_in_use = true;
         Ok(pool)
     }
 
     fn socket(&self) -> PathBuf {
-        self.folder.join("ledger")
+        folder::socket_in(&self.folder, &self.opened_folder)
     }
 
     fn log(&self, name: &str) -> PathBuf {

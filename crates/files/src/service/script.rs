@@ -67,7 +67,7 @@ impl Script {
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
         let handed_over = listen_in_sandbox(&mut command, &name)?;
         command.env(SOCKET_VARIABLE, name).stdout(Stdio::piped()).stderr(Stdio::piped());
-        command.stdin(if rank == 0 { Stdio::inherit() } else { Stdio::null() });
+        command.stdin(if rank == 0 { holdfast_sandbox::standard_input(&commands.policy)? } else { Stdio::null() });
         let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
         let (mut child, groups) = (commands.spawn_supervised(rank, command, None).0?, commands.groups.clone());
         let listener = UnixListener::from(supervisor::receive(handed_over.as_fd(), RecvFlags::DONTWAIT)?);
