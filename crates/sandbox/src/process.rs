@@ -176,7 +176,9 @@ impl Sandbox {
                 continue;
             }
             if !support.mounts || Listing::is_too_large(home)? {
-                unlisted.push(home.as_path());
+                // Its neighbours would be closed too, if they could not be named.
+                let can_be_set_apart = home.ancestors().all(|folder| folder.read_dir().is_ok());
+                unlisted.extend(can_be_set_apart.then_some(home.as_path()));
             } else {
                 listings.extend(Listing::of(home, policy)?.map(|listing| (home.clone(), listing)));
             }

@@ -44,6 +44,8 @@ pub struct Trial {
     pub folder: TempDir,
     /// Every run has this same directory, beside the original, so that relative paths out of it still lead somewhere.
     workplace: TempDir,
+    /// For the copies of what the directory's links lead to.
+    outside: TempDir,
     /// Where the first run leaves its clock readings and seeds for the others: see `rank/src/rerun.rs`.
     readings: TempDir,
     /// Where stdin stood before the first run.
@@ -76,6 +78,7 @@ impl Trial {
         Ok(Trial {
             folder: beside("holdfast-check-")?,
             workplace: beside(".holdfast-check-")?,
+            outside: beside(".holdfast-check-")?,
             readings: private_folder("holdfast-readings-", &std::env::temp_dir())?,
             input_at: rustix::fs::tell(rustix::stdio::stdin()).unwrap_or(0),
             job,
@@ -177,7 +180,7 @@ impl Trial {
     fn attempt(&self, name: &str, job: &JobOptions, harm: Option<Harm>) -> Result<Attempt> {
         let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
-        let mut program = workplace::prepare(&self.program, workplace)?;
+        let (mut program, links) = workplace::prepare(&self.program, workplace, self.outside.path())?;
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(self.input_at)).ok();
         program.environment.insert("PWD".into(), workplace.into());
@@ -198,7 +201,7 @@ impl Trial {
             ensure!(!is_stuck, "the job does not end");
             Ok(())
         });
-        workplace::make_removable(workplace);
+        workplace::gather(workplace, self.outside.path(), &links)?;
         let code = if is_stuck { None } else { Some(code?) };
         drop(pool);
         ensure!(

@@ -17,8 +17,9 @@ use crate::local::pool::systems_cp;
 
 const COPY_MAX: u64 = 8 << 30;
 
-/// Copies the directory, and all that the job could write through its links. Returns the program as it is to run there.
-pub fn prepare(given: &Program, workplace: &Path) -> Result<Program> {
+/// Copies the directory, and into `outside` all that the job could write through its links, each under its whole path.
+/// Returns the program as it is to run there, and the links to those copies.
+pub fn prepare(given: &Program, workplace: &Path, outside: &Path) -> Result<(Program, Vec<PathBuf>)> {
     let (policy, directory) = (confinement::policy(&given.all_grants(), None)?, resolved(&given.directory));
     let take = |from: &Path, to: &Path| copy(from, to).and_then(|()| remove_hidden(given, &policy, from, to));
     take(&directory, workplace)?;
@@ -27,26 +28,55 @@ pub fn prepare(given: &Program, workplace: &Path) -> Result<Program> {
     logs.filter_map(|log| moved(&log, &directory, workplace)).for_each(|log| drop(fs::remove_file(log)));
     // A folder comes before what lies in it.
     let mut pending = BTreeSet::from_iter(links(&directory, workplace));
-    let mut copies = vec![(directory, workplace.to_owned())];
+    let surroundings = [directory.clone(), resolved(&std::env::temp_dir())];
+    let is_apart = |target: &Path| !surroundings.iter().any(|it| it.starts_with(target));
+    let (mut copies, mut leading_out) = (vec![(directory, workplace.to_owned())], Vec::new());
     while let Some((target, link)) = pending.pop_first() {
         let failure = || format!("cannot keep a link from leading to {}", target.display());
         if let Some(copied) = copies.iter().find_map(|(original, copy)| moved(&target, original, copy)) {
             replace(&link, || Ok(symlink(copied, &link)?)).with_context(failure)?;
         } else if policy.access(&target) == Access::Write && !target.exists() {
             replace(&link, || Ok(())).with_context(failure)?;
-        } else if policy.access(&target) == Access::Write && can_be_copied(&target) {
-            replace(&link, || take(&target, &link)).with_context(failure)?;
-            pending.extend(links(&target, &link));
-            copies.push((target, link));
+        } else if policy.access(&target) == Access::Write && is_apart(&target) && can_be_copied(&target) {
+            let copy = under(outside, &target);
+            copy.parent().map(fs::create_dir_all).transpose()?;
+            take(&target, &copy)?;
+            replace(&link, || Ok(symlink(&copy, &link)?)).with_context(failure)?;
+            pending.extend(links(&target, &copy));
+            copies.push((target, copy));
+            leading_out.push(link);
         }
+    }
+    // `..` must lead from a copy to what lies beside its original.
+    let above = BTreeSet::from_iter(copies[1..].iter().flat_map(|(original, _)| original.ancestors().skip(1)));
+    for neighbour in above.into_iter().flat_map(fs::read_dir).flatten().flatten().map(|it| it.path()) {
+        symlink(&neighbour, under(outside, &neighbour)).ok();
     }
     let mut program = Program { directory: workplace.into(), ..given.clone() };
     copies.iter().for_each(|(original, copy)| close_original(original, copy, &mut program));
-    Ok(program)
+    program.grants.0.extend(leading_out.first().map(|_| (outside.into(), Access::Write)));
+    Ok((program, leading_out))
+}
+
+/// After a run, puts the copies in place of the `links` that lead to them, so that they are compared.
+pub fn gather(workplace: &Path, outside: &Path, links: &[PathBuf]) -> Result<()> {
+    [workplace, outside].into_iter().for_each(make_removable);
+    for link in links.iter().rev() {
+        if let Some(copy) =
+            link.read_link().ok().filter(|copy| resolved(copy).starts_with(resolved(outside)) && copy.exists())
+        {
+            replace(link, || Ok(fs::rename(copy, link)?))?;
+        }
+    }
+    Ok(fs::read_dir(outside)?.try_for_each(|entry| fs::remove_dir_all(entry?.path()))?)
+}
+
+fn under(folder: &Path, whole_path: &Path) -> PathBuf {
+    PathBuf::from_iter(folder.iter().chain(whole_path.iter().skip(1)))
 }
 
 /// Nothing could be deleted from a copy of a read-only folder.
-pub fn make_removable(workplace: &Path) {
+fn make_removable(workplace: &Path) {
     let folders = WalkDir::new(workplace).into_iter().flatten().filter(|it| it.file_type().is_dir());
     folders.for_each(|folder| drop(fs::set_permissions(folder.path(), fs::Permissions::from_mode(0o700))));
 }

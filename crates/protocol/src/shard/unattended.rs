@@ -1,7 +1,7 @@
 //! Noticing when a job whose launcher is silent, or blocked, cannot go on without it.
 
 use super::JobShard;
-use crate::cluster::{JobLogEntry, LauncherState};
+use crate::cluster::{JobLogEntry, LauncherState, Stall};
 use crate::io::host::JobHost;
 use crate::marks::mark;
 use crate::membership::context::Context;
@@ -29,9 +29,10 @@ impl JobShard {
 
     /// Whether the ranks here must stand still, since the output that nobody reads has used up its budget.
     pub(super) fn must_wait_for_reader(&mut self, context: &Context, host: &mut dyn JobHost) -> bool {
-        let is_unread = context.job.is_unread && context.job.launcher_state == LauncherState::Heard;
+        let awaits_storage = matches!(context.job.stall, Some((_, Stall::LaunchersStorage)));
+        let is_unread = (context.job.is_unread || awaits_storage) && context.job.launcher_state == LauncherState::Heard;
         let must_wait = is_unread && self.is_over_budget(context, host);
-        self.awaits_reader = must_wait || is_unread && self.waiting_rank(host).is_some();
+        self.awaits_reader = !awaits_storage && (must_wait || is_unread && self.waiting_rank(host).is_some());
         must_wait
     }
 
