@@ -11,4 +11,4 @@
 - **Cost.** A commit has up to 1,024 runs of like ranks, about 8 KB, and one for most jobs. Roll calls carry about 6 bytes a rank while a
   generation is being sealed. A commit of format 3 still decodes, and folds as it did.
 - **Rejected.** Listing only the few largest ranks, which fails for a coupled model whose halves differ.
-- **Left.** Ranks that run are not moved to make room for a large lost one. The job then pauses, and says that no machine has the memory.
+- **Later.** Since [T20](t20-blackout-repacks-unlike-ranks.md), ranks that run are moved to make room for a large lost one.

@@ -39,13 +39,16 @@ pub struct Program {
     pub pipeline: bool,
     /// The most bytes in a message beyond its value.
     pub padding: u64,
-    /// Each rank that is a multiple of this number has an image of this size. The others have 1 MiB.
+    /// Each rank that is a multiple of this number has an image of this size.
     pub large_ranks: Option<(u32, u64)>,
+    /// The sizes that the others have in turn, in MiB.
+    pub mebibytes: &'static [u64],
 }
 
 impl Program {
     pub(crate) fn image_bytes(&self, rank: Rank) -> u64 {
-        self.large_ranks.filter(|(step, _)| rank.0.is_multiple_of(*step)).map_or(1 << 20, |(_, bytes)| bytes)
+        let usual = self.mebibytes[rank.0 as usize % self.mebibytes.len()] << 20;
+        self.large_ranks.filter(|(step, _)| rank.0.is_multiple_of(*step)).map_or(usual, |(_, bytes)| bytes)
     }
 }
 

@@ -328,6 +328,7 @@ fn job(rng: &mut Rng, machines: usize, span: Millis) -> JobPlan {
         sees_order: false,
         merges_sends: true,
         large_ranks: None,
+        mebibytes: &[1],
         pipeline: rng.u32(..6) == 0,
         padding: if huge { 6 << 20 } else { pick(rng, &[0, 50]) },
     };

@@ -270,6 +270,7 @@ impl Scenario {
             sees_order: false,
             merges_sends: true,
             large_ranks: None,
+            mebibytes: &[1],
             pipeline: false,
             padding: 24,
         };

@@ -329,6 +329,7 @@ impl Job {
             JobLogEntry::LeaveOut { generation, layout, ref ranks } => {
                 layout == self.layout && self.leave_out(generation, ranks, view)
             }
+            JobLogEntry::Rehome { layout, ref homes } => layout == self.layout && self.rehome(homes, members),
             JobLogEntry::Repair => self.begin_repairs(members),
             JobLogEntry::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members),
             JobLogEntry::Unrestorable { rank, epoch } => {

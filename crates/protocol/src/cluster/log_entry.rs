@@ -372,4 +372,6 @@ pub enum JobLogEntry {
     Unread { launcher: MachineId, is_unread: bool },
     /// The generation goes on without these ranks, and no checkpoint may count on their snapshots.
     LeaveOut { generation: Generation, layout: View, ranks: Vec<Rank> },
+    /// With these new homes, the machines have the memory for every rank.
+    Rehome { layout: View, homes: Vec<(Rank, MachineId)> },
 }

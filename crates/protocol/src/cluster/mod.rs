@@ -209,12 +209,17 @@ impl Pool {
         }
     }
 
-    /// Draws the consequences for one job.
-    fn settle(&mut self, id: JobId, rehome: bool, changes: &mut Vec<Change>) {
-        let (mut loads, is_alone) = (placement::hosts::Loads::new(), self.running().all(|(other, _)| other == id));
+    fn loads_beside(&self, id: JobId) -> placement::hosts::Loads {
+        let mut loads = placement::hosts::Loads::new();
         self.running()
             .filter(|(other, _)| *other != id)
             .for_each(|(_, job)| placement::hosts::count_homes(job, &mut loads));
+        loads
+    }
+
+    /// Draws the consequences for one job.
+    fn settle(&mut self, id: JobId, rehome: bool, changes: &mut Vec<Change>) {
+        let (loads, is_alone) = (self.loads_beside(id), self.running().all(|(other, _)| other == id));
         let (job, members) = (self.jobs.get_mut(&id).expect("running"), &self.members);
         // A job that has run before waits for a machine like the ones that it lost.
         let is_unsaved = |post: &Post| post.origin == Origin::Launch && post.saved == 0;

@@ -78,6 +78,9 @@ impl Machine {
         self.review_seat(&member, now);
         self.tend_unavailable_jobs(now);
         self.count_machines(now);
+        if self.node.trusts_seat(now) {
+            self.node.outbox.proposals.extend_from_slice(self.rehoming.proposals(&self.node.pool));
+        }
         self.order_repairs(now);
         self.report_stalls(now);
     }

@@ -5,6 +5,7 @@ pub(crate) mod corruption;
 pub(crate) mod departure;
 pub(crate) mod handoff;
 pub(crate) mod membership;
+mod rehoming;
 pub(crate) mod retention;
 pub(crate) mod stalls;
 
@@ -67,6 +68,7 @@ pub struct Machine {
     membership_changed: (Millis, usize),
     /// Since when each job has had unavailable ranks.
     unavailable_since: BTreeMap<JobId, Millis>,
+    rehoming: rehoming::Rehoming,
     /// Since when this seat has watched jobs have enough machines again, after the given view.
     counting_since: BTreeMap<(JobId, View), Millis>,
     /// Since when it has watched this rank of each job run nowhere, and lack a copy.
@@ -102,6 +104,7 @@ impl Machine {
             next_tick: now,
             membership_changed: (now, 0),
             unavailable_since: BTreeMap::new(),
+            rehoming: Default::default(),
             counting_since: BTreeMap::new(),
             unrepaired_since: BTreeMap::new(),
             seat_was_sound_at: now,
@@ -441,6 +444,7 @@ impl Machine {
     /// Acts on one log entry.
     fn follow(&mut self, changes: &[Change], now: Millis, host: &mut dyn Host) {
         self.shaken = true;
+        self.rehoming.follow(&self.node.pool);
         for change in changes {
             match *change {
                 Change::Departed { machine, lost } if machine == self.spec.id => self.depart(lost, now, host),

@@ -374,6 +374,7 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
             JobLogEntry::Fit(_) => "decree Fit",
             JobLogEntry::Commit { .. } => "decree Commit",
             JobLogEntry::LeaveOut { .. } => "decree LeaveOut",
+            JobLogEntry::Rehome { .. } => "decree Rehome",
             JobLogEntry::DiskRecovery { .. } => "decree DiskRecovery",
             JobLogEntry::Relied(_) => "decree Relied",
             JobLogEntry::Counted { .. } => "decree Counted",

@@ -36,16 +36,16 @@ pub(in crate::cluster) fn count_homes(job: &Job, loads: &mut Loads) {
 }
 
 /// A machine that ranks may live on.
-struct Host<'a> {
-    member: &'a Member,
+pub(super) struct Host<'a> {
+    pub member: &'a Member,
     /// The ranks of all jobs whose home it is.
-    load: u32,
+    pub load: u32,
     /// How many it has the disk for; how many the memory too, if newcomers are of their mean size; and its share.
-    disk_limit: u32,
+    pub disk_limit: u32,
     limit: u32,
     fair: u32,
     /// The size of the further images that it has the memory for.
-    free: i128,
+    pub free: i128,
 }
 
 impl Host<'_> {
@@ -168,7 +168,7 @@ impl Job {
     }
 
     /// The ranks that have no home among the hosts, or are to give theirs up, and the hosts as those leave them.
-    fn evict<'a>(&self, members: &'a Members, loads: &Loads) -> (Vec<Rank>, Vec<Host<'a>>) {
+    pub(super) fn evict<'a>(&self, members: &'a Members, loads: &Loads) -> (Vec<Rank>, Vec<Host<'a>>) {
         let parts = self.posts.parts();
         let (mut homeless, mut homes) = (Vec::from_iter(parts.homeless.iter().copied()), parts.iter().peekable());
         let (mut hosts, mut demand) = (Vec::with_capacity(members.live.len()), u64::from(self.spec.size));
