@@ -115,7 +115,7 @@ fn close_to_others(path: &Path, folder: &File) -> io::Result<()> {
 /// The pool will count on what the folder has, but a copy of one, or a killed agent's last writes, may be in memory only
 /// (journal/bugs/s842-found-files-not-synced.md). A disk that cannot sync may still have the last copy of a rank, so the agent goes on.
 fn sync_contents(folder: &Path) {
-    for path in ["disk", "history", "parcels", "records", "seats"].map(|name| folder.join(name)) {
+    for path in ["disk", "history", "parcels", "records", "seats", "staged"].map(|name| folder.join(name)) {
         if path.exists()
             && let Err(error) = sync_tree(&path).and_then(|()| File::open(folder)?.sync_all())
         {
