@@ -46,6 +46,8 @@ pub(crate) struct Runnable {
     stock: Arc<Stock>,
     pub confinement: Confinement,
     verdict: Mutex<Option<Result<Arc<Checked>, String>>>,
+    /// Held while a staged file is written. Unlike `verdict`, it is never held while the user's files are read.
+    turns: Mutex<()>,
 }
 
 /// What a machine that can restore the job's ranks has found.
@@ -104,6 +106,7 @@ impl Runnable {
             stock,
             confinement,
             verdict: Mutex::default(),
+            turns: Mutex::default(),
         })
     }
 
@@ -125,13 +128,11 @@ impl Runnable {
 
     /// Gets all that a restore reads, but for the checkpoint, onto this machine's disk. `NotFound` means that no machine has given it.
     pub fn stock_up(&self) -> io::Result<()> {
-        // A check that is under way fetches the same files.
-        drop(self.verdict.lock());
         let program = self.stock.fetch_program(self.submitter, &self.has_ended);
         let program = program.map_err(|reason| io::Error::new(ErrorKind::NotFound, reason))?;
         self.stock.persist_description(self.submitter)?;
         let mut missing = program.staged.iter().filter(|file| !self.folder.join(&file.name).exists());
-        missing.try_for_each(|file| self.stock.fetch_file(file, &self.has_ended))?;
+        missing.try_for_each(|file| self.stock.fetch_missing(file, &self.turns, &self.has_ended))?;
         self.is_stocked.store(true, Relaxed);
         Ok(())
     }
@@ -219,7 +220,7 @@ impl Runnable {
         let mut needs = own.apps.iter().filter_map(|app| app.needs.as_ref());
         needs.try_for_each(|needs| needs.check_processor(Processor::here())).map_err(|unfit| unfit.to_string())?;
         let (before, fetched) =
-            (versions(&own), self.while_fetching(|| self.stock.fetch(&own.staged, &self.has_ended)));
+            (versions(&own), self.while_fetching(|| self.stock.fetch(&own.staged, &self.turns, &self.has_ended)));
         let copies = self.copies(&own);
         // With a full disk there are no copies, and the user's files may do.
         if own.stage_also.is_none() && self.check_files(&own, &[]).is_ok() {

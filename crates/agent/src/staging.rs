@@ -214,15 +214,31 @@ impl Stock {
     }
 
     /// Gets the files that this machine lacks or has damaged, from where the launcher found them if they are the same
-    /// here. The error is for the user.
-    pub fn fetch(&self, files: &[StagedFile], has_ended: &AtomicBool) -> Result<(), String> {
+    /// here. The error is for the user. A job's threads take `turns`, so that no file needs its room twice.
+    pub fn fetch(&self, files: &[StagedFile], turns: &Mutex<()>, has_ended: &AtomicBool) -> Result<(), String> {
         files.iter().try_for_each(|file| {
-            self.fetch_file(file, has_ended)
+            self.fetch_file(file, true, turns, has_ended)
                 .map_err(|error| format!("it cannot get the staged file {}: {error}", file.name))
         })
     }
 
-    pub fn fetch_file(&self, file: &StagedFile, has_ended: &AtomicBool) -> io::Result<()> {
+    /// Asks the peers first, since the user's folder may be on a mount that hangs here.
+    pub fn fetch_missing(&self, file: &StagedFile, turns: &Mutex<()>, has_ended: &AtomicBool) -> io::Result<()> {
+        match self.fetch_file(file, false, turns, has_ended) {
+            Err(error) if error.kind() == ErrorKind::NotFound && file.origin.exists() => {
+                self.fetch_file(file, true, turns, has_ended)
+            }
+            result => result,
+        }
+    }
+
+    fn fetch_file(
+        &self,
+        file: &StagedFile,
+        reads_origin: bool,
+        turns: &Mutex<()>,
+        has_ended: &AtomicBool,
+    ) -> io::Result<()> {
         let (path, writer) = (self.path(file)?, random_id().to_string());
         // The loader asks for a library by the name of a link, and a mapping has the name of the file.
         let link = path.with_file_name(file.origin.file_name().unwrap_or_default());
@@ -230,10 +246,14 @@ impl Stock {
             let _ = fs::remove_file(&link);
         }
         let own = || fs::read(&file.origin).ok().filter(|own| holdfast_platform::hash(own) == file.hash);
-        match (!path.exists()).then(own).flatten() {
-            Some(contents) => put(&path, &writer, 0, &contents, true),
-            None => self.search(has_ended, |peer| self.fetch_from(peer, file, &writer)),
-        }?;
+        let own = (reads_origin && !path.exists()).then(own).flatten();
+        self.search(has_ended, |peer| {
+            let _turn = turns.lock().expect("a panic aborts");
+            match &own {
+                Some(contents) if !path.exists() => put(&path, &writer, 0, contents, true),
+                _ => self.fetch_from(peer, file, &writer),
+            }
+        })?;
         let _ = fs::hard_link(&path, link);
         Ok(())
     }
