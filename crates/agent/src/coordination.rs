@@ -12,9 +12,10 @@ use holdfast_wire::{Response, Scout, Survey, random_id};
 use std::fs;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::rc::Rc;
 
 use crate::data_dir::DataDir;
-use crate::history::History;
+use crate::history::{History, WriteBarrier};
 use crate::installation::Installation;
 use crate::mailbox::{Mailbox, News};
 use crate::migration::{self, Migration};
@@ -311,6 +312,21 @@ impl Coordination {
         self.roster = Default::default();
     }
 
+    pub fn write_barrier(&self) -> Rc<WriteBarrier> {
+        self.history.barrier.clone()
+    }
+
+    /// Comes before the protocol runs.
+    pub fn note_arrivals(&self, machine: &Machine) {
+        if self.keeps_history() && !migration::is_pending(machine) {
+            self.history.note_arrivals(machine);
+        }
+    }
+
+    fn keeps_history(&self) -> bool {
+        !matches!(self.opener.store, Store::Embedded(_))
+    }
+
     /// Follows the pool's state, after the protocol has run.
     pub fn tend(&mut self, machine: &mut Machine, now: Millis) {
         if migration::is_pending(machine) {
@@ -324,7 +340,7 @@ impl Coordination {
         self.cluster_log.forget_before(machine.excerpt(0).0);
         self.follow_roster(machine);
         machine.handle_voting(self.is_voting());
-        if !matches!(self.opener.store, Store::Embedded(_)) {
+        if self.keeps_history() {
             self.history.store(machine, now);
         }
         for other in duties.visit.iter().filter_map(|id| machine.pool().members.spec(*id)) {

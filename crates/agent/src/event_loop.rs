@@ -140,6 +140,19 @@ fn load_copies(machine: &mut Machine, data: &DataDir, blob_store: &BlobStore) {
     left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
 }
 
+fn start_machine(
+    config: &Config,
+    spec: &MachineSpec,
+    patience: &Patience,
+    data: &DataDir,
+    blob_store: &BlobStore,
+) -> Machine {
+    let mut machine = Machine::new(spec.clone(), patience.get(), 0);
+    config.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
+    load_copies(&mut machine, data, blob_store);
+    machine
+}
+
 /// Gives what [`take_precedence`] does.
 fn prepare_process(listener: &std::net::TcpListener) -> i32 {
     reserve_descriptors(listener);
@@ -168,12 +181,11 @@ impl Agent {
         let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let (patience, for_disk_writer) = (Patience::new(config.patience), mailbox.clone());
-        let mut machine = Machine::new(spec.clone(), patience.get(), 0);
-        config.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
-        load_copies(&mut machine, &data, &blob_store);
+        let mut machine = start_machine(&config, &spec, &patience, &data, &blob_store);
 
         let coordination = Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox);
         let spawner = Spawner::start(installation, staging_service.stock.clone(), &config, niceness, mailbox.clone());
+        let write_barrier = coordination.write_barrier();
         let host = RealHost {
             transport: Transport::new(links.with_routes(blob_store.routes())),
             coordination,
@@ -193,6 +205,7 @@ impl Agent {
                 doorbell,
                 blob_store,
                 disk_writer: DiskWriter::new(&data.path, move |synced| for_disk_writer.send(News::Synced(synced))),
+                write_barrier,
                 syncing: Default::default(),
                 cleanup_thread: CleanupThread::start(data.path.join("scratch")),
                 spawner,
@@ -262,6 +275,7 @@ impl Agent {
                 .values_mut()
                 .for_each(|job| job.compare_installed(self.machine.pool(), self.machine.spec().id));
             self.pass_on_reports(now);
+            self.host.coordination.note_arrivals(&self.machine);
             let due = self.started + Duration::from_millis(self.machine.poll(now, &mut self.host));
             self.host.transport.links.tick(instant);
             self.host.transport.links.flush();

@@ -1,15 +1,18 @@
 //! This machine's copy of the cluster log, on disk.
 //!
-//! No decision waits for it. It lets a restarted agent find its pool, shows whether coordinators came back with old
-//! disks, and is what they are rebuilt from.
+//! It lets a restarted agent find its pool, shows whether coordinators came back with old disks, and is what they are
+//! rebuilt from. Only the jobs' records wait for it: a rebuilt pool cannot use those without the log entries that they follow from.
 
-use holdfast_net::DiskWriter;
+use holdfast_net::{DiskWriter, Hold};
 use holdfast_protocol::cluster::{LogEntry, Pool};
 use holdfast_protocol::{LogSnapshot, Machine, Millis, View};
 use serde::{Deserialize, Serialize};
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::path::Path;
-use std::sync::Arc;
+use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use crate::data_dir::{pack_records, unpack_records};
 
@@ -40,7 +43,25 @@ pub(crate) fn stored_pool(folder: &Path) -> Pool {
     pool
 }
 
+/// Keeps records from reaching the disk before the log entries that they follow from.
+#[derive(Default)]
+pub(crate) struct WriteBarrier {
+    /// The disk lacks some log entry that has arrived.
+    is_needed: Cell<bool>,
+    holds: RefCell<Vec<Hold>>,
+}
+
+impl WriteBarrier {
+    /// Has the later writes of `records` wait until the next [`History::store`] is durable, or has failed.
+    pub fn put_before(&self, records: &DiskWriter) {
+        self.holds.borrow_mut().extend(self.is_needed.get().then(|| records.hold()));
+    }
+}
+
 pub(crate) struct History {
+    pub barrier: Rc<WriteBarrier>,
+    /// What waits for each sync that is under way.
+    waiting: Arc<Mutex<VecDeque<Vec<Hold>>>>,
     disk_writer: DiskWriter,
     /// The view that the disk writer has been given, and that of the annals.
     written: View,
@@ -65,12 +86,22 @@ impl History {
         }
         let spoilt = Arc::new(AtomicBool::new(true));
         let (flag, synced) = (spoilt.clone(), Arc::new(AtomicU64::new(0)));
-        let view = synced.clone();
-        let disk_writer = DiskWriter::new(folder, move |synced| match synced.result {
-            Ok(()) => view.store(synced.ticket, Relaxed),
-            Err(_) => flag.store(true, Relaxed),
+        let waiting = Arc::new(Mutex::new(VecDeque::new()));
+        let (view, released) = (synced.clone(), waiting.clone());
+        let disk_writer = DiskWriter::new(folder, move |synced| {
+            match synced.result {
+                Ok(()) => view.store(synced.ticket, Relaxed),
+                Err(_) => flag.store(true, Relaxed),
+            }
+            released.lock().expect("a panic aborts").pop_front();
         });
-        History { disk_writer, written: machine.cluster_history().length(), begun: 0, next_write: 0, spoilt, synced }
+        let (barrier, written) = (Rc::default(), machine.cluster_history().length());
+        History { barrier, waiting, disk_writer, written, begun: 0, next_write: 0, spoilt, synced }
+    }
+
+    /// Comes before `machine` acts on the log entries that have arrived, and [`History::store`] must follow.
+    pub fn note_arrivals(&self, machine: &Machine) {
+        self.barrier.is_needed.set(machine.cluster_history().length() != self.stored());
     }
 
     pub fn stored(&self) -> View {
@@ -84,14 +115,17 @@ impl History {
     }
 
     pub fn store(&mut self, machine: &Machine, now: Millis) {
-        let view = machine.pool().view;
+        let (view, holds) = (machine.pool().view, self.barrier.holds.take());
         if view <= self.written {
+            if let Some(waiting) = self.waiting.lock().expect("a panic aborts").back_mut() {
+                waiting.extend(holds);
+            }
             return;
         }
         let (from, log_entries) = machine.excerpt(self.written);
         // A machine that has left may be switched off at once, and must not be awaited after a blackout.
         let mut unwritten = log_entries.iter().skip(self.written.saturating_sub(from) as usize);
-        if now < self.next_write && !unwritten.any(|it| matches!(it, LogEntry::Left(_))) {
+        if now < self.next_write && holds.is_empty() && !unwritten.any(|it| matches!(it, LogEntry::Left(_))) {
             return;
         }
         let is_long = view > self.begun + machine.log_entries_kept() as View;
@@ -103,6 +137,7 @@ impl History {
                 log_entries[(self.written - from) as usize..].iter().cloned().map(Entry::LogEntry).collect();
             self.disk_writer.append(FILE, pack_records(&new));
         }
+        self.waiting.lock().expect("a panic aborts").push_back(holds);
         self.disk_writer.sync(view);
         (self.written, self.next_write) = (view, now + WRITE_EVERY);
     }

@@ -8,12 +8,14 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicU64;
 
 use crate::child::Dying;
 use crate::cleanup_thread::CleanupThread;
+use crate::history::WriteBarrier;
 use crate::mailbox::Mailbox;
 use crate::spawner::Spawner;
 
@@ -30,6 +32,7 @@ pub(crate) struct Services {
     pub doorbell: OwnedFd,
     pub blob_store: BlobStore,
     pub disk_writer: DiskWriter,
+    pub write_barrier: Rc<WriteBarrier>,
     /// Whose writes the disk writer has yet to report, in order.
     pub syncing: RefCell<VecDeque<JobId>>,
     pub spawner: Spawner,

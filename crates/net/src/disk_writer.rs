@@ -5,6 +5,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -29,6 +30,12 @@ enum Task {
     Replace(PathBuf, Contents),
     Remove(PathBuf),
     Sync(u64),
+    Wait(Receiver<()>),
+}
+
+/// Keeps a [`DiskWriter`] from its later writes until it is dropped.
+pub struct Hold {
+    _sender: Sender<()>,
 }
 
 /// Carries out writes in the order of the calls, on a thread that exists while there are any.
@@ -78,6 +85,13 @@ impl DiskWriter {
     /// Reports `ticket` once all earlier calls are durable or have failed. Syncs that queue up share their fsyncs.
     pub fn sync(&self, ticket: u64) {
         self.submit(Task::Sync(ticket));
+    }
+
+    /// Puts off all later calls, and perhaps the reports of earlier ones, for as long as the result lives.
+    pub fn hold(&self) -> Hold {
+        let (_sender, receiver) = channel();
+        self.submit(Task::Wait(receiver));
+        Hold { _sender }
     }
 
     fn submit(&self, task: Task) {
@@ -131,6 +145,10 @@ impl Desk {
                 Task::Append(path, bytes) => (self.append(&path, &bytes()), path),
                 Task::Replace(path, bytes) => (self.replace(&path, &bytes()), path),
                 Task::Remove(path) => (self.remove(&path), path),
+                Task::Wait(hold) => {
+                    let _ = hold.recv();
+                    continue;
+                }
                 Task::Sync(ticket) => {
                     tickets.push((ticket, self.failure.take()));
                     continue;

@@ -36,7 +36,7 @@ pub use bytes::Bytes;
 pub use channel::BulkStream;
 pub use client::{AskError, ask};
 pub use direct::dial_direct;
-pub use disk_writer::{DiskWriter, Synced};
+pub use disk_writer::{DiskWriter, Hold, Synced};
 pub use links::{LinkEvent, Links, RequestId};
 pub use relay::Routes;
 pub use syncs::syncs;

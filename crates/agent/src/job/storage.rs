@@ -433,6 +433,7 @@ impl Storage for Job {
 
     fn persist(&mut self, records: Vec<Record>, replace: bool, ticket: u64) {
         let (disk_writer, file, bytes) = (&self.services.disk_writer, records_file(self.id), Unwritten(records));
+        self.services.write_barrier.put_before(disk_writer);
         if replace {
             disk_writer.write_atomically(file, bytes)
         } else {
