@@ -110,6 +110,11 @@ impl Runnable {
         })
     }
 
+    /// On a named pool, the launcher has this folder in the job's directory.
+    pub fn launchers_records(&self) -> PathBuf {
+        self.program.directory.join(format!("{}{:016x}", holdfast_sandbox::OWN_PREFIX, self.submitter.0))
+    }
+
     /// Checks before any rank comes, so that a spare does not first read the files while a job waits for it. Only a pass is
     /// remembered from that: a newcomer's files may yet arrive.
     pub fn check_early(self: &Arc<Self>) {
@@ -247,6 +252,7 @@ impl Runnable {
             let Some(needs) = &app.needs else { return Ok(()) };
             let mut environment = program.environment_of(app);
             self.installation.add_library(&mut environment);
+            self.installation.lend_fortran(&mut environment, Some(needs));
             let loader = Loader::new(policy.clone(), &program.directory_of(app));
             needs.check_files_but(&app.path, &environment, &loader, excused).map_err(|unfit| unfit.to_string())
         })

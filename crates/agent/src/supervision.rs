@@ -41,6 +41,7 @@ pub(crate) struct Supervised {
     pub process_slot: ProcessSlotId,
     pub directory: PathBuf,
     pub scratch: PathBuf,
+    pub sights_file: PathBuf,
     pub temporary: TemporaryFolders,
     pub local_paths: Vec<PathBuf>,
     pub repeats_since: Option<Duration>,
@@ -84,6 +85,10 @@ impl SupervisedRank for Supervised {
         &self.scratch
     }
 
+    fn sights_file(&self) -> &Path {
+        &self.sights_file
+    }
+
     fn temporary_folders(&self) -> &TemporaryFolders {
         &self.temporary
     }
@@ -124,8 +129,13 @@ impl SupervisedRank for Supervised {
 
     fn stop_job(&self, reason: String) {
         // The call that has failed must not return to the rank.
-        let (killed, wait) = channel();
-        self.send(FromSupervisor::Stop(format!("rank {} {reason}", self.rank), killed));
-        wait.recv().ok();
+        loop {
+            let (killed, wait) = channel();
+            self.send(FromSupervisor::Stop(format!("rank {} {reason}", self.rank), killed));
+            if wait.recv() != Ok(false) {
+                return;
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }

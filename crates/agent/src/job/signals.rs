@@ -1,6 +1,10 @@
 //! Gives ranks the signals that their launcher passes on.
 
+use std::sync::atomic::Ordering::SeqCst;
+
+use holdfast_protocol::Rank;
 use holdfast_shm::Mail;
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::Job;
 
@@ -10,30 +14,53 @@ impl Job {
         let Some(arena) = &self.arena else { return };
         for (rank, process) in &mut self.processes {
             let Some(pid) = process.running_as() else { continue };
-            let is_meant =
-                |(signal, only): (i32, Option<u32>)| (1..32).contains(&signal) && only.is_none_or(|it| it == rank.0);
-            for &((signal, _), stamp) in signals.iter().filter(|(addressed, _)| is_meant(*addressed)) {
-                if process.signal_stamps.get(&signal) >= Some(&stamp) {
+            for signal in 1..32 {
+                let meant =
+                    signals.iter().filter(|((it, only), _)| *it == signal && only.is_none_or(|it| it == rank.0));
+                let stamp = meant.fold(0, |sum: u64, (_, number)| sum.wrapping_add(*number));
+                if stamp.is_multiple_of(Mail::STAMPS) || process.signal_stamps.get(&signal) >= Some(&stamp) {
                     continue;
                 }
                 process.signal_stamps.insert(signal, stamp);
                 process.post(arena, &Mail::Signal(signal, stamp));
                 // Mail is read only in MPI. But the signal itself would kill a replay that has yet to set its handler.
                 if has_handler(pid, signal) {
-                    // SAFETY: the value is not used as a pointer.
-                    unsafe {
-                        libc::sigqueue(pid as i32, signal, libc::sigval { sival_ptr: (Mail::STAMPED | stamp) as _ })
-                    };
+                    send_to_first_thread(pid, signal, Mail::STAMPED | stamp);
                 }
             }
         }
     }
+
+    /// Takes a signal's default action, which the rank itself would only in its next MPI call. A replay may have yet to set its handler.
+    pub(crate) fn terminate(&mut self, rank: u32, signal: i32) {
+        let Some((arena, process)) = self.arena.as_ref().zip(self.processes.get_mut(&Rank(rank))) else { return };
+        let Some((pid, name)) = process.running_as().zip(signal_hook::low_level::signal_name(signal)) else { return };
+        let replays = arena.process_slot(process.process_slot).keeps_to_turn.load(SeqCst);
+        if signal == libc::SIGKILL
+            || !replays && is_in_sets(pid, signal, ["SigCgt:", "SigBlk:", "SigIgn:"]) == [false; 3]
+        {
+            process.abort.get_or_insert((128 + signal, format!("rank {rank} was ended by its script's {name}")));
+            Pid::from_raw(pid as i32).inspect(|pid| _ = kill_process(*pid, Signal::KILL));
+        }
+    }
+}
+
+/// Sent to the process, it would interrupt another thread whenever the library blocks the first one's signals.
+fn send_to_first_thread(pid: u32, signal: i32, value: u64) {
+    let mut details = [0; size_of::<libc::siginfo_t>() / 8];
+    details[..4].copy_from_slice(&[signal as u64, (libc::SI_QUEUE as u32).into(), 0, value]);
+    // SAFETY: the kernel reads one `siginfo_t`.
+    unsafe { libc::syscall(libc::SYS_rt_tgsigqueueinfo, pid, pid, signal, details.as_ptr()) };
 }
 
 /// Whether the process catches the signal, and its first thread does not block it.
 fn has_handler(pid: u32, signal: i32) -> bool {
+    is_in_sets(pid, signal, ["SigCgt:", "SigBlk:"]) == [true, false]
+}
+
+/// By the sets' names in the process's status.
+fn is_in_sets<const COUNT: usize>(pid: u32, signal: i32, names: [&str; COUNT]) -> [bool; COUNT] {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-    let set =
-        |name| status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?, 16).ok()).unwrap_or(0);
-    (set("SigCgt:\t") & !set("SigBlk:\t")) >> (signal - 1) & 1 == 1
+    let set = |name| status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix(name)?.trim(), 16).ok());
+    names.map(|name| set(name).unwrap_or(0) >> (signal - 1) & 1 == 1)
 }

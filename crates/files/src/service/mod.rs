@@ -14,6 +14,8 @@ mod disk;
 mod disk_errors;
 mod episode;
 mod errands;
+mod first_sights;
+mod full_disk;
 mod grants;
 mod guards;
 mod handover;
@@ -46,6 +48,7 @@ mod reopening;
 mod repeated_writes;
 mod script;
 mod script_processes;
+mod script_signals;
 mod second_writers;
 mod sights;
 mod supervised_rank;
@@ -236,7 +239,7 @@ impl FileService {
 
     /// Answers [`Action::StartScript`].
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
-        self.errands.start_script(rank, command);
+        self.errands.start_script(rank, command, self.files.background());
     }
 
     /// The next thing to do.
@@ -408,7 +411,7 @@ impl FileService {
             self.name_shortfalls();
         }
         match request {
-            Request::Run { .. } | Request::OpenFilter { .. } => self.files.watch_mapped_files(),
+            Request::Run { .. } | Request::OpenFilter { .. } => self.files.expect_other_writers(),
             Request::BeforeChild => self.files.doubt_mapped_files(),
             _ => {}
         }
@@ -434,7 +437,7 @@ impl FileService {
                 self.hold_for_errand(rank, request);
                 match cue {
                     Cue::Start => self.actions.push_back(Action::StartScript { rank }),
-                    _ => self.errands.cue_script(rank, cue.clone()),
+                    _ => self.errands.cue_script(rank, cue.clone(), self.files.background()),
                 }
             }
             _ => {
