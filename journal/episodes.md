@@ -75,5 +75,4 @@ A second thread that printed just after a restore read the demands before the ar
 The guard discarded a finished child's repeated writes without comparing them. A child that appended the time to a file, and told its rank the same, left the two at odds with code 0 (`discarded-writes-differ.py`).
 `child-after-a-move.py` met that in about one run of three, in a second rank of the lost machine. They are now [compared](#discarded-writes-are-compared).
 
-A machine that was lost up to 0.3 s before the last rank's end took an exited rank's daemon with it, and the code was 0 in three runs of three. That is a limit: `mpiexec` too ended with 0 while that daemon's work was half done,
-since it had neither stdout nor stderr. So the code never vouches for such work, and a loss a moment after the end does the same under any MPI.
+A machine that was lost up to 0.3 s before the last rank's end took an exited rank's daemon with it, and the code was 0 in three runs of three. The job's end [now awaits every machine](bugs/w5-last-loss-cuts-work-off.md).

@@ -12,7 +12,8 @@ must begin with them, or it leaves with 75. Its advice now says to leave out wha
 
 **Cost.** The records have a new field, and a commit takes a few more system calls while such an input is unread.
 
-**Sockets and empty pipes.** A socket is looked at by `MSG_PEEK`. Of a pipe that was still empty at the last commit nothing is known, so a later launcher takes the input that it is given,
+**Sockets and empty pipes.** A socket is looked at by `MSG_PEEK`. A pipe's first bytes cause a commit, which costs a `poll` in each turn until then (`tests/bugs/operations/attach-misses-late-stdin.py`).
+Of one that was still empty when its launcher ended nothing can be known: the job's state is the same whatever would have come. So a later launcher takes the input that it is given,
 but an empty one only with `--force`. The test is `tests/bugs/operations/attach-takes-empty-stdin.py`.
 
 **Found** by reading 4.8 MB from a file and from a pipe, in C, Fortran and Python, early and late, and behind scripts, through kills, drains, `attach` and `restart`. Those runs gave no wrong answer.

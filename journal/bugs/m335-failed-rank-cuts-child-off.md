@@ -10,7 +10,7 @@
 
 **Cost.** A daemon that keeps such a rank's stdout holds the job, as under MPICH.
 
-**Open.** A local pool whose job has failed still ends, as it closes, a child that leads a process group of its own and has neither stdout nor stderr. It cannot tell that from a script of the job's
-(`failed-job-ends-detached-child.py`, expected to fail).
+**On a local pool** such a job also ended a child that leads a process group of its own, since the pool went by the code as it closed. It now goes by whether all ranks have exited after `MPI_Finalize`
+(`failed-job-ends-detached-child.py`).
 
 **Attacked** by 11 programs of two ranks beside MPICH: exits before and after `MPI_Finalize`, from a thread and by an exception, with `tee`, a pool or a daemon left. Output and files were the same.

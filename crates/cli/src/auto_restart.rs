@@ -40,6 +40,8 @@ pub fn count(earlier: &mut Vec<u64>, set: u64) -> Result<()> {
 /// How a launcher has left its job.
 pub struct Ended {
     pub code: i32,
+    /// No abort, crash or cancellation has cut it short.
+    pub has_run_to_its_end: bool,
     /// The job's archive, if it is now to be restarted from there.
     pub restart_from: Option<Place>,
     /// The last addresses of the pool's seats.
@@ -64,7 +66,7 @@ pub struct AutoRestart<'a> {
 
 impl AutoRestart<'_> {
     /// Returns the job's `code`, unless there is an archive to go on from.
-    pub fn follow(&self, Ended { code, restart_from, seats }: Ended) -> Result<i32> {
+    pub fn follow(&self, Ended { code, restart_from, seats, .. }: Ended) -> Result<i32> {
         let Some(archive) = restart_from else { return Ok(code) };
         say(format!("a replay has failed, so the job goes back to its archive {archive}, as --auto-restart allows"));
         let mut command = Command::new(std::env::current_exe()?);

@@ -148,13 +148,20 @@ impl Launch {
             }
             _ => true,
         });
-        let (code, replay_failed) = self.run_with(channel(), seats.clone(), true)?;
+        let (code, ending) = self.run_with(channel(), seats.clone(), true)?;
+        let [replay_failed, has_run_to_its_end] =
+            [is_failed_replay, holdfast_launcher::has_run_to_its_end].map(|test| ending.as_ref().is_some_and(test));
         if replay_failed && is_checked_restart {
             say(
                 "if each restart stops so at once, and what differs does not matter, pass `holdfast restart --unchecked`",
             );
         }
-        Ok(Ended { code, restart_from: terms.filter(|_| replay_failed).map(|terms| terms.place), seats: seats.get() })
+        Ok(Ended {
+            code,
+            has_run_to_its_end,
+            restart_from: terms.filter(|_| replay_failed).map(|terms| terms.place),
+            seats: seats.get(),
+        })
     }
 
     /// Runs the job on another thread. Meanwhile `companion` hears its events, and may add some. A halt ends such a trial.
@@ -167,13 +174,13 @@ impl Launch {
         job.join().expect("a panic aborts").map(|(code, _)| code)
     }
 
-    /// Returns the code, and whether a failed replay has ended the job.
+    /// Returns the code, and how the job has ended, if it has.
     fn run_with(
         self,
         (records, heard): (Sender<Record>, Receiver<Record>),
         seats: SeatAddresses,
         outlasts_halts: bool,
-    ) -> Result<(i32, bool)> {
+    ) -> Result<(i32, Option<Ending>)> {
         let Launch { contact, log_snapshot, mut task, policy, output, mut progress } = self;
         let known = stage_task(&mut task, &policy, &log_snapshot.pool, &contact)?;
         let submitter = spec(&task, &log_snapshot.pool).map(|spec| spec.submitter);
@@ -228,13 +235,13 @@ impl Launch {
             _ => {}
         }
         match parting {
-            Parting::Ended(Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok((1, false)),
-            Parting::Ended(ending) => Ok((ending.code, is_failed_replay(&ending))),
+            Parting::Ended(ending @ Ending { code: 0, .. }) if incomplete.load(Relaxed) => Ok((1, Some(ending))),
+            Parting::Ended(ending) => Ok((ending.code, Some(ending))),
             Parting::Left(job) if stopped_by.is_some_and(|signal| cancelling.contains(&signal)) => {
                 let cancel = job.map_or("jobs".into(), |job| format!("cancel {job}"));
                 bail!("the pool has not confirmed the end of the job; when it answers again, try `holdfast {cancel}`")
             }
-            parting => Ok((tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw())), false)),
+            parting => Ok((tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw())), None)),
         }
     }
 }

@@ -300,7 +300,12 @@ fn a_command_sees_what_other_ranks_wrote_before_it() {
     job.message(1, 0);
     let folder = job.path("");
     let answer = job.ranks[0]
-        .request(&Request::Run { command: b"cat part; exit 3", folder: &folder, variables: Vec::new() })
+        .request(&Request::Run {
+            input: Default::default(),
+            command: b"cat part; exit 3",
+            folder: &folder,
+            variables: Vec::new(),
+        })
         .unwrap();
     assert!(matches!(answer, Answer::Ran { wait_status: 0x300, stdout, .. } if stdout == b"from one"));
 }

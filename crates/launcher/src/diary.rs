@@ -232,7 +232,8 @@ impl Diary {
         let is_new = |(stream, offset): &(Stream, Offset)| self.served.insert(*stream, *offset) != Some(*offset);
         let served: Vec<_> = served.iter().copied().filter(is_new).collect();
         let is_long = book.size >= self.rewrite_at.max(SLACK);
-        if !book.has_doubts && !is_long && replies.is_empty() && served.is_empty() && trimmed.is_empty() {
+        let is_due = book.has_doubts || is_long || files.has_input_begun();
+        if !is_due && replies.is_empty() && served.is_empty() && trimmed.is_empty() {
             return Ok(book.flush()?);
         }
         if book.syncs {

@@ -23,6 +23,15 @@ pub(crate) struct Exits {
     crashed: Option<(Ending, Instant)>,
 }
 
+/// Whether all ranks have exited after `MPI_Finalize`, with whatever codes.
+pub fn has_run_to_its_end(Ending { code, reason }: &Ending) -> bool {
+    *code == 0 || reason.as_ref().is_some_and(|reason| reason.ends_with(&exited_with(*code)))
+}
+
+fn exited_with(code: i32) -> String {
+    format!("exited with code {code}")
+}
+
 impl Exits {
     pub fn feed(&mut self, rank: Rank, bytes: &[u8]) {
         let arriving = self.arriving.entry(rank).or_default();
@@ -68,7 +77,7 @@ impl Exits {
         match self.aborted.as_ref().or(self.crashed.as_ref()) {
             Some((ending, due)) => (all || now >= *due).then(|| ending.clone()),
             None => all.then(|| match self.failed {
-                Some((rank, code)) => Ending { code, reason: Some(format!("rank {rank} exited with code {code}")) },
+                Some((rank, code)) => Ending { code, reason: Some(format!("rank {rank} {}", exited_with(code))) },
                 None => Ending { code: 0, reason: None },
             }),
         }

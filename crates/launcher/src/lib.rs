@@ -30,6 +30,7 @@ mod tapes;
 mod undo_folder;
 
 pub use diary::DiaryPlace;
+pub use exits::has_run_to_its_end;
 pub use lease::leases_last;
 pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;

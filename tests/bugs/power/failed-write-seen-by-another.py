@@ -1,33 +1,7 @@
 #!/usr/bin/env -S python3 -B
 # Bug A13.
-"""A command's write fails on its way to the disk, and another program's `syncfs` is told of that first. The launcher must
-hear of it all the same."""
-import subprocess
-
+"""The launcher must hear of a command's failed write, although another program has first."""
 import powercut as pc
+from thin_disk import fail_write
 
-SOURCE = """#include <mpi.h>
-#include <stdlib.h>
-int main(int count, char **words) { MPI_Init(0, 0); int failed = system(words[1]) | system(words[2]); MPI_Finalize(); return !!failed; }
-"""
-
-
-def test(lab):
-    (source := lab.folder / "commander.c").write_text(SOURCE)
-    (store := lab.folder / "tmp/store").mkdir()
-    pc.sh("mount", "-t", "tmpfs", "-o", "size=8M", "store", store)  # too small for the image that lies on it
-    lab.disks.append(disk := pc.Disk(store, "thin", "64M", mkfs=("mkfs.ext4", "-q", "-O", "^has_journal")))
-    lab.start_pool(1, disks=False)
-    write = f"yes | head -c 16M > {disk.path}/result; touch written; until [ -e go ]; do sleep 0.05; done"
-    job = lab.run("-n", "1", lab.compile(str(source)), f"touch {disk.path}/result", write)
-    pc.wait_for("the command's write", (lab.job / "written").exists)
-    sync = ["sync", "--file-system", disk.path]
-    if subprocess.run(sync, capture_output=True, check=False).returncode == 0:
-        raise pc.CannotRun("the write has not failed")
-    pc.sh("mount", "-o", "remount,size=80M", store)
-    pc.wait_for("a sync that works", lambda: subprocess.run(sync, capture_output=True, check=False).returncode == 0)
-    (lab.job / "go").touch()
-    return job.wait(60) == 75, f"code {job.wait(0)}: {job.last_words()}"
-
-
-pc.main(test)
+pc.main(lambda lab: fail_write(lab, True, "system(words[2])", 75))

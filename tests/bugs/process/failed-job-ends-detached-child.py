@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M335. Expected to fail.
+# Bug M335.
 """As under MPICH, a child in a session of its own must outlive a job that exits with 3 after `MPI_Finalize`. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

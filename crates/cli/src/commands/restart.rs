@@ -88,7 +88,9 @@ impl Restart {
         );
         self.archive = place;
         let (pool, launch) = self.prepare().with_context(|| format!("cannot restart from {}", self.archive))?;
-        let ended = launch.run().inspect(|ended| pool.into_iter().for_each(|pool| pool.finish(ended.code)))?;
+        let ended = launch
+            .run()
+            .inspect(|ended| pool.into_iter().for_each(|pool| pool.finish(ended.code, ended.has_run_to_its_end)))?;
         AutoRestart {
             pool: &self.pool,
             machines: self.machines,

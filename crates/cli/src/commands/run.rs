@@ -102,7 +102,9 @@ impl Run {
         if self.pool.is_empty() {
             let output = Output::direct(Outlet::Stdout, Outlet::Stderr);
             let (pool, launch) = self.job.launch_locally(program, output, progress)?;
-            return auto_restart.follow(launch.run().inspect(|ended| pool.finish(ended.code))?).map(exit_code);
+            return auto_restart
+                .follow(launch.run().inspect(|ended| pool.finish(ended.code, ended.has_run_to_its_end))?)
+                .map(exit_code);
         }
         if self.detach {
             match detach::split()? {

@@ -183,8 +183,9 @@ impl LocalPool {
     }
 
     /// Ends the pool of a job that has ended with `code`. If that is 0, what it has left in sessions of their own goes on.
+    /// So does what its ranks have left, if it `has_run_to_its_end`.
     /// If it was cancelled, nothing does that has stayed in the group of a rank that has ended.
-    pub fn finish(mut self, code: i32) {
+    pub fn finish(mut self, code: i32, has_run_to_its_end: bool) {
         use process::{WaitId, WaitIdOptions as Options};
         // A rank whose agent has died is among them, but has died too.
         let is_alive = |pid| {
@@ -199,7 +200,8 @@ impl LocalPool {
         // What ranks leave running becomes their agents'.
         let orphans = self.agents.values().flat_map(|(agent, _)| tree::orphans_of(agent.id() as i32));
         let orphans = Vec::from_iter(orphans.filter_map(tree::Process::read).filter(|it| it.tree().is_some()));
-        let leaders = orphans.iter().filter(|it| code == 0 && it.group == it.id).filter_map(|it| Pid::from_raw(it.id));
+        let leaders =
+            orphans.iter().filter(|it| has_run_to_its_end && it.group == it.id).filter_map(|it| Pid::from_raw(it.id));
         self.spared.extend(daemons.into_iter().chain(leaders));
         if [128 + libc::SIGINT, 128 + libc::SIGTERM].contains(&code) {
             let groups =

@@ -19,6 +19,7 @@ use rustix::process::Pid;
 
 use super::background::{self, Background, is_held};
 use super::capture::{Capture, Shared};
+use super::command_input::taken;
 use super::disk;
 use super::full_disk::FullDisk;
 use super::late_output::{LateOutput, ON_DISK};
@@ -30,6 +31,7 @@ use super::supervisor::{Event, Supervised, Supervisor, Terms};
 use super::used_mounts::UsedMounts;
 use super::waiter::{End, Orders, Record, Waiter};
 use crate::inherited::{self, BY_MARK};
+use crate::wire::command_input::Taken;
 use crate::wire::{Answer, Variables};
 
 /// A rank, and its number for a filter.
@@ -270,7 +272,11 @@ impl Commands {
     }
 
     /// Ends its input, and waits for it.
-    pub fn finish(&self, Running { child, output, capture, supervised, waiter }: Running) -> io::Result<Answer> {
+    pub fn finish(
+        &self,
+        Running { child, output, capture, supervised, waiter }: Running,
+        input: Option<File>,
+    ) -> io::Result<Answer> {
         let (id, (status, kept_from)) = (child.id(), self.wait(child, waiter)?);
         supervised.into_iter().for_each(Supervised::finish);
         // Ctrl-C or a shutdown may be stopping the launcher too. The rank must not hear of that as the command's result.
@@ -291,7 +297,7 @@ impl Commands {
                 );
             }
         }
-        Ok(Answer::Ran { wait_status: status.into_raw(), stdout, stderr })
+        Ok(Answer::Ran { wait_status: status.into_raw(), stdout, stderr, taken: input.map_or(Taken::Bytes(0), taken) })
     }
 
     pub fn open_filter(
@@ -317,7 +323,7 @@ impl Commands {
 
     pub fn close_filter(&self, key: FilterKey) -> io::Result<Answer> {
         let (running, record) = self.filters().remove(&key).ok_or(Errno::SRCH)?;
-        let answer = self.finish(running);
+        let answer = self.finish(running, None);
         record.inspect(Record::remove);
         answer
     }
@@ -374,7 +380,7 @@ impl Commands {
     }
 }
 
-fn unnamed_file() -> io::Result<File> {
+pub(super) fn unnamed_file() -> io::Result<File> {
     Ok(memfd_create("command output", MemfdFlags::CLOEXEC)?.into())
 }
 

@@ -14,7 +14,9 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
 use super::background::Background;
+use super::command_input;
 use super::commands::{CommandHooks, Commands};
+use super::input::Input;
 use super::open_files::OpenFiles;
 use super::script::Script;
 use super::second_writers::Watch;
@@ -184,7 +186,7 @@ impl Errands {
     }
 
     /// Runs a command; or starts, feeds or ends one that a rank writes to.
-    pub fn serve_command(&mut self, rank: u32, request: &Request, files: &mut OpenFiles) {
+    pub fn serve_command(&mut self, rank: u32, request: &Request, files: &mut OpenFiles, standard: &Input) {
         let commands = self.commands.clone();
         match *request {
             Request::Run { command, .. } if let Some((record, true)) = self.records.get(&rank).cloned() => {
@@ -193,14 +195,17 @@ impl Errands {
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
                 self.start(rank, move || inherit(record, report));
             }
-            Request::Run { command, folder, ref variables } => {
+            Request::Run { command, folder, ref variables, ref input } => {
+                let input = command_input::prepare(rank, input, files, standard);
                 let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
                 let orders = self.orders(self.records.get(&rank).map(|(record, _)| record.clone()), files, command);
                 self.own_records
                     .extend(orders.iter().filter(|it| !it.is_inheritable).map(|it| (rank, it.record.clone())));
                 self.start(rank, move || {
-                    commands.finish(commands.spawn(rank, shell(), Stdio::null(), terms, orders.as_ref())?)
+                    let input = input()?;
+                    let stdin = input.as_ref().map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
+                    commands.finish(commands.spawn(rank, shell(), stdin, terms, orders.as_ref())?, input)
                 });
             }
             Request::OpenFilter { filter, command, folder, ref variables } => {

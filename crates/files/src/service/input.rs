@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, IsTerminal, Read};
 use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::ffi::OsStrExt;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -21,11 +22,12 @@ use super::disk;
 use super::identity::Identity;
 use super::paths::Paths;
 use crate::preview::rest_of_pipe;
+use crate::wire::command_input::Taken;
 use crate::wire::{Answer, Reply};
 
 const OWN: &str = "/proc/self/fd/0";
 const CHUNK: usize = 1 << 20;
-/// Each start of a child copies the rest of a file, whether or not it reads that.
+/// Each start of a child or command copies the rest of a file, whether or not it reads that.
 const BYTES_MAX: usize = 16 << 20;
 const PEEKED_MAX: usize = 1 << 12;
 /// What a read fails with if this launcher does not have the input.
@@ -76,6 +78,8 @@ pub(super) struct Input {
     source: Arc<Mutex<Source>>,
     /// The position is in this launcher's own input, and no read is under way.
     can_observe: bool,
+    /// A command has waited in vain for the end of a pipe.
+    has_waited: Arc<AtomicBool>,
 }
 
 fn own_origin() -> Origin {
@@ -111,18 +115,30 @@ fn peek_own(limit: usize) -> rustix::io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// What follows a file's position, unless that is too much.
-fn rest_of(file: BorrowedFd) -> Option<Vec<u8>> {
-    let at = fs::tell(file).ok()?;
+/// What follows a position, by default the file's own, unless that is too much.
+pub(super) fn rest_of(file: BorrowedFd, at: Option<u64>) -> Option<Vec<u8>> {
+    let at = at.or_else(|| fs::tell(file).ok())?;
     let length =
         Some((fs::fstat(file).ok()?.st_size as u64).saturating_sub(at)).filter(|it| *it <= BYTES_MAX as u64)?;
     disk::read(&file.try_clone_to_owned().ok()?.into(), at, length).ok()
 }
 
+impl super::FileService {
+    /// Whether a commit is due even without a request, so that a later launcher can check its standard input.
+    pub fn has_input_begun(&mut self) -> bool {
+        self.input.has_just_begun()
+    }
+}
+
 impl Input {
     pub fn new() -> Input {
         let position = Position { origin: own_origin(), ..Position::default() };
-        let mut input = Input { position, source: Arc::new(Mutex::new(Source::Own)), can_observe: true };
+        let mut input = Input {
+            position,
+            source: Arc::new(Mutex::new(Source::Own)),
+            can_observe: true,
+            has_waited: Arc::default(),
+        };
         input.observe();
         input
     }
@@ -138,7 +154,8 @@ impl Input {
         };
         paths.refusal = None;
         let source = Source::Earlier(position.clone(), file.map(|it| it.0.into()).filter(|it| position.is_in(it)));
-        *self = Input { position, source: Arc::new(Mutex::new(source)), can_observe: false };
+        *self =
+            Input { position, source: Arc::new(Mutex::new(source)), can_observe: false, has_waited: Arc::default() };
     }
 
     /// Notes how far a script has read, and whether there is more.
@@ -161,6 +178,15 @@ impl Input {
             Origin::Pipe => position.is_at_end |= poll_own() == PollFlags::HUP,
             _ => {}
         }
+    }
+
+    /// Whether a pipe that has always been empty has got bytes since the last look.
+    pub fn has_just_begun(&mut self) -> bool {
+        let is_unseen =
+            |it: &Position| it.origin == Origin::Pipe && (it.length, it.first.0, it.is_at_end) == (0, 0, false);
+        let has_news = is_unseen(&self.position) && !poll_own().is_empty();
+        has_news.then(|| self.observe());
+        has_news && !is_unseen(&self.position)
     }
 
     /// Looks whether a read would wait, and leaves what is there.
@@ -193,6 +219,26 @@ impl Input {
         move || {
             let rest = is_free.then(|| source.lock().expect("a panic aborts").preview()).flatten();
             Ok(Answer::Bytes(rest.ok_or(Errno::AGAIN)?.into()))
+        }
+    }
+
+    /// Likewise for a command. The error is what it means if that reads.
+    pub fn begin_copy(&self) -> impl FnOnce() -> Result<Vec<u8>, Taken> + use<> {
+        let (source, has_waited, position) = (self.source.clone(), self.has_waited.clone(), self.position.clone());
+        move || {
+            let (is_pipe, polled) = (own_origin() == Origin::Pipe, poll_own());
+            let is_open =
+                is_pipe && !polled.contains(PollFlags::HUP) && position.origin == Origin::Pipe && !position.is_at_end;
+            let has_had_bytes =
+                position.length > 0 || position.first.0 > 0 || is_pipe && polled.contains(PollFlags::IN);
+            let is_futile =
+                position.origin == Origin::Terminal || is_open && (!has_had_bytes || has_waited.swap(true, Relaxed));
+            let rest = source.try_lock().ok().filter(|_| !is_futile).and_then(|mut source| source.preview());
+            rest.ok_or(if has_had_bytes && position.origin != Origin::Terminal {
+                Taken::Withheld
+            } else {
+                Taken::TooEarly
+            })
         }
     }
 
@@ -250,13 +296,13 @@ impl Source {
         let bytes = match self {
             Source::Own => Vec::new(),
             Source::Begun(first) => first.clone(),
-            Source::File(file) => return rest_of(file.as_fd()),
+            Source::File(file) => return rest_of(file.as_fd(), None),
             Source::Exhausted => return Some(Vec::new()),
             Source::Lacking | Source::Earlier(..) => return None,
         };
         let rest = match own_origin() {
             Origin::Nothing | Origin::Terminal => Vec::new(),
-            Origin::File(_) => rest_of(input.as_fd())?,
+            Origin::File(_) => rest_of(input.as_fd(), None)?,
             Origin::Pipe => rest_of_pipe(input.as_fd())?,
         };
         Some([bytes, rest].concat())

@@ -9,6 +9,7 @@ mod child_reads;
 mod child_writers;
 mod children;
 mod claims;
+mod command_input;
 mod commands;
 mod disk;
 mod disk_errors;
@@ -302,8 +303,7 @@ impl FileService {
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
         let synced = self.files.sync().inspect_err(|_| self.void_records());
-        // Or nobody could unmount those disks.
-        (!self.files.unsynced.roots.is_empty() && !self.has_commands()).then(|| self.files.unsynced.roots.clear());
+        (self.files.unsynced.has_roots && !self.has_commands()).then(|| self.files.close_roots());
         synced
     }
 
@@ -430,7 +430,7 @@ impl FileService {
             }
             Request::Run { .. } | Request::OpenFilter { .. } | Request::Feed { .. } | Request::CloseFilter { .. } => {
                 self.hold_for_errand(rank, request);
-                self.errands.serve_command(rank, request, &mut self.files);
+                self.errands.serve_command(rank, request, &mut self.files, &self.input);
             }
             Request::Script(ref cue) => {
                 self.hold_for_errand(rank, request);

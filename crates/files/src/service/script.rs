@@ -10,10 +10,11 @@ use std::process::{Child, Command, Stdio};
 
 use holdfast_sandbox::Groups;
 use rustix::event::{PollFd, PollFlags, poll};
+use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{self, Pid, PidfdFlags};
+use rustix::process::{self, Pid, PidfdFlags, Resource};
 use serde_bytes::ByteBuf;
 
 use super::commands::Commands;
@@ -65,7 +66,7 @@ impl Script {
         let (mut child, groups) = (commands.spawn_supervised(rank, command, None).0?, commands.groups.clone());
         let listener = UnixListener::from(supervisor::receive(handed_over.as_fd(), RecvFlags::DONTWAIT)?);
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
-        let mut streams = vec![id_at_launcher(0)];
+        let mut streams = vec![id_at_launcher(0).filter(|_| rank == 0)];
         for pipe in pipes.iter().flatten() {
             rustix::io::ioctl_fionbio(pipe, true)?;
             streams.push(Some(disk::status(rustix::fs::fstat(pipe)?).id));
@@ -133,9 +134,15 @@ impl Script {
         drop(listener);
         self.await_any(&[stand_in.as_fd()])?;
         let signals = supervisor::receive(stand_in.as_fd(), RecvFlags::empty())?;
-        let Greeting { invocation, folder, descriptors, late } = script::receive(&stand_in)?;
+        let Greeting { mut invocation, folder, descriptors, late } = script::receive(&stand_in)?;
         let others = LazyCell::new(|| ScriptProcesses::beside(pid, Pid::from_child(&self.child)));
-        let descriptors = origins(&descriptors, streams, |file| others.may_write(file));
+        let is_file = descriptors.iter().any(|it| it.number == 0 && matches!(it.origin, Origin::File { .. }));
+        let streams = [streams[0].filter(|_| !is_file || shares_input(pid)), streams[1], streams[2]];
+        if invocation.stack_limit != process::getrlimit(Resource::Stack).current {
+            let limit = invocation.stack_limit.map_or("unlimited".into(), |bytes| (bytes >> 10).to_string());
+            invocation.environment.push(format!("{}={limit}", script::STACK_VARIABLE).into_bytes().into());
+        }
+        let descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
         let masks =
             disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
         let is_needed = descriptors.iter().any(|(_, it)| matches!(it, Origin::Pipe { .. } | Origin::SharedFile { .. }));
@@ -219,6 +226,17 @@ fn ends_with_program(text: &str, program: &str) -> bool {
         starts_it(line) || has_its_path(line) || line.contains("trap ") || line.ends_with('&') && !line.ends_with("&&")
     };
     starts_it(&last) && !last.contains([';', '&', '|']) && !is_continued && !lines.any(casts_doubt)
+}
+
+/// Whether the stdin of this process is the launcher's, and not another open of that file. The former shares its flags, of
+/// which `O_NONBLOCK` means nothing to a file.
+fn shares_input(process: Pid) -> bool {
+    let look = || std::fs::read(format!("/proc/{}/fdinfo/0", process.as_raw_pid())).ok();
+    let (Some(before), Ok(flags)) = (look(), fcntl_getfl(io::stdin())) else { return true };
+    fcntl_setfl(io::stdin(), flags ^ OFlags::NONBLOCK).ok();
+    let after = look();
+    fcntl_setfl(io::stdin(), flags).ok();
+    after != Some(before)
 }
 
 fn id_at_launcher(descriptor: i32) -> Option<FileId> {

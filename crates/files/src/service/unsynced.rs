@@ -3,7 +3,7 @@
 //! Each gets an `fsync` of its own: `syncfs` would wait for everybody else's writes too, and does not reach a FUSE server.
 //! After a failed `fsync` the kernel drops the pages and reports that once, so a second would succeed without them.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ffi::OsString;
 use std::fs::File;
 use std::io;
@@ -49,9 +49,8 @@ pub(super) struct Unsynced {
     /// No later sync makes up for it.
     failure: Option<String>,
     seen_elsewhere: SeenElsewhere,
-    /// The file systems in use, as opened before the commands that have not been synced. A descriptor that is opened
-    /// later hears of no failed write that anybody else has been told of.
-    pub roots: Vec<File>,
+    /// The [`UsedMounts`] have their roots open.
+    pub has_roots: bool,
 }
 
 impl Unsynced {
@@ -119,8 +118,8 @@ impl OpenFiles {
             self.sync().ok();
         }
         let runs = matches!(request, Request::Run { .. } | Request::OpenFilter { .. } | Request::Script(_));
-        if runs && self.unsynced.roots.is_empty() {
-            self.unsynced.roots = self.file_systems().open_used().map(|(file, _)| file).collect();
+        if (runs || matches!(request, Request::BeforeChild)) && !std::mem::replace(&mut self.unsynced.has_roots, true) {
+            self.used_mounts.keep_open(self.file_systems().open_used().map(|(file, _)| file));
         }
         let (place, unsynced) = (|path, follow| self.paths.writable(path, follow), &mut self.unsynced);
         match *request {
@@ -149,7 +148,7 @@ impl OpenFiles {
                 }
             }
             // An archived set stands on the job's inputs too.
-            Request::Open { path, .. } if self.unlogged.folder.is_some() => self.used_mounts.add(path),
+            Request::Open { path, .. } if self.unlogged.folder.is_some() => _ = self.used_mounts.add(path),
             // It vouches for what children, and programs before the job, have written too.
             Request::Sync => {
                 self.used_mounts.add_all();
@@ -161,7 +160,7 @@ impl OpenFiles {
 
     /// Makes all changes so far durable. The error is for the user, and every later call has it too.
     pub fn sync(&mut self) -> Result<(), String> {
-        let Unsynced { handles, closed, paths, is_anywhere, searched_at, failure, seen_elsewhere, roots } =
+        let Unsynced { handles, closed, paths, is_anywhere, searched_at, failure, seen_elsewhere, has_roots } =
             std::mem::take(&mut self.unsynced);
         let now = UNIX_EPOCH.elapsed().map_or(0, |time| time.as_secs() as i64);
         let open = handles.iter().filter_map(|key| self.handles.get(key)).chain(&closed);
@@ -169,12 +168,21 @@ impl OpenFiles {
         let open: Vec<_> = open.map(|opened| (Path::new(&opened.name), Some(&opened.file))).collect();
         let all: Vec<_> = open.into_iter().chain(paths.iter().map(|path| (path.as_path(), None))).collect();
         let synced = sync_together(&all);
-        let synced = synced
-            .and_then(|()| if is_anywhere { self.file_systems().sync_since(searched_at, &roots) } else { Ok(()) });
+        let synced = synced.and_then(|()| {
+            if is_anywhere { self.file_systems().sync_since(searched_at, &self.used_mounts.roots()) } else { Ok(()) }
+        });
         self.unsynced.searched_at = if is_anywhere { now } else { searched_at };
         self.unsynced.failure = failure.or(synced.err()).or(seen_elsewhere.get().filter(|_| is_anywhere).cloned());
-        (self.unsynced.seen_elsewhere, self.unsynced.roots) = (seen_elsewhere, roots);
+        (self.unsynced.seen_elsewhere, self.unsynced.has_roots) = (seen_elsewhere, has_roots);
         self.unsynced.failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// For when no command runs, so that those disks can be unmounted. Only the job's last sync is for what children write.
+    pub fn close_roots(&mut self) {
+        if self.unsynced.has_roots && !self.has_had_children() {
+            self.unsynced.has_roots = false;
+            self.used_mounts.close_roots();
+        }
     }
 
     /// Tells later launchers that a rank has started a child. If this fails, the next start tries again.
@@ -213,7 +221,7 @@ impl FileSystems {
     /// Makes durable whatever anybody has written to those of its folders, and to any other that it has used.
     /// That may take long. The error is for the user.
     pub fn sync(&self) -> Result<(), String> {
-        self.sync_since(0, &[]).inspect_err(|failure| _ = self.1.set(failure.clone()))
+        self.sync_since(0, &HashMap::new()).inspect_err(|failure| _ = self.1.set(failure.clone()))
     }
 
     /// At least one on each.
@@ -227,15 +235,14 @@ impl FileSystems {
         self.places().filter(is_used).filter_map(|path| Some((open(&path).ok()??, path)))
     }
 
-    fn sync_since(&self, since: i64, roots: &[File]) -> Result<(), String> {
+    fn sync_since(&self, since: i64, roots: &HashMap<u64, Arc<File>>) -> Result<(), String> {
         let mut devices = HashSet::new();
         for (file, path) in self.open_used() {
             let Ok(device) = file.metadata().map(|it| it.dev()) else { continue };
             if fs::fstatfs(&file).is_ok_and(|it| it.f_type == FUSE) {
                 self.sync_tree(&path, device, since)?;
             } else if devices.insert(device) {
-                let earlier = roots.iter().find(|it| it.metadata().is_ok_and(|it| it.dev() == device));
-                named(&path, fs::syncfs(earlier.unwrap_or(&file)).map_err(Into::into))?;
+                named(&path, fs::syncfs(roots.get(&device).map_or(&file, |earlier| earlier)).map_err(Into::into))?;
             }
         }
         Ok(())

@@ -2,14 +2,17 @@
 
 use std::collections::HashMap;
 use std::ffi::{OsStr, OsString};
+use std::fs::File;
 use std::io::Write;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rustix::fs::OFlags;
 
+use super::background::open_folder;
 use super::paths::Place;
 use super::supervisor::{Event, Report};
 
@@ -29,7 +32,14 @@ struct Uses {
     record: Option<PathBuf>,
     /// The last launcher has left a record.
     has_earlier: bool,
+    /// By device, the file systems in use, as opened before the commands and children that have not been synced. A descriptor
+    /// that is opened later hears of no failed write that anybody else has been told of.
+    roots: HashMap<u64, Arc<File>>,
+    opener: Option<Opener>,
 }
+
+/// Adds a root, and then drops the sender that has come with it.
+type Opener = Sender<(PathBuf, Sender<()>)>;
 
 impl Uses {
     /// Tells the next launcher. Without a record, that takes all mounts for used.
@@ -95,12 +105,51 @@ impl UsedMounts {
         self.update(|uses| uses.are_unknown |= !uses.has_earlier);
     }
 
-    pub fn add(&self, name: &[u8]) {
+    /// Gives its device, and its place there.
+    pub fn add(&self, name: &[u8]) -> Option<(u64, PathBuf)> {
         let path = holdfast_sandbox::resolved(OsStr::from_bytes(name).as_ref());
         let found = path.ancestors().find_map(|it| Some((it.metadata().ok()?.dev(), it.to_owned())));
         // Through a link that leads to nothing yet, a file may be made anywhere.
         path.is_symlink().then(|| self.add_all());
-        self.update(|uses| uses.places.extend(found));
+        self.update(|uses| uses.places.extend(found.clone()));
+        found
+    }
+
+    /// Likewise, for a name that another process is about to change.
+    fn add_and_open(&self, name: &[u8]) {
+        let Some((device, place)) = self.add(name).filter(|(device, _)| !self.uses().roots.contains_key(device)) else {
+            return;
+        };
+        let is_on_it = |path: &&Path| path.metadata().is_ok_and(|it| it.dev() == device);
+        let (opener, (done, wait)) = (self.uses().opener.clone(), channel());
+        if let Some((opener, root)) = opener.zip(place.ancestors().take_while(is_on_it).last()) {
+            opener.send((root.into(), done)).ok();
+            wait.recv().ok();
+        }
+    }
+
+    /// The threads that hear of commands' changes may have tables of descriptors of their own.
+    fn start_opener(&self) -> Opener {
+        let ((opener, roots), uses) = (channel::<(PathBuf, _)>(), Arc::downgrade(&self.0));
+        let open = move |(root, _done): (PathBuf, _)| {
+            uses.upgrade().into_iter().for_each(|uses| UsedMounts(uses).keep_open(open_folder(&root)))
+        };
+        std::thread::Builder::new().spawn(move || roots.into_iter().for_each(open)).ok();
+        opener
+    }
+
+    pub fn keep_open(&self, roots: impl IntoIterator<Item = File>) {
+        for (device, root) in roots.into_iter().filter_map(|root| Some((root.metadata().ok()?.dev(), root))) {
+            self.uses().roots.entry(device).or_insert(root.into());
+        }
+    }
+
+    pub fn roots(&self) -> HashMap<u64, Arc<File>> {
+        self.uses().roots.clone()
+    }
+
+    pub fn close_roots(&self) {
+        self.uses().roots.clear();
     }
 
     /// For when something has run whose changes this launcher has not seen.
@@ -116,6 +165,7 @@ impl UsedMounts {
     /// Learns from a command's events, and passes them on to `report`.
     pub fn before(&self, report: Report) -> Report {
         self.update(|uses| uses.commands += 1);
+        self.uses().opener.get_or_insert_with(|| self.start_opener());
         let counted = Counted(self.clone());
         Arc::new(move |event| {
             let Counted(mounts) = &counted;
@@ -123,7 +173,7 @@ impl UsedMounts {
                 Event::Changes(change, _) => {
                     for (name, follow) in change.names() {
                         let folder = Path::new(OsStr::from_bytes(name)).parent().filter(|_| !follow);
-                        mounts.add(folder.map_or(name, |it| it.as_os_str().as_bytes()));
+                        mounts.add_and_open(folder.map_or(name, |it| it.as_os_str().as_bytes()));
                     }
                 }
                 Event::Unseen => mounts.add_all(),

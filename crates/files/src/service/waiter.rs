@@ -10,7 +10,7 @@ use std::ffi::{CString, OsStr};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -26,6 +26,7 @@ use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
 
 use super::background::{self, Background, Watch, is_gone, is_locked};
 use super::capture::Capture;
+use super::command_input::taken;
 use super::disk;
 use super::supervisor::{self, check, close_all_but, close_range};
 use crate::wire::Answer;
@@ -38,6 +39,8 @@ const NEW: u8 = b'n';
 const WITHDRAWN: u8 = b'w';
 const BEGUN: u8 = b'b';
 const ENDED: u8 = b'e';
+/// What it has read of its input.
+const TAKEN_AT: u64 = 40;
 /// The process id of the last launcher whose connection the supervisor has accepted.
 const ACCEPTED_AT: u64 = 52;
 /// The process id of the latest launcher to wait for the command, unless that is the first.
@@ -48,6 +51,8 @@ const UNFOLLOWED_AT: u64 = 62;
 const UNSERVED_AT: u64 = 63;
 const STATUS_AT: u64 = 64;
 const OUTPUT_AT: u64 = STATUS_AT + 16;
+// SAFETY: it is used only by a waiter, which keeps it open then.
+const INPUT: BorrowedFd = unsafe { BorrowedFd::borrow_raw(0) };
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// How long the end of a command whose record has been removed is waited for. Its waiter may be stopped.
 const END_TIME: Duration = Duration::from_secs(5);
@@ -159,7 +164,8 @@ impl Record {
             let word = |at: u64| Some(u64::from_ne_bytes(*bytes.get(at as usize..)?.first_chunk()?));
             let (stdout, stderr) = bytes.get(OUTPUT_AT as usize..)?.split_at_checked(word(STATUS_AT + 8)? as usize)?;
             let (stdout, stderr) = (stdout.to_vec().into(), stderr.to_vec().into());
-            (bytes[0] == ENDED).then_some(Answer::Ran { wait_status: word(STATUS_AT)? as i32, stdout, stderr })
+            let taken = postcard::from_bytes(&bytes[TAKEN_AT as usize..]).ok()?;
+            (bytes[0] == ENDED).then_some(Answer::Ran { wait_status: word(STATUS_AT)? as i32, stdout, stderr, taken })
         };
         parse().ok_or(Errno::SRCH.into())
     }
@@ -319,8 +325,22 @@ impl Post {
         let watched = leader.as_ref().map(AsFd::as_fd);
         let [[a, b], [c, d]] = self.capture.descriptors(stdout);
         let [folder, record, background] = [&self.folder, &self.record, &self.watch.folder].map(AsFd::as_fd);
-        let kept =
-            [self.launcher.as_fd(), folder, record, background, stdout, stderr, watched.unwrap_or(a), a, b, c, d];
+        // A filter's pipe must break when that ends.
+        let input = if self.is_inheritable { INPUT } else { a };
+        let kept = [
+            self.launcher.as_fd(),
+            folder,
+            record,
+            background,
+            stdout,
+            stderr,
+            watched.unwrap_or(a),
+            input,
+            a,
+            b,
+            c,
+            d,
+        ];
         close_all_but(kept.map(|it| it.as_raw_fd() as u32));
         process::chdir(c"/").ok();
         let mut ended = None;
@@ -374,6 +394,8 @@ impl Post {
         };
         let (length, _) = (copy(&self.output[0])?, copy(&self.output[1])?);
         self.record.write_all_at([status as u64, length].map(u64::to_ne_bytes).as_flattened(), STATUS_AT)?;
+        let taken = postcard::to_slice(&taken(INPUT), &mut buffer).map_err(|_| Errno::INVAL)?;
+        self.record.write_all_at(taken, TAKEN_AT)?;
         self.record.write_all_at(&[ENDED], 0)
     }
 }

@@ -1,5 +1,6 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
+pub mod command_input;
 mod effects;
 mod framing;
 pub mod script;
@@ -202,6 +203,7 @@ pub enum Request<'a> {
         command: &'a [u8],
         folder: &'a [u8],
         variables: Variables,
+        input: command_input::CommandInput,
     },
     /// `popen(3)` for writing. The number is the rank's own, and is never reused.
     OpenFilter {
@@ -395,7 +397,7 @@ pub enum Answer {
     Grant(Grant),
     Lock(Option<Lock>),
     Withdrawn(usize),
-    Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf },
+    Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf, taken: command_input::Taken },
     Script(script::Progress),
 }
 

@@ -10,6 +10,9 @@ use super::FileId;
 /// The variable that names the abstract socket on which the launcher waits for a script's stand-in.
 pub const SOCKET_VARIABLE: &str = "HOLDFAST_SCRIPT_SOCKET";
 
+/// The one that has the argument for `ulimit -s`, if the script has changed its program's stack limit.
+pub const STACK_VARIABLE: &str = "HOLDFAST_STACK_LIMIT";
+
 /// The signals by which a script ends its program, and a shutdown ends both.
 pub const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
 

@@ -55,6 +55,7 @@ pub(super) struct Description {
     pub is_shared_without_name: bool,
     pub shared_position: Option<shared_position::SharedPosition>,
     rest: streams::Rest,
+    pub copy: RefCell<std::rc::Weak<streams::SharedCopy>>,
 }
 
 impl Description {
@@ -75,6 +76,7 @@ impl Description {
                 is_shared_without_name: false,
                 shared_position: None,
                 rest: Default::default(),
+                copy: Default::default(),
             }
             .into(),
         )
@@ -257,6 +259,7 @@ impl Files {
         {
             self.follow_renaming(descriptor);
         }
+        shared.borrow().leave_children(&operation);
         if self.facts.may_write {
             self.note_operation(descriptor, &operation, &shared);
         }

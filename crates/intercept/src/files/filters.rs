@@ -1,14 +1,19 @@
 //! Commands that the program writes to, by `popen`. They are there for their effects, which a replay must not repeat.
 //! So they run at the launcher, which is given each write once. They do not outlive that launcher.
 
-use holdfast_files::wire::Request;
+use holdfast_files::wire::{Answer, Request};
 use libc::{FILE, c_int};
 use rustix::io::{Errno, Result};
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Write;
+use std::mem::ManuallyDrop;
+use std::os::fd::FromRawFd;
 
-use super::descriptors::{Backing, Operation};
+use super::descriptors::{Backing, Operation, is_ours, on_placeholder};
 use super::order::enter_for_pclose;
-use super::{Files, enter, enter_for_command, print_output};
+use super::script::OUTPUT_FROM;
+use super::{Files, before_publishing, enter, enter_for_command};
 use crate::kernel::{last_error, returned};
 
 /// Each write waits for the launcher, so stdio gets a larger buffer than it would take.
@@ -27,6 +32,8 @@ struct Filter {
     command: String,
     /// Stdio uses it until the stream is closed.
     buffer: Vec<u8>,
+    /// Duplicates of the stdout and stderr that it has started with, unless descriptors are short.
+    output: [Option<c_int>; 2],
 }
 
 /// `popen` for writing. None if the caller is not the program.
@@ -39,7 +46,11 @@ pub(crate) fn open(command: &[u8]) -> Option<*mut FILE> {
     let room = buffer.as_mut_ptr();
     let started = files.client.request(&Request::OpenFilter { filter, command, folder: &folder, variables });
     let descriptor = started.and_then(|_| {
-        files.filters.running.insert(filter, Filter { command: String::from_utf8_lossy(command).into(), buffer });
+        let output = [1, 2].map(|stream| files.keep_stream(stream));
+        files
+            .filters
+            .running
+            .insert(filter, Filter { command: String::from_utf8_lossy(command).into(), buffer, output });
         files.install(Backing::Filter(filter), libc::O_WRONLY | libc::O_CLOEXEC)
     });
     drop(files);
@@ -82,7 +93,8 @@ pub(super) fn after_close(filter: u64) {
 
 /// For a program that exits without closing them. libc has flushed their streams. False if any filter has been lost.
 pub(super) fn close_all() -> bool {
-    let running = enter().map(|files| Vec::from_iter(files.filters.running.keys().copied()));
+    // A later one may print to an earlier one.
+    let running = enter().map(|files| Vec::from_iter(files.filters.running.keys().rev().copied()));
     running.into_iter().flatten().for_each(|filter| _ = finish(filter, false));
     enter().is_none_or(|files| !files.filters.is_any_lost)
 }
@@ -94,16 +106,38 @@ fn finish(filter: u64, is_stream_closed: bool) -> Result<usize> {
         files.lose_filter(filter);
     }
     files.refresh_mappings(true, true);
-    let Filter { buffer, .. } = files.filters.running.remove(&filter).expect("just seen");
+    let Filter { buffer, output, .. } = files.filters.running.remove(&filter).expect("just seen");
     if !is_stream_closed {
         std::mem::forget(buffer);
     }
     drop(files);
+    let status = answer.map(|answer| print_output(answer, [output[0].unwrap_or(1), output[1].unwrap_or(2)]));
+    // SAFETY: the duplicates are this filter's.
+    output.into_iter().flatten().for_each(|descriptor| _ = unsafe { libc::close(descriptor) });
     // The program is left to do the rest of its work, which it might not if the command had failed.
-    answer.map(print_output).or_else(|error| if error == Errno::SRCH { Ok(0) } else { Err(error) })
+    status.or_else(|error| if error == Errno::SRCH { Ok(0) } else { Err(error) })
+}
+
+/// Prints a command's stdout and stderr through the rank's own `descriptors`, and so once and in its place. Gives its wait status.
+pub(super) fn print_output(answer: Answer, descriptors: [c_int; 2]) -> usize {
+    let Answer::Ran { wait_status, stdout, stderr, .. } = answer else { unreachable!("it answers a command") };
+    (descriptors[0] != 1 && !stdout.is_empty()).then(before_publishing);
+    for (descriptor, bytes) in descriptors.into_iter().zip([stdout, stderr]) {
+        // SAFETY: it is not closed, and a write to one that the program has closed only fails.
+        ManuallyDrop::new(unsafe { File::from_raw_fd(descriptor) }).write_all(&bytes).ok();
+    }
+    wait_status as usize
 }
 
 impl Files {
+    fn keep_stream(&mut self, stream: c_int) -> Option<c_int> {
+        let copy = match is_ours(stream) {
+            true => self.duplicate(stream, OUTPUT_FROM, true),
+            false => on_placeholder(libc::SYS_fcntl, [stream, libc::F_DUPFD_CLOEXEC, OUTPUT_FROM]),
+        };
+        copy.ok().map(|copy| copy as c_int)
+    }
+
     pub(super) fn filter_of(&self, descriptor: c_int) -> Option<u64> {
         let Backing::Filter(filter) = self.descriptors.get(&descriptor)?.borrow().backing else { return None };
         Some(filter)

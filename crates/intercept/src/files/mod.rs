@@ -32,7 +32,7 @@ mod walks;
 
 use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::script::Setting;
-use holdfast_files::wire::{Answer, Grant, Handle, Request};
+use holdfast_files::wire::{Grant, Handle, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
@@ -425,13 +425,13 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
 /// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
 pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
-    let command = &files.under_mask(command);
+    let (command, input) = (&files.under_mask(command), files.input_for_command());
     let Files { client, folder, environment, .. } = &mut *files;
-    let request = Request::Run { command, folder, variables: environment.changes() };
+    let request = Request::Run { command, folder, variables: environment.changes(), input };
     let answer = holdfast_rank::signals::endless_wait(|| client.request(&request));
     files.refresh_mappings(true, true);
-    drop(files);
-    Some(answer.map(print_output))
+    descriptors::streams::after_command(files, &answer);
+    Some(answer.map(|answer| filters::print_output(answer, [1, 2])))
 }
 
 fn enter_for_command(command: &[u8]) -> Option<Entered> {
@@ -445,16 +445,6 @@ fn enter_for_command(command: &[u8]) -> Option<Entered> {
         holdfast_rank::abort(1, &problem);
     }
     Some(files)
-}
-
-/// Gives the command's wait status.
-fn print_output(answer: Answer) -> usize {
-    let Answer::Ran { wait_status, stdout, stderr } = answer else { unreachable!("it answers a command") };
-    // Through this rank's own streams, so that it is printed once and in its place.
-    std::io::Write::write_all(&mut std::io::stdout(), &stdout).ok();
-    std::io::Write::flush(&mut std::io::stdout()).ok();
-    std::io::Write::write_all(&mut std::io::stderr(), &stderr).ok();
-    wait_status as usize
 }
 
 /// Six letters for a temporary file, which are the same on a replay.

@@ -12,7 +12,7 @@ use super::descriptors::{Backing, Operation, borrowed, on_placeholder};
 use super::names::{NameOperation, shown};
 
 /// Above those that a script can name, and those that the agent gives.
-const OUTPUT_FROM: c_int = 1010;
+pub(super) const OUTPUT_FROM: c_int = 1010;
 const LOST: &str = "its script is gone, as it is after a launcher has been replaced";
 
 /// A script that waits for the program to end.

@@ -170,7 +170,12 @@ fn a_command_that_may_have_run_is_left_to_the_user() {
     };
     let (command, stay) = ("touch stay; while test -e stay; do sleep 0.01; done; kill -9 $$", work.path().join("stay"));
     let (folder, mut first) = (work.path().as_os_str().as_bytes(), Launcher::start(records.path(), 9).unwrap());
-    first.serve(&[frame(&Request::Run { command: command.as_bytes(), folder, variables: Vec::new() })]);
+    first.serve(&[frame(&Request::Run {
+        input: Default::default(),
+        command: command.as_bytes(),
+        folder,
+        variables: Vec::new(),
+    })]);
     until(&|| stay.exists());
     drop(first);
     fs::remove_file(&stay).unwrap();

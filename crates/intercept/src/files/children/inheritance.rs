@@ -168,18 +168,22 @@ impl Inventory {
             match with_input.get(&first) {
                 _ if numbers[0] != first => {}
                 Some(input) => {
-                    let is_stream = matches!(input, Input::Stream(_));
+                    let is_shared = description.flags & libc::O_ACCMODE == libc::O_RDONLY
+                        && matches!(input, Input::Named(_, Some(_)) | Input::Copied(_) | Input::Stream(Some(_)));
                     let mut file = open_input(input, guard);
-                    if description.flags & libc::O_ACCMODE == libc::O_RDWR || matches!(input, Input::Stream(Some(_))) {
+                    if description.flags & libc::O_ACCMODE == libc::O_RDWR || is_shared {
                         let mut update = Update::new(shared, files.path_of(first).unwrap_or_default());
                         file = file.and_then(|readable| update.open(input, readable));
                         all.updates.push(update);
                     }
+                    let position = match description.position {
+                        _ if is_shared && file.is_ok() || description.is_stream() => SeekFrom::Current(0),
+                        position => SeekFrom::Start(position.unwrap_or(0)),
+                    };
                     let file = file.or_else(|error| {
                         let decoy = decoy_for(input, error).ok_or(error)?;
                         set_aside(&decoy.file).inspect(|_| all.decoys.push(decoy))
                     });
-                    let position = description.position.filter(|_| !is_stream).unwrap_or(0);
                     all.inputs.extend(at_position(file, position).map(|it| (it, numbers)));
                 }
                 None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
@@ -189,6 +193,7 @@ impl Inventory {
                 None => all.outputs.push(Destination::for_file(numbers, files)),
             }
         }
+        all.updates.sort_by_key(Update::key);
         all
     }
 
@@ -270,8 +275,8 @@ fn decoy_for(input: &Input, error: Errno) -> Option<Decoy> {
 }
 
 /// Without a file, the child's reads fail.
-fn at_position(file: Result<OwnedFd>, position: u64) -> Result<OwnedFd> {
-    let file = file.and_then(|file| holdfast_rank::marked::seek(&file, SeekFrom::Start(position)).map(|_| file));
+fn at_position(file: Result<OwnedFd>, position: SeekFrom) -> Result<OwnedFd> {
+    let file = file.and_then(|file| holdfast_rank::marked::seek(&file, position).map(|_| file));
     set_aside(file.or_else(|_| holdfast_rank::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
 }
 

@@ -1,9 +1,11 @@
-//! The job files that a child may both read and write through its rank's descriptors, and the streams that it may read.
+//! The job files that a child may both read and write through its rank's descriptors, and the inputs that it may read.
 //!
 //! It gets its machine's file, as if it had opened that itself. Where that is not the launcher's it gets a copy, and a write
 //! to that stops the job, since its rank may not look at its status.
 
-use rustix::fs::{MemfdFlags, Mode, OFlags};
+use holdfast_files::wire::Handle;
+use holdfast_rank::marked::seek;
+use rustix::fs::{MemfdFlags, Mode, OFlags, SeekFrom};
 use rustix::io::{Errno, Result};
 use std::cell::RefCell;
 use std::hash::{DefaultHasher, Hasher};
@@ -16,6 +18,7 @@ use super::inheritance::{COPY_MAX, Input, set_aside};
 use super::observe;
 use super::starts::await_tick_after;
 use crate::files::descriptors::Description;
+use crate::files::descriptors::streams::SharedCopy;
 use crate::files::names::shown;
 use crate::files::{enter, write_all};
 
@@ -28,6 +31,8 @@ pub(super) struct Update {
     file: Option<(OwnedFd, Version)>,
     /// If that is a copy, its checksum then.
     copy: Option<u64>,
+    /// In place of those, for what is only read.
+    shared: Option<Rc<SharedCopy>>,
 }
 
 /// The size, and the time of the last write.
@@ -52,13 +57,41 @@ fn checksum(file: &OwnedFd) -> Result<u64> {
 
 impl Update {
     pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
+        let Description { position, flags, copy, .. } = &*description.borrow();
+        let shared = (flags & libc::O_ACCMODE == libc::O_RDONLY).then(|| copy.borrow().upgrade().unwrap_or_default());
+        shared.iter().for_each(|shared| _ = copy.replace(Rc::downgrade(shared)));
+        Update {
+            description: Rc::downgrade(description),
+            path,
+            start: position.unwrap_or(0),
+            file: None,
+            copy: None,
+            shared,
+        }
+    }
+
+    /// Sorts alike in a replay, where threads may have given the descriptors other numbers.
+    pub fn key(&self) -> Option<Handle> {
+        self.description.upgrade()?.borrow().handle()
+    }
+
+    /// The open file that other children still have, or else the `fresh` one.
+    fn share(&self, shared: &SharedCopy, input: &Input, fresh: OwnedFd) -> Result<OwnedFd> {
+        seek(&fresh, SeekFrom::Start(0))?;
         // The copy of a stream has only what is left.
-        let start = description.borrow().handle().and(description.borrow().position).unwrap_or(0);
-        Update { description: Rc::downgrade(description), path, start, file: None, copy: None }
+        let fresh = (set_aside(fresh)?, if matches!(input, Input::Stream(_)) { self.start } else { 0 });
+        let (file, first) = shared.get_or_init(|| fresh);
+        if first + holdfast_rank::marked::tell(file)? < self.start {
+            seek(file, SeekFrom::Start(self.start - first))?;
+        }
+        set_aside(file)
     }
 
     /// What the child gets in place of `readable`, on which its writes would fail unseen.
     pub fn open(&mut self, input: &Input, readable: OwnedFd) -> Result<OwnedFd> {
+        if let Some(shared) = &self.shared {
+            return self.share(shared, input, readable);
+        }
         let opened = match input {
             Input::Named(path, Some(status)) => {
                 let is_launchers =
@@ -69,7 +102,6 @@ impl Update {
                 file.ok().filter(is_launchers).map_or_else(|| self.copy_file(&readable), Ok)
             }
             Input::Copied(contents) => self.copy_of(contents),
-            Input::Stream(_) => return set_aside(&readable).inspect(|it| self.file = Some((readable, version(it)))),
             _ => return Ok(readable),
         };
         let (own, childs) = opened.and_then(|file| Ok((set_aside(&file)?, file)))?;
@@ -105,7 +137,13 @@ impl Update {
     }
 
     fn position(&self) -> u64 {
-        self.file.as_ref().and_then(|(file, _)| holdfast_rank::marked::tell(file).ok()).unwrap_or(self.start)
+        let file = self
+            .shared
+            .as_ref()
+            .and_then(|it| it.get())
+            .map(|(file, first)| (file, *first))
+            .or(self.file.as_ref().map(|it| (&it.0, 0)));
+        file.and_then(|(file, first)| Some(first + holdfast_rank::marked::tell(file).ok()?)).unwrap_or(self.start)
     }
 
     fn explain(&self, problem: &str) -> String {
@@ -129,7 +167,7 @@ impl Update {
     }
 
     pub fn close(&mut self) {
-        self.file = None;
+        (self.file, self.shared) = (None, None);
     }
 
     /// Stops the job if the child has written a copy.
@@ -147,8 +185,12 @@ impl Update {
         let Some(mut files) = (is_starter || end != self.start).then(enter).flatten() else { return };
         files.client.doubt_caches();
         let Some(description) = self.description.upgrade().filter(|_| end != self.start) else { return };
-        if description.borrow().handle().is_none() {
-            files.skip(&mut description.borrow_mut(), end.min(COPY_MAX));
+        if description.borrow().is_stream() {
+            let length = end.saturating_sub(description.borrow().position.unwrap_or(0));
+            files.skip(&mut description.borrow_mut(), length);
+        } else if let Some(shared) = &self.shared {
+            let is_current = description.borrow().copy.borrow().as_ptr() == Rc::as_ptr(shared);
+            is_current.then(|| description.borrow_mut().position = Some(end));
         } else if description.borrow().position == Some(self.start) {
             description.borrow_mut().position = Some(end);
         } else if self.is_written() {

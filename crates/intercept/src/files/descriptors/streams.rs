@@ -1,21 +1,27 @@
 //! Inputs that can be read only once: the job's standard input, and a script's pipes.
 //!
-//! A child cannot ask the launcher. So it gets a copy of all that is left, and the rank then passes over what the child has read.
+//! A child or a command gets a copy of all that is left, and the rank then passes over what the child has read.
 
-use holdfast_files::wire::Request;
+use holdfast_files::wire::command_input::{CommandInput, Taken};
 use holdfast_files::wire::script::{Cue, Reached};
+use holdfast_files::wire::{Answer, Request};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::ffi::CStr;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
 
 use super::{Backing, Description, Operation, borrowed, is_ours, on_placeholder};
-use crate::files::Files;
+use crate::files::{Entered, Files};
 
 /// The name of such a copy, and of a decoy for one.
 pub(in crate::files) const STREAM_COPY: &CStr = c"holdfast-stream";
+
+const SKIPPED_AT_ONCE: u64 = 1 << 20;
+
+/// The copy that the children who run at once share, and the input's position at its start.
+pub(in crate::files) type SharedCopy = OnceCell<(OwnedFd, u64)>;
 
 /// What is known of the bytes that a stream has yet to give.
 #[derive(Default)]
@@ -26,6 +32,20 @@ pub(in crate::files) enum Rest {
     Unknown,
     /// All from this position on.
     Known(u64, Vec<u8>),
+}
+
+impl Description {
+    pub(in crate::files) fn is_stream(&self) -> bool {
+        matches!(self.backing, Backing::Input(_) | Backing::Pipe(..))
+    }
+
+    /// Once the rank has moved in a file, its position no longer follows the children that it has started before.
+    pub(super) fn leave_children(&self, operation: &Operation) {
+        let moves = matches!(operation, Operation::Read { at: None, .. } | Operation::Seek { .. });
+        if moves && !matches!(operation, Operation::Seek { offset: 0, from: libc::SEEK_CUR }) && !self.is_stream() {
+            self.copy.take();
+        }
+    }
 }
 
 impl Files {
@@ -98,13 +118,46 @@ impl Files {
     }
 
     /// Passes over what a child has read of its copy.
-    pub(in crate::files) fn skip(&mut self, description: &mut Description, length: u64) {
-        let mut buffer = vec![0; length as usize];
-        while !buffer.is_empty()
+    pub(in crate::files) fn skip(&mut self, description: &mut Description, mut length: u64) {
+        let mut buffer = vec![0; length.min(SKIPPED_AT_ONCE) as usize];
+        while length > 0
             && let Ok(count @ 1..) =
                 self.operate_alone(description, Operation::Read { into: vec![&mut buffer], at: None })
         {
-            buffer.truncate(buffer.len() - count);
+            length -= count as u64;
+            buffer.truncate(length as usize);
+        }
+    }
+
+    pub(in crate::files) fn input_for_command(&mut self) -> CommandInput {
+        let Some(shared) = self.descriptors.get(&0).cloned() else { return CommandInput::Nothing };
+        let description = &mut *shared.borrow_mut();
+        let is_readable = description.flags & libc::O_ACCMODE != libc::O_WRONLY;
+        match (&description.backing, description.position.filter(|_| is_readable)) {
+            (Backing::Input(ahead), _) => CommandInput::Standard(Vec::from(ahead.clone()).into()),
+            (Backing::Job { handle, .. }, Some(at)) => CommandInput::File(*handle, at),
+            (Backing::Copy(all), Some(at)) => {
+                CommandInput::Bytes(all.get(at as usize..).unwrap_or_default().to_vec().into())
+            }
+            (Backing::Pipe(..), Some(_)) => {
+                self.rest_of(description).map_or(CommandInput::Unknown, |it| CommandInput::Bytes(it.into()))
+            }
+            _ => CommandInput::Nothing,
+        }
+    }
+}
+
+/// Has the rank go on after what a command has read.
+pub(in crate::files) fn after_command(mut files: Entered, answer: &rustix::io::Result<Answer>) {
+    let (Ok(Answer::Ran { taken, .. }), Some(input)) = (answer, files.descriptors.get(&0).cloned()) else { return };
+    let advice = "add `< FILE` or `< /dev/null` to the command";
+    match *taken {
+        Taken::Bytes(length) => files.skip(&mut input.borrow_mut(), length),
+        Taken::TooEarly => files.report(format!("has run a command that reads the job's standard input. It gets none from a terminal or a pipe that is still empty; {advice}")),
+        Taken::Withheld => {
+            drop(files);
+            let problem = "a command has read its rank's standard input, which was too long or had not ended";
+            holdfast_rank::abort(1, &format!("{problem}. The job is stopped, since its answer could be wrong; {advice}"))
         }
     }
 }
