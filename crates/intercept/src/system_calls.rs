@@ -23,7 +23,8 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     // SAFETY: the caller says so.
     let result = unsafe { carry_out(number, arguments).map(|result| pipes::finish_write(number, arguments, result)) };
     files::children::note_result(number, arguments, result);
-    result
+    // SAFETY: the caller says so.
+    result.inspect(|&result| unsafe { crate::sharing::note_result(number, arguments, result) })
 }
 
 /// The call of `openat` that does the same as one of `openat2`, if there is one.
@@ -109,6 +110,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                 holdfast_rank::before_output();
                 return files::dispatch(number, arguments);
             }
+            libc::SYS_open => return files::dispatch(number, arguments).and_then(crate::profile::in_place_of),
             _ => return files::dispatch(number, arguments),
         }
         kernel::call(number, arguments)

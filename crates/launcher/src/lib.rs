@@ -28,6 +28,7 @@ mod session;
 mod shortage;
 mod tapes;
 mod undo_folder;
+mod uplink;
 
 pub use diary::DiaryPlace;
 pub use exits::has_run_to_its_end;

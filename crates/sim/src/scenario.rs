@@ -23,6 +23,8 @@ pub struct Scenario {
     /// Some machines are much busier than the others, and which they are changes.
     pub uneven: bool,
     pub patience: Millis,
+    /// The silence that every machine asks for, as if it were under strain.
+    pub grace: Millis,
     pub log_budget: u64,
     /// If set, the logs may take so much of each disk, and ranks wait when they are at their limit.
     pub log_disk: Option<u64>,
@@ -50,6 +52,9 @@ pub struct Scenario {
     pub calm_at: Millis,
     /// By when every job must be over.
     pub deadline: Millis,
+    /// For how many seconds in all a job may be said to be running between two steps forward. Several recoveries may follow
+    /// each other in that time.
+    pub silent_seconds: u32,
     /// A mistake that is planted, to show that some checker finds it.
     pub bug: Option<Bug>,
 }
@@ -279,6 +284,7 @@ impl Scenario {
             cramped: None,
             uneven: false,
             patience: 1_000,
+            grace: 0,
             log_budget: 1 << 30,
             log_disk: None,
             sync_determinants: false,
@@ -294,6 +300,7 @@ impl Scenario {
             faults: Vec::new(),
             calm_at: 20_000,
             deadline: 400_000,
+            silent_seconds: 30,
             bug: None,
         }
     }

@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod ending;
+mod held_output;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -12,9 +13,7 @@ use std::time::{Duration, Instant};
 
 use holdfast_files::{CommandHooks, FileService, Policy};
 use holdfast_net::Links;
-use holdfast_protocol::cluster::{Ending, JobSpec, LogEntry};
-use holdfast_protocol::io::frame::Packet;
-use holdfast_protocol::io::host::Network;
+use holdfast_protocol::cluster::{Ending, JobSpec};
 use holdfast_protocol::{HistoryRelation, JobId, Lane, Launcher, LogSnapshot, MachineId, Millis, Offset, Rank, Stream};
 use holdfast_wire::{Incoming, Scout, Transport};
 use mio::{Events, Poll, Token, Waker};
@@ -33,6 +32,7 @@ use crate::reply_queue::ReplyQueue;
 use crate::seat_addresses::SeatAddresses;
 use crate::shortage::Shortage;
 use crate::tapes::MemoryTapes;
+use crate::uplink::Uplink;
 
 /// The protocol is polled ten times a second, unless a disk holds the launcher up or it is stopped.
 const STANDSTILL: Millis = 2_000;
@@ -113,26 +113,6 @@ pub enum Parting {
     Forked(JobId),
 }
 
-struct Uplink(Transport);
-
-impl Network for Uplink {
-    fn send(&mut self, to: MachineId, address: Option<&str>, packet: Packet) {
-        self.0.send(to, address, packet);
-    }
-
-    fn forget(&mut self, node: MachineId) {
-        self.0.forget(node);
-    }
-
-    fn is_deaf(&self, node: MachineId) -> bool {
-        self.0.links.is_deaf(node.0)
-    }
-
-    fn append(&mut self, _: LogEntry) {
-        unreachable!("a launcher holds no seat");
-    }
-}
-
 /// One launcher's time with one job.
 pub struct Session {
     me: MachineId,
@@ -148,6 +128,7 @@ pub struct Session {
     tapes: MemoryTapes,
     stdout: Printer,
     stderr: Printer,
+    held_output: held_output::HeldOutput,
     files: FileService,
     rank_command: RankCommand,
     seats: SeatAddresses,
@@ -220,13 +201,14 @@ impl Session {
             wanted,
             began: Instant::now(),
             poll,
-            uplink: Uplink(Transport::new(links)),
+            uplink: Uplink::start(Transport::new(links)),
             scout,
             mail,
             launcher,
             tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
+            held_output: Default::default(),
             remote,
             files,
             rank_command: settings.rank_command,
@@ -271,6 +253,7 @@ impl Session {
         };
         let mut late_output = Default::default();
         if let Parting::Ended(ending) = &parting {
+            self.print_held(self.held_output.chunks.len());
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
             late_output = self.files.take_late_output();
@@ -344,8 +327,11 @@ impl Session {
             _ => {}
         }
         let (now, mut incoming) = (Instant::now(), Vec::new());
-        events.iter().for_each(|event| self.uplink.0.handle_event(event, now, &mut incoming));
-        self.uplink.0.links.tick(now);
+        let mut uplink = self.uplink.lock();
+        events.iter().for_each(|event| uplink.transport.handle_event(event, now, &mut incoming));
+        uplink.transport.links.tick(now);
+        uplink.served_at = now;
+        drop(uplink);
         for incoming in incoming {
             match incoming {
                 Incoming::Packet(from, packet) => self.launcher.handle_packet(from, packet, self.millis()),
@@ -405,12 +391,14 @@ impl Session {
             self.launcher.handle_published(&published, self.millis(), &mut self.tapes);
         }
         let due = self.poll_protocol();
-        self.uplink.0.links.flush();
+        self.uplink.lock().transport.links.flush();
         if self.launcher.is_adrift(self.millis()) {
             self.scout.search(self.launcher.pool(), self.launcher.pool().view);
         }
-        let others = [self.uplink.0.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
-        others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
+        let others =
+            [self.uplink.lock().transport.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
+        let others = others.into_iter().flatten().chain(self.held_output.deadline());
+        others.fold(self.began + Duration::from_millis(due), Instant::min)
     }
 
     fn read_mail(&mut self) {

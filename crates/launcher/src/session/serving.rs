@@ -21,6 +21,7 @@ impl Session {
     pub(super) fn serve_files(&mut self) -> Vec<u32> {
         let mut scripts = Vec::new();
         if self.writing.is_none() || !self.is_on_record() {
+            self.release_output();
             return scripts;
         }
         self.shortage.retry(&mut self.files);
@@ -33,6 +34,7 @@ impl Session {
         if !self.exits.done.is_empty() {
             (&self.files.unflushed() & &self.exits.done).into_iter().for_each(|rank| self.files.flushed(rank));
         }
+        self.release_output();
         while self.is_on_record()
             && self.writing.is_some()
             && let Some(action) = self.files.poll()
@@ -133,7 +135,8 @@ impl Session {
     }
 
     pub(super) fn release_replies(&mut self) {
-        let (roster, links) = (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.0.links);
+        let (roster, links) =
+            (self.launcher.job().map_or(&[][..], |(_, job)| &job.roster), &self.uplink.lock().transport.links);
         for stream in self.replies.take(|| roster.iter().map(|machine| links.backlog(machine.0)).sum()) {
             self.launcher.handle_wrote(stream, self.millis());
         }

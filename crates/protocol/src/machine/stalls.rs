@@ -14,6 +14,8 @@ use crate::types::ids::*;
 const STALLED_AFTER: Millis = 8_000;
 /// A roll call that does not end is reported this much later, so that a machine which knows the cause comes first.
 const CAUSE_WITHIN: Millis = 4_000;
+/// A job that only recovers is reported this much later, since a short replay is no reason to pause.
+const RECOVERY_WITHIN: Millis = 16_000;
 /// A launcher pings once a second. After this long without, a standby may take over.
 const SILENT_AFTER: Millis = 5_000;
 /// No more than this counts of the time between two ticks, since this machine may have stood still itself.
@@ -26,6 +28,8 @@ struct Waits {
     launcher: (MachineId, Millis),
     /// The same, but no longer than since the last change of its [`LauncherState`].
     silence: (u32, Millis),
+    /// The sender and time of its last ping, and for how long that has been repeated, as it is while storage holds a launcher up.
+    ping: ((MachineId, Millis), Millis),
     /// The write that the disk is at, and for how long it has been.
     write: (Option<u64>, Millis),
     /// The same for the write or read of message logs.
@@ -43,6 +47,8 @@ struct Waits {
     reader: (bool, Millis),
     /// At the root: the last roll call, while the job has no reason to pause.
     roll_call: (Option<Stamp>, Millis),
+    /// Whether the job does nothing but recover, however many losses follow each other.
+    recovery: (bool, Millis),
 }
 
 #[derive(Default)]
@@ -52,9 +58,11 @@ pub(super) struct Stalls {
 }
 
 impl Stalls {
-    pub fn pinged_by(&mut self, node: MachineId) {
-        let its_jobs = self.waits.values_mut().filter(|waits| waits.launcher.0 == node);
-        its_jobs.for_each(|waits| (waits.launcher.1, waits.silence.1) = (0, 0));
+    pub fn pinged_by(&mut self, node: MachineId, sent_at: Millis) {
+        for waits in self.waits.values_mut().filter(|waits| waits.launcher.0 == node) {
+            prolong(&mut waits.ping, (node, sent_at), waits.launcher.1);
+            (waits.launcher.1, waits.silence.1) = (0, 0);
+        }
     }
 }
 
@@ -80,6 +88,9 @@ impl Waits {
         let (call, awaited) = share.last_call();
         let call = (is_tree_root && job.pause(members).is_none()).then_some(call);
         let unanswered = prolong(&mut self.roll_call, call, elapsed).saturating_sub(CAUSE_WITHIN);
+        let recovers = share.awaits_recovery();
+        let unpaused = if recovers && job.pause(members).is_none() { elapsed } else { 0 };
+        let recovering = prolong(&mut self.recovery, recovers, unpaused).saturating_sub(RECOVERY_WITHIN);
         [
             Some(prolong(&mut self.start, share.quota.start, elapsed)).zip(share.quota.start),
             Some((prolong(&mut self.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
@@ -89,7 +100,7 @@ impl Waits {
             Some((prolong(&mut self.reader, share.awaits_reader, elapsed), Stall::Reader))
                 .filter(|_| share.awaits_reader),
             call.and(Some((unanswered, Stall::RollCall(awaited)))),
-            share.is_recovery_stalled().then_some((Millis::MAX, Stall::Recovery)),
+            (recovers && is_tree_root).then_some((recovering, Stall::Recovery)),
         ]
     }
 }
@@ -115,6 +126,8 @@ impl Machine {
                 self.detector.longest_unanswered().map(|(waited, peer)| (waited, Stall::Link(peer))),
                 // A job runs on without a launcher that is silent to all, so that must not hide what does hold it up.
                 Some((unpinged, Stall::Launcher)).filter(|_| job.launcher_state == LauncherState::Heard),
+                Some((waits.ping.1, Stall::LaunchersStorage))
+                    .filter(|_| waits.ping.0.0 == job.launcher.1 && unpinged < SILENT_AFTER),
             ];
             if let Some(share) = self.shares.get(&id) {
                 let (write, logs) = (share.awaited_write(), share.quota.awaited_transfer);
