@@ -175,7 +175,9 @@ interpose! {
     // libc makes that system call itself.
     fn fexecve(program: c_int, arguments: Strings, environment: Strings) -> c_int = |real| {
         if crate::from_program() {
-            children::before_exec(format!("/proc/self/fd/{program}\0").as_ptr().cast());
+            let path = format!("/proc/self/fd/{program}\0").leak().as_ptr().cast();
+            children::before_exec(path);
+            children::make_way_for(path);
         }
         real(program, arguments, environment)
     };

@@ -56,6 +56,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             libc::SYS_execve => {
                 files::exec::again(arguments);
                 files::children::before_exec(first as *const libc::c_char);
+                files::children::make_way_for(first as *const libc::c_char);
             }
             libc::SYS_wait4 | libc::SYS_waitid => {
                 files::joining::before_poll();

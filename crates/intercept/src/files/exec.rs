@@ -46,7 +46,7 @@ pub(crate) fn caller_state() -> Option<CallerState> {
 }
 
 /// Whether the kernel would execute it. A search of `PATH` tries names in vain, and libc gives a file of no format to the shell.
-fn is_executable(path: &CStr) -> bool {
+pub(super) fn is_executable(path: &CStr) -> bool {
     let flags = rustix::fs::OFlags::CLOEXEC | rustix::fs::OFlags::NONBLOCK;
     let mut start = *b"\x7fELF";
     holdfast_rank::open(path, flags, rustix::fs::Mode::empty()).and_then(|it| rustix::io::read(it, &mut start)).ok();

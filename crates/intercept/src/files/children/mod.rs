@@ -21,6 +21,7 @@ mod refusals;
 mod second_run;
 mod sights;
 mod starts;
+mod successor;
 mod telling;
 mod transcript;
 mod unwatched;
@@ -61,6 +62,7 @@ pub(super) use others_writes::before_notice;
 pub(crate) use others_writes::expect_offers;
 pub(crate) use refusals::{before_seek, note_result};
 pub(super) use sights::record_sights;
+pub(crate) use successor::make_way_for;
 pub(crate) use unwatched::before_snapshot;
 pub(super) use writes::{Closed, before_call, before_process};
 

@@ -50,6 +50,17 @@ pub(super) fn await_tick_after(time: u64) {
     }
 }
 
+fn here() -> (Vec<u8>, u64) {
+    (holdfast_files::boot_id(), holdfast_rank::marked::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino))
+}
+
+/// For a [`super::successor`].
+pub(super) fn announce_exec(key: u64) {
+    let now = nanoseconds(ClockId::Realtime);
+    leave_record(key, &frame(&(now, Tree::own(), here())));
+    await_tick_after(now);
+}
+
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
 pub(super) fn announce(
     files: &mut Files,
@@ -65,8 +76,7 @@ pub(super) fn announce(
         crate::supervisor::before_child(!super::has_real_children());
     }
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
-    let namespace = holdfast_rank::marked::stat(c"/proc/self/ns/pid").map_or(0, |status| status.st_ino);
-    let (now, here) = (nanoseconds(ClockId::Realtime), (holdfast_files::boot_id(), namespace));
+    let (now, here) = (nanoseconds(ClockId::Realtime), here());
     if first.is_none() {
         leave_record(key, &frame(&(now, Tree::own(), &here)));
     }
