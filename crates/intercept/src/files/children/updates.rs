@@ -66,6 +66,7 @@ impl Update {
             description: Rc::downgrade(description),
             path,
             start: position.unwrap_or(0),
+            appending: OFlags::from_bits_retain(*flags as u32) & OFlags::APPEND,
             file: None,
             copy: None,
             shared,
@@ -81,18 +82,12 @@ impl Update {
     fn share(&self, shared: &SharedCopy, input: &Input, fresh: OwnedFd) -> Result<OwnedFd> {
         seek(&fresh, SeekFrom::Start(0))?;
         // The copy of a stream has only what is left.
-<<<<<<< HEAD
         let fresh = (set_aside(fresh)?, if matches!(input, Input::Stream(_)) { self.start } else { 0 });
         let (file, first) = shared.get_or_init(|| fresh);
         if first + holdfast_rank::marked::tell(file)? < self.start {
             seek(file, SeekFrom::Start(self.start - first))?;
         }
         set_aside(file)
-=======
-        let start = description.borrow().handle().and(description.borrow().position).unwrap_or(0);
-        let appending = OFlags::from_bits_retain(description.borrow().flags as u32) & OFlags::APPEND;
-        Update { description: Rc::downgrade(description), path, start, appending, file: None, copy: None }
->>>>>>> next
     }
 
     /// What the child gets in place of `readable`, on which its writes would fail unseen.
