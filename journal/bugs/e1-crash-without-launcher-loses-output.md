@@ -9,4 +9,7 @@
   meanwhile, the rank gets another try.
 - **Test.** `tests/bugs/process/crash-without-launcher-loses-output.py`.
 - **Cost.** The job keeps its slots until it is attached or cancelled.
-- **Still open.** The pool itself ends a job whose replay differs, and an unprotected one that loses a machine. Output on its way is then lost.
+- **Under `--protect none`** the pool itself ends the job at a loss, so a slow reader lacked what the survivors had printed. Their machines now keep that for ten minutes,
+  and the launcher fetches it at once (`unprotected-loss-drops-output.py`).
+- **Rejected.** Leaving that end to the launcher too: stored cluster logs are folded by today's rules, so old jobs would come back to life.
+- **Still open.** Unpublished output is lost if the pool ends a protected job, as when every copy of a rank is lost or its shared memory is corrupt; and so are an unprotected one's pending writes to files.

@@ -148,6 +148,11 @@ fn prepare_process(listener: &std::net::TcpListener) -> i32 {
     niceness
 }
 
+fn make_doorbell(poll: &Poll) -> std::io::Result<std::os::fd::OwnedFd> {
+    let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+    poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE).map(|()| doorbell)
+}
+
 impl Agent {
     pub fn start(config: Config) -> Result<Agent, Error> {
         let terminated = Arc::new(AtomicBool::new(false));
@@ -160,8 +165,7 @@ impl Agent {
 
         let poll = Poll::new()?;
         let (mailbox, news) = Mailbox::new(mio::Waker::new(poll.registry(), WAKE)?);
-        let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
-        poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
+        let doorbell = make_doorbell(&poll)?;
         let wait_strategy = WaitStrategy::new(&doorbell)?;
         let staging_service = StagingService::start(data.path.join("staged"), &config.secret, mailbox.clone());
         let blob_store = open_blob_store(&config, &data, mailbox.clone())?;
@@ -178,6 +182,7 @@ impl Agent {
             transport: Transport::new(links.with_routes(blob_store.routes())),
             coordination,
             jobs: BTreeMap::new(),
+            unpublished: Default::default(),
             data_dir: data.path.clone(),
             binding: Binding::new(spec.cores),
             crowding: Crowding::new(Instant::now()),
@@ -342,6 +347,8 @@ impl Agent {
                 self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.terminate(rank, signal));
                 Response::Done
             }
+            Request::TakeOutput(job) if self.host.jobs.contains_key(&job) => Response::Refused("the job runs".into()),
+            Request::TakeOutput(job) => self.host.unpublished.take(job).map_or(Response::Done, Response::Output),
             Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(log_entry) => {
@@ -414,6 +421,7 @@ impl Agent {
             self.host.transport.set_identity(id);
         }
         self.host.coordination.tend(&mut self.machine, now);
+        self.host.unpublished.tidy();
         self.host.services.tend_left_groups(self.machine.pool());
         self.staging_service.follow(&self.machine, now);
         if self.standing == Standing::Member {

@@ -27,6 +27,7 @@ pub(crate) struct RealHost {
     pub transport: Transport,
     pub coordination: Coordination,
     pub jobs: BTreeMap<JobId, Job>,
+    pub unpublished: crate::unpublished::Unpublished,
     pub services: Rc<Services>,
     pub data_dir: PathBuf,
     pub binding: Binding,
@@ -155,7 +156,7 @@ impl Host for RealHost {
     }
 
     fn end_job(&mut self, id: JobId) {
-        self.jobs.remove(&id);
+        self.jobs.remove(&id).into_iter().for_each(|job| self.unpublished.keep(id, job.into_unpublished()));
         self.services.disk_writer.remove(records_file(id));
         let is_ours = |name: &String| parse_parcel(name).is_some_and(|(job, _)| job == id);
         self.services

@@ -30,6 +30,7 @@ mod spawner;
 mod staging;
 mod strain;
 mod supervision;
+mod unpublished;
 mod vitals;
 mod wait_strategy;
 mod work_meter;

@@ -11,7 +11,7 @@ mod transport;
 pub use archiving::{ArchiveTerms, CheckOrder, Object, Place, StoreSettings, UploadOrder, UploadReport};
 pub use holdfast_protocol::membership::survey::Survey;
 pub use program::{App, Program};
-pub use request::{Error, NO_MAJORITY, Request, Response, Vitals, request, survey};
+pub use request::{Error, NO_MAJORITY, OutputPiece, Request, Response, Vitals, request, survey};
 pub use scout::Scout;
 pub use staging::{PIECE, StagedFile, Staging};
 pub use transport::{Incoming, Transport};

@@ -3,7 +3,7 @@
 use holdfast_net::{AskError, ask};
 use holdfast_protocol::cluster::LogEntry;
 use holdfast_protocol::membership::survey::Survey;
-use holdfast_protocol::{JobId, View};
+use holdfast_protocol::{JobId, Offset, Stream, View};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -43,6 +43,8 @@ pub enum Request {
     Signals(JobId, Vec<((i32, Option<u32>), u64)>),
     /// This rank's script has just sent it this signal, which ends the job unless the rank is ready for it.
     Terminate(JobId, u32, i32),
+    /// The next of what an unprotected job had yet to publish when it ended. It is refused until this machine knows of that end.
+    TakeOutput(JobId),
 }
 
 /// One machine's figures, and the pool's as it knows them.
@@ -99,7 +101,12 @@ pub enum Response {
     Upload(UploadReport),
     /// To [`Request::FileVersion`]: its size and checksum, if they can read it.
     FileVersion(Option<[u8; 16]>),
+    /// To [`Request::TakeOutput`], unless nothing is left.
+    Output(OutputPiece),
 }
+
+/// Bytes of a rank's stdout or stderr, and their offset.
+pub type OutputPiece = (Stream, Offset, bytes::Bytes);
 
 /// Why a request had no useful answer.
 #[derive(Debug, thiserror::Error)]

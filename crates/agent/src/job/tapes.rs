@@ -1,13 +1,17 @@
 //! Logs and inboxes, as tapes in the job's shared memory.
 
 use bytes::Bytes;
-use holdfast_protocol::io::host::Tapes;
-use holdfast_protocol::{Offset, Stream};
+use holdfast_protocol::io::host::{Processes, Tapes};
+use holdfast_protocol::{Lane, Offset, Stream};
 use holdfast_shm::{Arena, Cursor, Mail, Port};
+use holdfast_wire::OutputPiece;
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::Job;
+
+const PIECE: u64 = 1 << 20;
 
 pub(super) enum Inbox {
     /// The agent writes it.
@@ -39,6 +43,21 @@ pub(super) fn made(arena: &Option<Arc<Arena>>) -> &Arc<Arena> {
 }
 
 impl Job {
+    /// What is left in its logs of stdout and stderr. A protected job's may have bytes of a replay that have not been checked.
+    pub(crate) fn into_unpublished(mut self) -> VecDeque<OutputPiece> {
+        let mut pieces = VecDeque::new();
+        if self.protected || self.is_corrupt() {
+            return pieces;
+        }
+        Vec::from_iter(self.processes.keys().copied()).into_iter().for_each(|rank| self.collect_output(rank));
+        for (stream, log) in self.logs.iter_mut().filter(|(it, _)| matches!(it.lane, Lane::Stdout | Lane::Stderr)) {
+            let (arena, end) = (made(&self.arena), log.end(made(&self.arena)));
+            let starts = (log.head.offset..end).step_by(PIECE as usize);
+            pieces.extend(starts.map(|at| (*stream, at, log.read(arena, at..end.min(at + PIECE)).into())));
+        }
+        pieces
+    }
+
     /// Has the receiver of `stream`, which has read up to the start of `inbox`, read on from there.
     fn replace_inbox(&mut self, stream: Stream, inbox: Inbox) {
         let cursor = inbox.cursor();

@@ -98,6 +98,14 @@ impl Files {
             .filter(|it| is_executable(it) && (joining::is_provisional() || id(path) == id(&self.program)))
     }
 
+    /// Whether a script waits for the rank, or only that can serve one of the standard streams.
+    pub(super) fn must_outlast_exec(&mut self) -> bool {
+        let input = self.descriptors.get(&0).cloned();
+        self.script.is_some()
+            || self.descriptors.range(1..=2).next().is_some()
+            || input.is_some_and(|input| self.rest_of(&mut input.borrow_mut()).is_none_or(|rest| !rest.is_empty()))
+    }
+
     /// The files that an `exec` keeps open. The error names what it cannot take along.
     fn keep_for_exec(&mut self) -> std::result::Result<Vec<Kept>, String> {
         if self.script.is_some() || self.descriptors.keys().any(|it| self.filter_of(*it).is_some()) {

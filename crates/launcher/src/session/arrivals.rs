@@ -46,6 +46,7 @@ impl Session {
 
     pub(super) fn take_arrivals(&mut self) {
         let arrivals = std::mem::take(&mut self.tapes.arrivals);
+        arrivals.iter().for_each(|(stream, bytes)| *self.arrived.entry(*stream).or_default() += bytes.len() as u64);
         for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
             match stream.lane {
                 _ if !self.is_on_record() => self.shortage.requests.push((stream, bytes)),

@@ -3,6 +3,7 @@
 mod arrivals;
 mod ending;
 mod held_output;
+mod salvage;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -142,6 +143,9 @@ pub struct Session {
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
     newly_published: BTreeMap<Stream, Offset>,
+    /// How much of each stream has come to this launcher.
+    arrived: BTreeMap<Stream, Offset>,
+    secret: Vec<u8>,
     shortage: Shortage,
     owns_pool: bool,
     how_to_go_back: Option<String>,
@@ -159,6 +163,12 @@ pub struct Session {
     outdated: bool,
 }
 
+fn start_scout(settings: &Settings, session: Remote) -> Scout {
+    Scout::new(settings.addresses.clone(), &settings.secret, move |_, answer| {
+        answer.into_iter().for_each(|survey| session.post(Mail::Survey(Box::new(survey))));
+    })
+}
+
 impl Session {
     /// Nothing is sent before [`Session::run`].
     pub fn new(settings: Settings) -> io::Result<Session> {
@@ -166,10 +176,7 @@ impl Session {
         let consents = matches!(settings.task, Task::Attach { go_back: true, .. });
         let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
-        let (for_scout, for_files) = (remote.clone(), remote.clone());
-        let scout = Scout::new(settings.addresses.clone(), &settings.secret, move |_, answer| {
-            answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(Box::new(survey))));
-        });
+        let (scout, for_files) = (start_scout(&settings, remote.clone()), remote.clone());
         let mut files = FileService::new(settings.policy, move || for_files.wake());
         files.set_keeper(settings.keeper);
         files.set_command_hooks(settings.command_hooks);
@@ -192,7 +199,7 @@ impl Session {
         }
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         let cluster_history = settings.log_snapshot.cluster_history.clone();
-        let lease = || Lease::start(me, settings.addresses, settings.secret, cluster_history, remote.clone());
+        let lease = || Lease::start(me, settings.addresses, settings.secret.clone(), cluster_history, remote.clone());
         let lease = (!settings.owns_pool).then(lease);
         let mut launcher = Launcher::new(me, errand, settings.log_snapshot, 0).with_checksums(legacy.checksums);
         consents.then(|| launcher.consent_to_go_back());
@@ -221,6 +228,8 @@ impl Session {
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
+            arrived: BTreeMap::new(),
+            secret: settings.secret,
             shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
@@ -256,6 +265,7 @@ impl Session {
             self.print_held(self.held_output.chunks.len());
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
+            self.salvage_output(ending);
             late_output = self.files.take_late_output();
         }
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {

@@ -1,13 +1,14 @@
 //! The program that a rank executes after `MPI_Finalize`. A replay must not repeat its effects either.
 //!
 //! Its start is recorded as a child's. A guard cannot outlive its rank, so a replay does run it as a child, and exits as that has.
+//! So does a rank whose script or standard streams need it.
 
 use holdfast_files::wire::Request;
 use libc::c_char;
 use std::ffi::CStr;
 
 use super::{Way, starts};
-use crate::files::{enter, exec, is_entered};
+use crate::files::{Files, enter, exec, is_entered};
 use crate::system_calls::dispatch;
 
 /// Among the keys of records.
@@ -24,6 +25,15 @@ pub(crate) unsafe fn make_way_for(path: *const c_char) {
     if !exec::is_executable(unsafe { CStr::from_ptr(path) }) {
         return;
     }
+    let as_child = files.must_outlast_exec() || has_run(&mut files);
+    drop(files);
+    if as_child && let Err(error) = go_on_in_child() {
+        holdfast_rank::abort(1, &format!("a rank cannot run the program that it executes as its child: {error}"));
+    }
+}
+
+/// Records the start if not.
+fn has_run(files: &mut Files) -> bool {
     // A process that was restored after the record could not tell whether the program had run.
     holdfast_rank::defer_snapshots(true);
     files.client.settle_all();
@@ -34,10 +44,7 @@ pub(crate) unsafe fn make_way_for(path: *const c_char) {
     }
     // By the answer both records are stable.
     files.client.request(&Request::Settle).ok();
-    drop(files);
-    if has_run && let Err(error) = go_on_in_child() {
-        holdfast_rank::abort(1, &format!("a rank cannot watch the program that it executes again: {error}"));
-    }
+    has_run
 }
 
 fn go_on_in_child() -> rustix::io::Result<()> {
