@@ -85,6 +85,11 @@ pub(super) fn pipe_at(descriptor: RawFd) -> Option<u64> {
     FileType::from_raw_mode(status.st_mode).is_fifo().then_some(status.st_ino)
 }
 
+pub(super) fn descriptors_of(pipes: &BTreeSet<u64>) -> Vec<RawFd> {
+    let open = if pipes.is_empty() { Vec::new() } else { open_descriptors() };
+    open.into_iter().map(|it| it.0).filter(|it| pipe_at(*it).is_some_and(|pipe| pipes.contains(&pipe))).collect()
+}
+
 pub(in crate::files) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
     let copy = |from| rustix::io::fcntl_dupfd_cloexec(&descriptor, from);
     copy(OWN_FROM).or_else(|_| copy(OWN_ELSE_FROM))

@@ -85,6 +85,8 @@ struct Children {
     problem: Option<String>,
     /// The inodes of the pipes that may lead to them.
     pipes: BTreeSet<u64>,
+    /// Their descriptors at the last snapshot, since a restore gives them other inodes.
+    saved_pipes: Vec<c_int>,
     transcript: Option<Transcript>,
 }
 

@@ -32,7 +32,12 @@ static IS_TAKEN: AtomicBool = AtomicBool::new(false);
 /// A restored process has no monitors, but one may have been at work when it was captured.
 pub(crate) fn after_snapshot(restored: bool) {
     IS_TAKEN.fetch_and(!restored, SeqCst);
-    restored.then(super::expect_offers);
+    if restored {
+        super::with_children(|it| {
+            it.pipes = it.saved_pipes.drain(..).filter_map(super::inheritance::pipe_at).collect()
+        });
+        super::expect_offers();
+    }
 }
 
 /// Keeps the monitors from their bytes and from the heap, whose lock a forked child must not find taken.

@@ -71,6 +71,7 @@ pub(crate) fn before_snapshot() {
     super::loans::close_if_alone(false);
     close_ended();
     with_children(|children| {
+        children.saved_pipes = super::inheritance::descriptors_of(&children.pipes);
         let all = children.all.iter_mut().filter(|_| children.has_handled_ends);
         Monitor::empty_pipes(all.filter_map(|child| child.monitor.as_mut()));
     });
