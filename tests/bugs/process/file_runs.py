@@ -75,7 +75,9 @@ class Run:
         job = self.job
         self.story.append(fault if fault == "attach" else f"{fault} {rank}")
         if fault == "kill":
-            job.kill_rank(rank)
+            # It may be moving just now. If the job has stopped, the next wait tells.
+            with suppress(*[CannotRun, ProcessLookupError] if self.drain else []):
+                job.kill_rank(rank)
         elif fault == "attach":
             count = len(job.events("accepted"))
             job.until_event("accepted"), job.process.kill(), job.attach(self.pool, waits=False)
