@@ -8,7 +8,7 @@ import random
 import shutil
 from collections import Counter
 
-from file_plans import RandomPlan
+from file_plans import OUTSIDE, RandomPlan
 from file_runs import Run, build_programs, on_stock
 from harness import Pool, fresh, main
 
@@ -17,8 +17,9 @@ FIXED_SEEDS = [440, 660, 2772, 8966, 68337]
 
 
 def faults_for(plan, dice):
-    # A script does not outlive its launcher.
-    return dice.choices(["kill", "attach", "move"], [4, 0 if plan.has_script else 3, 1], k=3)
+    # A child's lock does not outlive its rank, nor a script its launcher.
+    has_childs_lock = any(it.party != OUTSIDE and it.actor == "server" and "flock" in it.call for it in plan.steps)
+    return dice.choices(["kill", "attach", "move"], [0 if has_childs_lock else 4, 0 if plan.has_script else 3, 1], k=3)
 
 
 def test(folder):
