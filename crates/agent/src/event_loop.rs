@@ -338,6 +338,10 @@ impl Agent {
                 self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.pass_on_signals(&signals));
                 Response::Done
             }
+            Request::Terminate(job, rank, signal) => {
+                self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.terminate(rank, signal));
+                Response::Done
+            }
             Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(log_entry) => {
@@ -421,6 +425,7 @@ impl Agent {
         self.tidied_at = now;
         self.host.tidy();
         self.patience.follow_load(now);
+        self.machine.ask_for_grace(self.patience.grace(now));
         self.machine.set_patience(self.patience.get());
         self.archiving.tidy();
         self.forget_old_launchers();

@@ -1,14 +1,16 @@
 //! Passes signals on to a job's ranks, as `mpiexec` does.
 //!
 //! A rank may be moving, or be lost before it has recorded a signal. So the machines are told again for as long as this launcher
-//! runs, and a rank knows by the stamp whether it has had that one.
+//! runs, and a rank knows by the stamp how many it has missed.
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, SystemTime};
 
-use holdfast_protocol::MachineId;
+use holdfast_files::wire::script::TERMINATING;
 use holdfast_protocol::cluster::Pool;
+use holdfast_protocol::{MachineId, Rank};
+use holdfast_shm::Mail;
 use holdfast_wire::{Request, request};
 use signal_hook::consts::{SIGALRM, SIGQUIT, SIGUSR1};
 
@@ -30,12 +32,13 @@ pub fn start(contact: LastingContact, submitter: Option<MachineId>) -> Sender<Ad
 fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Receiver<Addressed>) {
     let (mut stamps, mut sight) = (BTreeMap::<Addressed, u64>::new(), None::<Sight>);
     loop {
-        match signals.recv_timeout(TELL_AGAIN) {
-            Ok(signal) => {
+        let received = signals.recv_timeout(TELL_AGAIN);
+        match received {
+            Ok(addressed @ (signal, _)) => {
                 // The time puts it above the stamps of the job's earlier launchers.
-                let (now, stamp) =
-                    (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(), stamps.entry(signal).or_default());
-                *stamp = (*stamp + 1).max(now.as_millis() as u64);
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                stamps.entry((signal, None)).or_insert(now.as_millis() as u64 / 100 * Mail::STAMPS);
+                *stamps.entry(addressed).or_default() += 1;
             }
             Err(RecvTimeoutError::Timeout) if stamps.is_empty() => continue,
             Err(RecvTimeoutError::Timeout) => {}
@@ -45,8 +48,20 @@ fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Recei
         if sight.as_mut().is_none_or(|sight| sight.refresh().is_err()) {
             sight = contact.look().ok().or(sight);
         }
+        if let (Ok((signal, Some(rank))), Some(sight)) = (received, &sight)
+            && TERMINATING.contains(&signal)
+        {
+            terminate(contact, &sight.pool, submitter, rank, signal);
+        }
         sight.iter().for_each(|sight| tell(contact, &sight.pool, submitter, &stamps));
     }
+}
+
+/// Once, and before the rank is told: its handler may put the default action back.
+fn terminate(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, rank: u32, signal: i32) -> Option<()> {
+    let (id, job) = pool.jobs.iter().rfind(|(_, job)| Some(job.spec.submitter) == submitter)?;
+    let address = &pool.members.live.get(&job.locate(Rank(rank))?.1)?.spec.address;
+    request(address, &contact.secret, &Request::Terminate(*id, rank, signal), TIMEOUT).ok().map(drop)
 }
 
 fn tell(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, stamps: &BTreeMap<Addressed, u64>) {

@@ -12,8 +12,9 @@ use rustix::pipe::{PipeFlags, SpliceFlags};
 
 use crate::draft::{DESCRIPTORS_MAX, Draft};
 use crate::error::{Context, Failure};
-use crate::inheritance;
-use crate::procfs::{self, DescriptorPath, PATH_MAX};
+use crate::procfs::{self, NumberedPath, PATH_MAX};
+use crate::sharing::is_shared;
+use crate::{inheritance, objects};
 
 const BOUNCE_BYTES: usize = 256 << 10;
 
@@ -106,6 +107,7 @@ pub fn save(draft: &mut Draft, provided: &[RawFd]) -> Result<(), Failure> {
         all.push(Open::examine(number).to("examine a descriptor")?)?;
     }
     inheritance::begin_survey();
+    objects::begin_survey();
     let name = scratch.bytes(PATH_MAX)?;
     let mut saver = Saver { draft, all: &all, provided, bounce: scratch.bytes(BOUNCE_BYTES)? };
     for open in all.iter() {
@@ -130,22 +132,42 @@ impl Saver<'_, '_> {
         let mut in_place =
             self.all.iter().filter(|other| other.number < open.number || self.provided.contains(&other.number));
         if let Some(original) = in_place.find(|other| open.shares_offset_with(other)) {
+            objects::note_duplicate(open.number, original.number).ok_or(Errno::NOBUFS).to("list descriptors")?;
             return Ok((Origin::Duplicate, original.number as u64));
         }
         let name = procfs::descriptor_name(open.number, name).to("name a descriptor")?;
+        if self.note_object(open, name).is_some() {
+            let placeholder = Source { kind: SourceKind::Path, ..Source::default() };
+            return Ok((Origin::Opened, self.draft.add_source(0, b"/dev/null", placeholder)?));
+        }
         Ok((Origin::Opened, self.source(open, name)?))
+    }
+
+    fn note_object(&mut self, open: &Open, name: &[u8]) -> Option<()> {
+        let is_saved = |number| number > 2 && !self.provided.contains(&number);
+        if open.kind() == FileType::Socket {
+            let inode = objects::peer_of(open.status.st_ino)?;
+            let peer =
+                self.all.iter().find(|other| other.kind() == FileType::Socket && other.status.st_ino == inode)?;
+            return is_saved(peer.number).then(|| objects::note_socket(open.number, peer.number))?;
+        }
+        name.starts_with(b"anon_inode:").then(|| objects::note(open.number, name, is_saved, self.bounce))?
     }
 
     fn source(&mut self, open: &Open, name: &[u8]) -> Result<u64, Failure> {
         let refuse = |what| Err(Failure::Descriptor { number: open.number, what });
         let deleted = open.status.st_nlink == 0 || name.ends_with(b" (deleted)");
         let is_kernels = name.starts_with(b"/proc/") || name.starts_with(b"/sys/");
+        let is_memory = name.starts_with(b"/memfd:") || name.starts_with(b"/dev/shm/");
         let is_input = open.access() == OFlags::RDONLY && !open.flags.contains(OFlags::PATH) && !is_kernels;
         let kind = match open.kind() {
             FileType::Socket => return refuse("a socket"),
             FileType::Fifo if name.starts_with(b"pipe:") && self.is_private_pipe(open) => SourceKind::Pipe,
             FileType::Fifo => return refuse("a pipe to another process"),
             _ if !name.starts_with(b"/") => return refuse("a kernel object"),
+            FileType::RegularFile if deleted && is_memory && is_shared((open.status.st_dev, open.status.st_ino)) => {
+                return refuse("memory that another process may share");
+            }
             FileType::RegularFile if deleted => SourceKind::Nameless,
             FileType::RegularFile if name.starts_with(b"/dev/shm/") && !is_input => {
                 return refuse("named shared memory");
@@ -170,7 +192,8 @@ impl Saver<'_, '_> {
             SourceKind::Pipe => (source.size, source.identity) = self.save_pipe(open)?,
             SourceKind::Nameless => self.save_nameless(open)?,
             SourceKind::Input => {
-                let sample = procfs::read(DescriptorPath::of(open.number).get(), &mut self.bounce[..SAMPLE_LENGTH]);
+                let sample =
+                    procfs::read(NumberedPath::of_descriptor(open.number).get(), &mut self.bounce[..SAMPLE_LENGTH]);
                 source.identity = sample_identity(sample.to("read an open file")?);
             }
             SourceKind::Path | SourceKind::Installed => {}
@@ -213,7 +236,7 @@ impl Saver<'_, '_> {
 
     fn save_nameless(&mut self, open: &Open) -> Result<(), Failure> {
         // The process's descriptor may be for writing only; but the file's mode may forbid opening another.
-        let reopened = procfs::open(DescriptorPath::of(open.number).get());
+        let reopened = procfs::open(NumberedPath::of_descriptor(open.number).get());
         self.save_contents(open, reopened.as_ref().map_or(open.file(), AsFd::as_fd))
     }
 

@@ -151,6 +151,11 @@ impl Machine {
         self.detector.patience = patience;
     }
 
+    /// Its pongs ask others to allow it so much silence, since it is under strain.
+    pub fn ask_for_grace(&mut self, grace: Millis) {
+        self.node.grace = grace;
+    }
+
     /// Remembers this many log entries instead of [`crate::LOG_ENTRIES_KEPT`].
     pub fn keep_decrees(&mut self, count: usize) {
         self.node.kept = count;
@@ -325,8 +330,8 @@ impl Machine {
             self.detector.heard(&mut self.node, from);
         }
         match packet.frame {
-            Frame::Ping { .. } => self.stalls.pinged_by(from),
-            Frame::Pong { .. } => self.detector.answered(from),
+            Frame::Ping { sent_at } => self.stalls.pinged_by(from, sent_at),
+            Frame::Pong { grace, .. } => self.detector.answered(from, grace),
             Frame::Job(_, JobFrame::Stock(ref stock)) if self.node.cluster_history.admits(packet.era, packet.view) => {
                 stock.unjoined.iter().for_each(|spec| self.hear_of(spec.clone(), now))
             }
@@ -472,7 +477,7 @@ impl Machine {
             pool.running().for_each(|(id, _)| _ = self.shares.entry(id).or_default());
         }
         for (id, share) in &mut self.shares {
-            pool.jobs.get(id).into_iter().for_each(|job| share.keep.commit(job.generation));
+            pool.jobs.get(id).into_iter().for_each(|job| share.keep.commit(job));
         }
         self.delete_ended_jobs(host);
         if is_member {
