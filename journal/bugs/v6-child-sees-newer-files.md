@@ -11,8 +11,8 @@
 ## A child's own changes
 
 - **How it showed.** Nothing was recorded while the rank only waited. So `cat input; rm input`, `test -d out; mkdir out` and a plain `mkdir lock` each had another result in their second run, with code 0. The [file oracle](../file-oracle.md) found the last in 3 of 80 seeds.
-- **Fix.** The supervisor keeps each first look at a name, and counts a change as a look. Before a child makes or removes a name, it appends the looks that depend on that to a file: among the launcher's records, or in a local pool's folder (`files/src/service/first_sights.rs`). A second run that finds something else stops the job. A `mkdir` or `unlink` that succeeded at first just succeeds again.
+- **Fix.** The supervisor keeps each first look at a name, and counts a change as a look. Before a child makes or removes a name, it appends the looks that depend on that to a file: among the launcher's records, or in a local pool's folder (`files/src/service/first_sights.rs`). A second run that finds something else stops the job. But a name that the first run found missing and then made is missing once more, and a `mkdir` or `unlink` that succeeded at first succeeds again. Without that, `os.makedirs` and `test -d out || mkdir out` lost the job.
 - **Test.** `tests/bugs/process/child-finds-its-own-removal.py`, with a killed rank and a lost machine.
-- **Cost.** An append of 40 bytes or more for each name that a child makes or removes, kept until the job ends. A loss amid a child that has tested for a folder and then made it, or has run `mkdir -p a/b`, may now stop the job.
+- **Cost.** An append of 40 bytes or more for each name that a child makes or removes, kept until the job ends. A loss amid a child that has listed a folder and then added to it, or has sought a name twice and then made it, may now stop the job.
 - **Not taken.** Judging unrecorded looks by their folder's time would stop any child that has sought a missing file in the job's directory. The agent cannot add a determinant, since the rank counts its journal's offsets. Telling the launcher would hold children up while there is none.
-- **Left.** That file is not synced, so a power cut may keep the change and lose the look. None is written on a named pool whose machine lacks the launcher's records, or may not write them. A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.
+- **Left.** That file is not synced, so a power cut may keep the change and lose the look. None is written on a named pool whose machine lacks the launcher's records, or may not write them. A folder that is opened as `mkdir -p` does it, with `O_NOFOLLOW` and no `O_CLOEXEC`, does not count as listed. A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.

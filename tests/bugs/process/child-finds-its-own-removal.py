@@ -4,8 +4,9 @@
 from harness import Job, Pool, build, fresh, main
 
 # Each with whether the job may stop.
-LOOKS = [("cat input || echo new; rm -f input", True), ("test -d out && echo new || echo old; mkdir -p ./out", True),
-         ("set -- parts/*; test -e $1 && echo new || echo old; : > parts/1", True),
+LOOKS = [("cat input || echo new; rm -f input", True), ("test -d out && echo new || echo old; mkdir -p ./out/1/2", False),
+         ("ls parts | grep -q . && echo new || echo old; : > parts/1", True),
+         ("test -e result && echo new || echo old; : > result", False),
          ("mkdir lock && echo old || echo new", False), ("unlink input && echo old || echo new", False)]
 
 
@@ -21,7 +22,7 @@ def outcome(cwd, program, look, pool):
 
 def test(folder):
     program, wrong = build(folder, "second_look.c"), []
-    for index, ((look, may_stop), pool) in enumerate([(it, None) for it in LOOKS] + [(LOOKS[3], Pool(folder, 3, 1))]):
+    for index, ((look, may_stop), pool) in enumerate([(it, None) for it in LOOKS] + [(LOOKS[4], Pool(folder, 3, 1))]):
         found = outcome(fresh(folder, f"job{index}"), program, look, pool)
         if found != (0, "holding\nold\n") and not (may_stop and found == "stopped"):
             wrong.append(f"{look}: {found}")

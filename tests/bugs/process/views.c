@@ -200,7 +200,7 @@ static void watches(void) {
 
 static void child_reopens(void) {
     MUST(dup2(fileno(tmpfile()), 9) == 9 && write(9, "x\n", 2) == 2);
-    stale = pclose(popen("grep -q x /dev/fd/9", "r")) != 0;
+    stale = pclose(popen("sort /dev/fd/9 | grep -qf - /dev/fd/9", "r")) != 0;
 }
 
 /* Each of these calls must fail. */

@@ -19,6 +19,8 @@ pub(super) enum Kind {
     Nothing,
     Folder,
     Other,
+    /// Nothing, until another process made it.
+    Awaited,
 }
 
 impl Kind {
@@ -44,7 +46,7 @@ impl Entry {
 
     fn decode(words: &[[u8; 8]; Self::WORDS]) -> Option<Entry> {
         let [look, found, kind, began, time] = words.map(u64::from_le_bytes);
-        let kind = *[Kind::Nothing, Kind::Folder, Kind::Other].get(kind as usize)?;
+        let kind = *[Kind::Nothing, Kind::Folder, Kind::Other, Kind::Awaited].get(kind as usize)?;
         Some(Entry { sight: [look, found], kind, times: [began, time] })
     }
 }
@@ -59,6 +61,8 @@ pub(super) struct FirstSights {
     unsaved: BTreeMap<(PathBuf, bool), Vec<Entry>>,
     /// What the file had when the first child ran again, by look.
     past: Option<HashMap<u64, Vec<Entry>>>,
+    /// The names that a second run has been told are missing, and has yet to make again.
+    pub hidden: HashSet<PathBuf>,
     /// By the mark of each guard, when its child was first started.
     first_starts: HashMap<u64, u64>,
 }
@@ -127,7 +131,10 @@ impl FirstSights {
         let below = self.unsaved.range((path.to_owned(), false)..).map(|it| it.0);
         let below = below.take_while(|it| it.0.starts_with(path)).cloned();
         let keys = Vec::from_iter(below.chain(path.parent().map(|folder| (folder.to_owned(), true))));
-        let words = Vec::from_iter(keys.iter().filter_map(|it| self.unsaved.remove(it)).flatten().map(Entry::encode));
+        let mut entries = Vec::from_iter(keys.iter().filter_map(|it| self.unsaved.remove(it)).flatten());
+        let missing = entries.iter_mut().filter(|it| it.kind == Kind::Nothing && Kind::at(path) != Kind::Nothing);
+        missing.for_each(|it| it.kind = Kind::Awaited);
+        let words = Vec::from_iter(entries.into_iter().map(Entry::encode));
         if !words.is_empty() {
             let file = open(file, OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE);
             file.map(|mut file| file.write_all(words.as_flattened().as_flattened()));

@@ -234,7 +234,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         if self.is_done_already(&call) {
             return self.maker.respond(&call, Some(Ok(0)));
         }
-        let question = self.note_sight(call);
+        let Some(question) = self.note_sight(call) else { return self.maker.respond(&call, Some(Err(Errno::NOENT))) };
         if !self.guards.pass_on(&question, &self.maker) {
             let is_routine = is_noted && !is_exec(&call) && may_be_jobs(self.rank.directory().as_os_str().as_bytes());
             if is_routine && self.episode.withheld.is_empty() && self.as_raw(&call).is_none() {

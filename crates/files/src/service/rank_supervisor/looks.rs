@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use holdfast_image_format::supervision::LOADER;
 use holdfast_sandbox::Access;
 use libc::seccomp_notif;
-use rustix::fs;
+use rustix::fs::{self, OFlags};
 use rustix::io::Result;
 
 use super::Server;
@@ -19,34 +19,52 @@ use crate::service::system_calls::{Change, name_read_by};
 use crate::service::{disk, rank_filter, raw_calls, sights};
 use crate::wire::supervisor::{Question, Sight};
 
+/// Whether it opens a folder as `mkdir -p` does, to enter it. `opendir` and `fts` ask for `O_CLOEXEC`.
+fn only_enters(call: &seccomp_notif) -> bool {
+    let flags = OFlags::from_bits_retain(match call.data.nr.into() {
+        libc::SYS_open => call.data.args[1] as u32,
+        libc::SYS_openat => call.data.args[2] as u32,
+        _ => 0,
+    });
+    flags.contains(OFlags::PATH) || flags & (OFlags::NOFOLLOW | OFlags::CLOEXEC) == OFlags::NOFOLLOW
+}
+
 impl<Rank: SupervisedRank> Server<Rank> {
     /// Notes what a child is about to find among the job's files, for its rank to record and its guard to compare.
-    pub(super) fn note_sight(&mut self, call: seccomp_notif) -> Question {
+    /// None if it must find nothing, as its first run did before it made that name.
+    pub(super) fn note_sight(&mut self, call: seccomp_notif) -> Option<Question> {
         let mut question = Question { call, sight: [0; 2], changed_at: 0, differs: 0 };
         let is_childs = self.rank.process().is_some() && self.as_raw(&call).is_none();
-        let Some((name, opens)) = is_childs.then(|| sights::name_seen_by(&call)).flatten() else { return question };
+        let Some((name, opens)) = is_childs.then(|| sights::name_seen_by(&call)).flatten() else {
+            return Some(question);
+        };
         let (agents, directory) = (self.agents_name(&name), self.rank.directory());
         let path = Path::new(OsStr::from_bytes(&agents));
         if sights::may_be_jobs(&name) || path.starts_with(directory) {
             (self.maker.paths.access(path) == Access::Write).then(|| disk::revalidate(&agents));
             let opens = !self.searches.is_search(call.pid, &name, opens) && opens;
             question.sight = sights::sight(&name, path, opens);
-            self.sights.add(format!("{:016x}{:016x}", question.sight[0], question.sight[1]).as_bytes());
             let earlier = self.note_first_sight(&call, question.sight, path, opens);
-            question.differs = earlier.is_some_and(|it| it.sight != question.sight).into();
+            let earlier = earlier.filter(|it| it.sight != question.sight);
+            if earlier.is_some_and(|it| it.kind == Kind::Nothing) && matches!(Change::of(&call), Ok(None)) {
+                self.first_sights.hidden.insert(path.into());
+                return None;
+            }
+            question.differs = (earlier.is_some() || self.first_sights.hidden.contains(path)).into();
+            self.sights.add(format!("{:016x}{:016x}", question.sight[0], question.sight[1]).as_bytes());
             self.rank.set_has_sights(true);
             if rank_filter::is_static(&call) && (opens || !path.is_dir()) {
                 question.changed_at = sights::last_change(path, self.rank.directory()).as_nanos() as u64;
             }
         }
-        question
+        Some(question)
     }
 
     /// If it is the first such look, gives what an earlier run has found by it.
     fn note_first_sight(&mut self, call: &seccomp_notif, sight: Sight, path: &Path, opens: bool) -> Option<Entry> {
         self.first_sights.is_first(sight).then_some(())?;
         let [own, target] = [false, true].map(|follow| self.jobs_path((path.as_os_str().as_bytes(), follow)));
-        let is_listing = opens && path.is_dir();
+        let is_listing = opens && path.is_dir() && !only_enters(call);
         let paths = [own, target, Some(path.into())].into_iter().flatten().map(|path| (path, is_listing));
         self.first_sights.note(sight, Kind::at(path), BTreeSet::from_iter(paths));
         self.first_sights.take_earlier(|| mark_of(call.pid), sight)
@@ -61,7 +79,8 @@ impl<Rank: SupervisedRank> Server<Rank> {
             let agents = self.agents_name(name);
             let path = Path::new(OsStr::from_bytes(&agents));
             let earlier = self.note_first_sight(call, sights::sight(name, path, false), path, false);
-            is_done = match earlier.map(|it| (it.kind, Kind::at(path))) {
+            let kind = self.first_sights.hidden.remove(path).then_some(Kind::Nothing).or(earlier.map(|it| it.kind));
+            is_done = match kind.map(|kind| (kind, Kind::at(path))) {
                 Some((Kind::Nothing, Kind::Folder)) => {
                     matches!(call.data.nr.into(), libc::SYS_mkdir | libc::SYS_mkdirat)
                 }

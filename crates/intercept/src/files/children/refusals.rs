@@ -47,16 +47,16 @@ pub(crate) fn note_result(number: c_long, arguments: Arguments, result: Result<u
         Ok(_) if matches!(number, libc::SYS_write | libc::SYS_writev) && ASKED.load(Relaxed) != -1 => {
             ASKED.store(-1, Relaxed);
         }
-        Ok(opened) if number == libc::SYS_openat && arguments[2] as i32 & libc::O_ACCMODE == libc::O_RDONLY => {
-            refuse_reading(opened as RawFd)
-        }
+        Ok(opened) if number == libc::SYS_open => refuse_reading(opened as RawFd, arguments[1] as i32),
+        Ok(opened) if number == libc::SYS_openat => refuse_reading(opened as RawFd, arguments[2] as i32),
         _ => {}
     }
 }
 
 /// A child that opens such a pipe as `/dev/fd/N` would wait for its own writes. It reads nothing instead.
-fn refuse_reading(opened: RawFd) {
-    if !holdfast_rank::under_agent() && [PIPE_FOR_FILE, PIPE_HAS_REFUSED].iter().any(|it| has_mode(opened, *it)) {
+fn refuse_reading(opened: RawFd, flags: i32) {
+    let is_childs_input = flags & libc::O_ACCMODE == libc::O_RDONLY && !holdfast_rank::under_agent();
+    if is_childs_input && [PIPE_FOR_FILE, PIPE_HAS_REFUSED].iter().any(|it| has_mode(opened, *it)) {
         borrowed(opened).and_then(|pipe| fchmod(pipe, PIPE_HAS_REFUSED)).ok();
         let empty = holdfast_rank::open(c"/dev/null", OFlags::CLOEXEC, Mode::empty());
         empty.and_then(|empty| on_placeholder(libc::SYS_dup2, [empty.as_raw_fd(), opened, 0])).ok();
