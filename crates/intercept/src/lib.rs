@@ -12,6 +12,7 @@ mod children;
 mod clocks;
 mod cycle_counter;
 mod files;
+mod fortran;
 mod handlers;
 mod hardware;
 mod identity;

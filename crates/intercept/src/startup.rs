@@ -226,6 +226,7 @@ fn after_attach(world: World) {
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
+    crate::fortran::install();
     holdfast_rank::NAME_CLOCK.set(clocks::threads::name).ok();
     if LOADERS_DEPTH.load(Relaxed) == 0 {
         clocks::replace_timers();
