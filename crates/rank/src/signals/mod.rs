@@ -262,8 +262,9 @@ pub fn deliver() {
 
 #[cold]
 fn deliver_unless_inside() {
-    if !is_inside() {
+    if !is_inside() && DEFERRED.get() != 0 {
         unblock();
+        moments::after_deferred();
     }
 }
 

@@ -141,6 +141,13 @@ pub(crate) fn same_point() {
     while is_due() && !runtime::is_held_here() && with_own_mask(|it| runtime::visit().release_due_signal(it)) {}
 }
 
+/// For a replay, in which a signal may have been deferred that was not at first, and have kept the next one back.
+pub(super) fn after_deferred() {
+    if DUE_AT.load(Relaxed) != NEVER {
+        same_point();
+    }
+}
+
 /// Whether [`same_point`] has work to do.
 #[inline]
 pub(super) fn is_due() -> bool {
@@ -364,7 +371,11 @@ impl Runtime {
                 reminder::set(Some((record.details.signal(), SOON)));
                 return false;
             }
-            (None, Some(signal)) => self.record_signal(signal, AT_POINT, 0, blocked),
+            (None, Some(signal)) => {
+                // Spinning in a wait at this position was no computing.
+                COMPUTED.position.store(NEVER, Relaxed);
+                self.record_signal(signal, AT_POINT, 0, blocked)
+            }
             (None, None) => return false,
         }
         true
