@@ -41,7 +41,7 @@ as for lack of descriptors; or if it coincides with another open so closely that
 
 That is no limit. To always ask would close it. So might a supervisor that opens the file itself, takes a lease for writing on that description, and hands it to the command. Children would need the same from their agent.
 
-Once a command has opened a file to rewrite it, its end is unknown too. In these cases the bytes are kept, in a copy that the restart names. In a copy of the job's directory no file is recognised, but the original has them.
+Once a command has opened a file to rewrite it, its end is unknown too. In these cases the bytes are kept, in a copy that the restart names. In a copy of the job's directory, files are [recognised by their names](bugs/a50-restart-in-copy-cuts-others-appends.md).
 
 ## Ranks' appends are known by their contents
 

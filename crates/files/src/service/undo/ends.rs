@@ -41,8 +41,8 @@ fn sync_own(file: &File) -> io::Result<()> {
 }
 
 /// For the checksums of its pages.
-fn seed(file: &Metadata) -> u64 {
-    twox_hash::XxHash3_64::oneshot_with_seed(file.ino(), &born(file).unwrap_or_default().as_nanos().to_le_bytes())
+fn seed((inode, born): Key) -> u64 {
+    twox_hash::XxHash3_64::oneshot_with_seed(inode, &born.unwrap_or_default().as_nanos().to_le_bytes())
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ impl Ends {
         old_size: Option<u64>,
     ) -> io::Result<()> {
         let found = &file.metadata()?;
-        let (seeded, old_size) = ((file, seed(found)), old_size.unwrap_or(found.len()));
+        let (seeded, old_size) = ((file, seed(key(found))), old_size.unwrap_or(found.len()));
         let size = match *request {
             Request::Write { handle, offset, bytes } => {
                 // Fortran appends to an old file by seeking its end.
@@ -120,7 +120,7 @@ impl Ends {
     /// The job accounts for what `path` has, or is about to have, up to `size`.
     pub fn set(&mut self, path: &Path, size: u64) -> io::Result<()> {
         let Ok(file) = path.metadata() else { return Ok(()) };
-        self.pages.forget_page(seed(&file));
+        self.pages.forget_page(seed(key(&file)));
         self.note(&file, 0, size, Some(false))
     }
 
@@ -128,7 +128,7 @@ impl Ends {
     pub fn before_command(&mut self, path: &Path) -> io::Result<Option<Slot>> {
         let Ok(file) = path.metadata() else { return Ok(None) };
         self.follow(&file);
-        self.pages.forget_page(seed(&file));
+        self.pages.forget_page(seed(key(&file)));
         self.note(&file, file.len(), file.len(), Some(true))?;
         Ok(Some(Slot::at(&self.proofs, self.followed[&key(&file)].0)))
     }
@@ -180,18 +180,17 @@ impl OwnSizes {
         OwnSizes(ends.collect(), OwnPages::read(folder))
     }
 
-    /// Of what the file at `path` has in `range`.
-    pub fn origin(&self, (path, restored): (&Path, &[Restored]), range: Range<u64>) -> Origin {
-        let Ok(file) = path.metadata() else { return Origin::Job };
-        match self.0.get(&key(&file)) {
+    /// Of what `file`, or its copy, has in `range`. It is at `path`.
+    pub fn origin(&self, file: Key, (path, restored): (&Path, &[Restored]), range: Range<u64>) -> Origin {
+        match self.0.get(&file) {
             None => Origin::Job,
             Some((end, _)) if end.has_had_stranger => Origin::Unproven,
             Some((end, _)) if end.boot == *BOOT && end.is_exact && range.end <= end.size => Origin::Job,
             // Where the end was not known, a checksum may have taken in another's bytes.
             Some((end, _))
                 if end.is_exact
-                    && self.1.has(seed(&file))
-                    && self.1.proves((path, restored), seed(&file), range.clone()) =>
+                    && self.1.has(seed(file))
+                    && self.1.proves((path, restored), seed(file), range.clone()) =>
             {
                 Origin::Job
             }

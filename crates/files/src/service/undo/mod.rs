@@ -16,6 +16,7 @@ mod gone;
 mod later;
 mod made;
 mod notes;
+mod originals;
 mod own_appends;
 mod own_pages;
 mod parity;
@@ -67,6 +68,7 @@ pub struct UndoLog {
     data: (File, u64),
     length: File,
     last_change: File,
+    originals: File,
     /// A rank's request that changes something is under way.
     is_changing: bool,
     changed: HashMap<FileId, Changed>,
@@ -163,6 +165,7 @@ impl UndoLog {
         let create = |name| File::options().read(true).write(true).create(true).truncate(true).open(draft.join(name));
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
+        let originals = create(originals::ORIGINALS)?;
         create(own_appends::PROOFS)?;
         create(ends::END_PROOFS)?;
         let ends = ends::Ends::new(folder, create(ends::ENDS)?, create(own_pages::PAGES)?);
@@ -179,6 +182,7 @@ impl UndoLog {
             data,
             length,
             last_change,
+            originals,
             is_changing: false,
             changed,
             modes: HashSet::new(),
@@ -353,7 +357,8 @@ impl UndoLog {
         // After a failure, a rollback would remove the file that was to be replaced.
         let is_safe = is_retractable || status(&to).is_none();
         if is_new && is_safe && FileType::from_raw_mode(moved.mode).is_file() {
-            self.append(Record::Absent(to.into()))?;
+            self.append(Record::Absent((&to).into()))?;
+            originals::note(&self.originals, (&to, self.log.1), &from);
             self.disturb_appends(&from);
             self.unsynced.extend(from.parent().map(Path::to_owned));
             self.named.push(from);
@@ -383,6 +388,9 @@ impl UndoLog {
         }
         let offset = self.log.1;
         self.write(&record)?;
+        if let Record::Attributes(path, _) | Record::Contents { path, .. } = &record {
+            originals::note(&self.originals, (path.as_ref(), self.log.1), path.as_ref());
+        }
         // An old file may be about to get such a name.
         self.creating.retain(|path| !record.paths().iter().any(|named| path.starts_with(named)));
         self.made.add(offset, &record);

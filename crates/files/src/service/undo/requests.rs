@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use rustix::fs::{OFlags, RenameFlags};
 
 use super::record::Record;
-use super::{Changed, FindName, UndoLog, disk, status};
+use super::{Changed, FindName, UndoLog, disk, originals, status};
 use crate::service::nameless::Name;
 use crate::service::paths::Paths;
 use crate::wire::script::Cue;
@@ -133,6 +133,7 @@ impl UndoLog {
             match self.look(&path) {
                 Some(created) => {
                     self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() });
+                    originals::note(&self.originals, (&path, self.log.1), &path);
                     (self.stamping.as_ref() != Some(&path)).then(|| self.stamps.before(&path, true));
                 }
                 None if self.commands.values().any(|command| command.has_named(&path)) => self.creating.push(path),

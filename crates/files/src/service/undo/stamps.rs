@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ends::{Key, key};
 use super::notes;
-use crate::wire::{FileId, Timestamp};
+use super::originals::Originals;
+use crate::wire::{FileId, Status, Timestamp};
 
 /// Beside a log: a [`Stamp`] of this file itself, and then those of the job's, each in [`ROOM`] bytes.
 pub(super) const STAMPS: &str = "stamps";
@@ -78,8 +79,10 @@ impl Stamps {
 #[derive(Default)]
 pub(super) struct LastStamps {
     states: HashMap<Key, State>,
-    /// The log is where it was written. In a copy of the job's directory no file is recognised, and the original has them all.
-    pub is_original: bool,
+    /// None if the log is where it was written, and not in a copy of the job's directory.
+    originals: Option<Originals>,
+    /// That copy was made without the times of modification.
+    lacks_times: bool,
     pub compared: HashSet<FileId>,
 }
 
@@ -88,21 +91,43 @@ impl LastStamps {
         let (bytes, own) = (fs::read(folder.join(STAMPS)).unwrap_or_default(), folder.join(STAMPS).metadata());
         let stamps = bytes.chunks(ROOM as usize).filter_map(notes::take_checked::<Stamp>);
         let states = HashMap::from_iter(stamps.map(|(stamp, _)| stamp));
+        let own = own.ok();
+        let is_original = own.as_ref().is_some_and(|own| states.contains_key(&key(own)));
+        let has_older_time = |own: Metadata| match (own.modified(), own.created()) {
+            (Ok(modified), Ok(born)) => modified < born,
+            _ => own.mtime() + 1 < own.ctime(),
+        };
         LastStamps {
-            is_original: own.is_ok_and(|own| states.contains_key(&key(&own))),
             states,
+            originals: (!is_original).then(|| Originals::read(folder)),
+            lacks_times: !is_original && !own.is_some_and(has_older_time),
             compared: HashSet::new(),
         }
     }
 
-    /// Whether somebody else has made or changed `file`, which was last `modified` then.
-    pub fn is_edited(&self, file: &Metadata, modified: Timestamp) -> bool {
-        match self.states.get(&key(file)) {
-            _ if !self.is_original || !file.is_file() => false,
-            Some(State::Left(time)) => *time != modified,
+    /// By what the log knows `file`, which would have the `name` in the record at `offset`.
+    pub fn key_of(&self, file: &Metadata, name: &Path, offset: u64) -> Option<Key> {
+        self.originals.as_ref().map_or(Some(key(file)), |originals| originals.of(name, offset))
+    }
+
+    /// Whether somebody else has made or changed the file with that `key`, which would be as it is `found`.
+    pub fn is_edited(&self, key: Option<Key>, found: &Status) -> bool {
+        match key.and_then(|key| self.states.get(&key)) {
+            Some(State::Left(time)) => !is_same_time(*time, found.modified),
             Some(state) => *state == State::Edited,
             // The job may have linked an old file.
-            None => file.nlink() == 1,
+            None => found.links == 1,
         }
     }
+
+    /// Whether what is `found` in the place of a file with this size and time cannot be a copy of that.
+    pub fn is_no_copy(&self, found: &Status, (size, modified): (u64, Timestamp)) -> bool {
+        let differs = found.size != size || !self.lacks_times && !is_same_time(modified, found.modified);
+        differs && (self.originals.is_none() || !found.is_folder())
+    }
+}
+
+/// `tar` and some file systems keep only whole seconds, or another unit, of the `original` time.
+fn is_same_time(original: Timestamp, found: Timestamp) -> bool {
+    [1, 100, 1_000, 1_000_000_000].iter().any(|unit| (original.0, original.1 / unit * unit) == found)
 }

@@ -137,9 +137,9 @@ impl DryRun {
     pub(in crate::service) fn conclude(&mut self, open: &Closed) -> io::Result<()> {
         for (path, old) in open.identities() {
             if let (Ok(Some(found)), Entry::At(now)) = (self.status(path), self.entry(path))
-                && let Some(new) = Identity::at(now).filter(|_| self.stamps.is_original)
+                && let Some(new) = Identity::at(now)
                 && old.is_same(&new) == Some(false)
-                && (old.size, old.modified) != (*self.cuts.get(&found.id).unwrap_or(&found.size), found.modified)
+                && self.is_no_copy(found, (old.size, old.modified))
                 && self.originals.get(&found.id) != Some(&old.inode)
             {
                 self.replaced.insert(path.into());
@@ -219,8 +219,8 @@ impl DryRun {
             return Ok(());
         }
         permit(&paths, false, policy)?;
-        self.compare_end(folder, path, record)?;
-        self.compare_stamp(path, record)?;
+        self.compare_end((folder, offset), path, record)?;
+        self.compare_stamp(offset, path, record)?;
         match record {
             Record::Absent(_) => self.remove(path)?,
             Record::Attributes(_, old) if found != Some(FileType::from_raw_mode(old.mode)) => self.miss(path),
@@ -258,12 +258,15 @@ impl DryRun {
     }
 
     /// Notes a file that is not as the job has left it under this log. The last of its records there comes first.
-    fn compare_stamp(&mut self, path: &Path, record: &Record) -> io::Result<()> {
+    fn compare_stamp(&mut self, offset: u64, path: &Path, record: &Record) -> io::Result<()> {
         if let (Some(found), Entry::At(now)) = (self.status(path)?, self.entry(path))
             && matches!(record, Record::Absent(_) | Record::Attributes(..) | Record::Contents { .. })
             && self.originals.get(&found.id).is_none_or(|inode| *inode == found.id.inode)
+            && FileType::from_raw_mode(found.mode).is_file()
+            && let key = self.stamps.key_of(&now.symlink_metadata()?, path, offset)
+            && (key.is_some() || found.links == 1)
             && self.stamps.compared.insert(found.id)
-            && self.stamps.is_edited(&now.symlink_metadata()?, found.modified)
+            && self.stamps.is_edited(key, &found)
         {
             self.edited.insert(now);
         }
@@ -271,7 +274,7 @@ impl DryRun {
     }
 
     /// Notes a file that ranks have appended to and `record` would cut or remove, unless it is known to have only their bytes.
-    fn compare_end(&mut self, folder: &Path, path: &Path, record: &Record) -> io::Result<()> {
+    fn compare_end(&mut self, (folder, offset): (&Path, u64), path: &Path, record: &Record) -> io::Result<()> {
         let from = match record {
             Record::Absent(_) => 0,
             Record::Attributes(_, old) => old.size,
@@ -279,11 +282,12 @@ impl DryRun {
         };
         if let (Some(id), Entry::At(now)) = (self.file(path)?, self.entry(path))
             && self.size(id) > from
+            && let Some(key) = self.stamps.key_of(&now.symlink_metadata()?, path, offset)
             && self.measured.insert(id)
         {
             let later = self.restored.get(&id).into_iter().flatten().filter(|it| !it.1.starts_with(folder));
             let (size, restored) = (self.size(id), Vec::from_iter(later.cloned()));
-            match self.own_sizes.origin((&now, &restored), from..size) {
+            match self.own_sizes.origin(key, (&now, &restored), from..size) {
                 Origin::Job => return Ok(()),
                 Origin::Unmeasured => {}
                 Origin::Watched(slot) if self.finds_proof(&slot, |(proven, _)| proven >= size) => {}
@@ -292,6 +296,10 @@ impl DryRun {
             self.appended.insert(now, (from, path.into()));
         }
         Ok(())
+    }
+
+    fn is_no_copy(&self, found: Status, original: (u64, Timestamp)) -> bool {
+        self.stamps.is_no_copy(&Status { size: *self.cuts.get(&found.id).unwrap_or(&found.size), ..found }, original)
     }
 
     fn size(&self, id: FileId) -> u64 {

@@ -83,10 +83,8 @@ impl DryRun {
         if is_free || is_there || !self.has_inode(from, old.id.inode)? && self.is_taken_anew(from, to)? {
             permit(&[from, to], true, policy)?;
             // An earlier rollback may have put a copy there.
-            let differs =
-                |it: Status| (*self.cuts.get(&it.id).unwrap_or(&it.size), it.modified) != (old.size, old.modified);
-            let is_replaced =
-                self.stamps.is_original && !is_there && !old.is_folder() && self.status(to)?.is_some_and(differs);
+            let differs = |it: Status| self.is_no_copy(it, (old.size, old.modified));
+            let is_replaced = !is_there && !old.is_folder() && self.status(to)?.is_some_and(differs);
             self.replaced.extend(is_replaced.then(|| to.into()));
             let is_delivered =
                 is_there && self.file(from)?.is_some_and(|id| self.size(id) > 0) && !self.is_taken_anew(from, to)?;
