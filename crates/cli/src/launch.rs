@@ -118,7 +118,13 @@ impl Output {
             published.extend(lengths.into_iter().map(|(rank, length)| (stream(rank), length)));
             anyhow::Ok(Box::new(spool))
         };
-        let (stdout, stderr) = (open(Lane::Stdout, Outlet::Stdout)?, open(Lane::Stderr, Outlet::Stderr)?);
+        let interrupted_at = |lane| Spool::interrupted_at(&folder.spool(lane));
+        let (stdout, stderr);
+        if interrupted_at(Lane::Stderr) > interrupted_at(Lane::Stdout) {
+            (stderr, stdout) = (open(Lane::Stderr, Outlet::Stderr)?, open(Lane::Stdout, Outlet::Stdout)?);
+        } else {
+            (stdout, stderr) = (open(Lane::Stdout, Outlet::Stdout)?, open(Lane::Stderr, Outlet::Stderr)?);
+        }
         Ok(Output { stdout, stderr, folder: Some(folder), published, incomplete })
     }
 }

@@ -116,6 +116,13 @@ impl Spool {
         Ok((spool, lengths))
     }
 
+    /// Where in its file the write began that the last launcher was making. If two spools share that file, the one with the
+    /// later write must be opened first, or the other's lines could pass for that write.
+    pub fn interrupted_at(path: &Path) -> Option<u64> {
+        let _guard = Guard::enter();
+        Cursor::open(&path.with_extension("shown"), Syncing::Never).ok()?.2.map(|(_, at)| at)
+    }
+
     /// For the stdout of a job that only a restart can go on with.
     pub fn for_restart(path: &Path) -> io::Result<Spool> {
         let (spool, _) = Spool::open(path, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
