@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::Command;
 
 use anyhow::{Context, Result, ensure};
+use holdfast_agent::Installation;
 use holdfast_format::{FORMAT, from_stored_since};
 use holdfast_launcher::UndoFolder;
 use holdfast_sandbox::resolved;
@@ -29,6 +30,12 @@ fn recorded_hash(format: u8, folder: &UndoFolder) -> Result<Option<u64>> {
     Ok(program.apps.iter().find_map(|app| app.needs.as_ref()?.fingerprint.hash_of(LIBRARY)))
 }
 
+/// Whether another build of this format has launched the job.
+pub fn has_another_library(folder: &UndoFolder) -> Result<bool> {
+    let own = holdfast_platform::hash(&fs::read(Installation::find()?.mpi)?);
+    Ok(recorded_hash(FORMAT, folder)?.is_some_and(|recorded| recorded != own))
+}
+
 /// Becomes `holdfast restart` of the `release` that the user has named, if that is the one that the job's own record in
 /// `folder` was made by. Returns only if it fails, and nothing has changed then.
 pub fn restart(
@@ -39,9 +46,10 @@ pub fn restart(
 ) -> Result<std::convert::Infallible> {
     let recorded = recorded_hash(format, folder)?;
     let release = release.with_context(|| {
+        let difference = if format == FORMAT { format!("its {LIBRARY} is not this Holdfast's") } else { format!("it is in format {format} and this Holdfast has format {FORMAT}") };
         format!(
-            "it is in format {format} and this Holdfast has format {FORMAT}. A job goes on only under the release that launched \
-             it, so pass --release FOLDER, where FOLDER has that release's bin/ and lib/. Nothing has changed"
+            "{difference}. A job goes on only under the release that launched it, so pass --release FOLDER, where FOLDER \
+             has that release's bin/ and lib/. Nothing has changed"
         )
     })?;
     let (library, command) = (resolved(&release.join("lib").join(LIBRARY)), resolved(&release.join("bin/holdfast")));
@@ -65,7 +73,8 @@ pub fn restart(
         release.display(),
         folder.0.display()
     );
-    say(format!("the archive is in format {format}, so the release in {} goes on with it", release.display()));
+    let origin = if format == FORMAT { "another build's".into() } else { format!("in format {format}") };
+    say(format!("the archive is {origin}, so the release in {} goes on with it", release.display()));
     let (mut given, mut earlier) = (std::env::args_os().skip(1), Command::new(&command));
     while let Some(word) = given.next() {
         if word == "--release" {

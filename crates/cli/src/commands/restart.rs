@@ -109,6 +109,10 @@ impl Restart {
         let recorded = self.recorded_grants(&folder)?;
         if format < holdfast_format::FORMAT {
             self.refuse_upgraded_pool(format)?;
+        }
+        // A named pool's agents bring their own library.
+        let needs_library = self.pool.is_empty() || self.release.is_some();
+        if format < holdfast_format::FORMAT || needs_library && earlier_release::has_another_library(&folder)? {
             earlier_release::restart(format, self.release.as_deref(), &self.archive, &folder)?;
         }
         let (spec, mut program) = archiving::read_job(&folder)?;
