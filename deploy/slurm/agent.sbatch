@@ -20,12 +20,16 @@ port=$((10000 + SLURM_JOB_ID % 2000 * 10))
 # Any user could make a folder of such a name, so it must be this user's own.
 stem=${TMPDIR:-/tmp}/holdfast-$(cksum <<< "$HOLDFAST_POOL" | cut -d ' ' -f 1)
 claim() { [[ -d $1 && ! -L $1 && -O $1 ]] && exec 9< "$1" && flock --nonblock 9; }
+# A pool that has ended may have had the same address, so each folder has the number of its pool, if that answered.
+pool=$(holdfast status --json < /dev/null | grep -o '"pool":"[^"]*"') || true
+is_anothers() { [[ -n $pool && -s $1/pool && $(< "$1/pool") != "$pool" ]]; }
 data='' tries=0
 for folder in "$stem-$SLURM_JOB_ID"-* "$stem"-*; do
-  if claim "$folder"; then data=$folder/data && break; fi
+  if claim "$folder" && ! is_anothers "$folder"; then data=$folder/data && break; fi
 done
 while [[ -z $data ]]; do
   folder=$(mktemp -d "$stem-$SLURM_JOB_ID-XXXXXXXX")
+  echo -n "$pool" > "$folder/pool"
   if claim "$folder"; then data=$folder/data; elif [[ $((++tries)) -gt 9 ]]; then echo "cannot lock $folder" >&2 && exit 1; fi
 done
 exec holdfast agent --name "$SLURMD_NODENAME-$SLURM_JOB_ID" --listen "0.0.0.0:$port" --join "$HOLDFAST_POOL" \

@@ -24,6 +24,8 @@ pub struct Overview {
     pub majority: bool,
     /// The length of the cluster log.
     pub decrees: u64,
+    /// Tells this pool from any other that has had its addresses.
+    pub pool: String,
     /// What is wrong, in sentences, once [`health::examine`] has asked the machines.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub concerns: Vec<String>,
@@ -105,6 +107,7 @@ impl Overview {
             jobs,
             majority: sight.in_touch,
             decrees: sight.pool.view,
+            pool: format!("{:08x}", sight.cluster_history.era().pool),
             concerns: Vec::new(),
         }
     }
