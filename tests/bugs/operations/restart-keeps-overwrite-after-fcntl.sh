@@ -1,4 +1,4 @@
 #!/bin/sh
-# Bug A30. Expected to fail.
+# Bug A30.
 # The command clears O_APPEND.
 exec "$(dirname "$0")/restart-keeps-commands-overwrite.py" fcntl
