@@ -17,6 +17,7 @@ use crate::{hidden_paths, job_folder};
 
 #[derive(Serialize, Deserialize)]
 pub struct ArchivedJob {
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     pub undo_folder: PathBuf,
     pub place: Place,
     pub grants: Grants,

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use holdfast_format::{Unreadable, from_stored_since, to_stored};
+use holdfast_sandbox::path_bytes::HasPaths;
 use holdfast_sandbox::{
     Access, Grants, HIDE_LINKS, LOCAL_POOL_PREFIX, OWN_PREFIX, RECORD_LINKS, data_folders_in_use, folder_of_jobs,
     resolved,
@@ -58,8 +59,8 @@ pub fn targets_of(path: &Path) -> Result<Vec<PathBuf>> {
 
 /// Lists among a job's `records` what its `grants` hide. A full disk must not refuse the job.
 pub fn note_in(records: &Path, grants: &Grants) {
-    let hidden = grants.0.iter().filter(|(_, access)| *access == Access::Hidden).map(|(path, _)| path);
-    let (bytes, draft) = (to_stored(&Vec::from_iter(hidden)), records.join(HIDDEN).with_extension("part"));
+    let hidden = grants.0.iter().filter(|(_, access)| *access == Access::Hidden).map(|(path, _)| path.clone());
+    let (bytes, draft) = (to_stored(&Vec::from_iter(hidden).into_bytes()), records.join(HIDDEN).with_extension("part"));
     fs::remove_file(&draft).ok();
     let written = File::create_new(&draft).and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()));
     written.and_then(|()| fs::rename(draft, records.join(HIDDEN))).ok();
@@ -74,7 +75,7 @@ pub fn noted_in(directory: &Path) -> Result<Vec<PathBuf>> {
         if entry.file_name().to_string_lossy().starts_with(OWN_PREFIX)
             && list.symlink_metadata().is_ok_and(|it| it.is_file() && it.uid() == user)
         {
-            match from_stored_since::<Vec<PathBuf>>(1, &fs::read(&list)?) {
+            match from_stored_since(1, &fs::read(&list)?).map(Vec::<PathBuf>::from_bytes) {
                 Err(Unreadable::Damaged) => {}
                 paths => hidden.extend(paths.with_context(|| format!("cannot read {}", list.display()))?),
             }

@@ -10,6 +10,7 @@ mod groups;
 mod listing;
 mod mounts;
 mod name_locks;
+pub mod path_bytes;
 mod policy;
 mod private_files;
 mod process;

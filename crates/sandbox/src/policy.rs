@@ -38,7 +38,7 @@ pub enum Access {
 /// What one job gets beyond the defaults, or is denied. The paths were [`resolved`] at its launch and never are again,
 /// since the job may have put links in their places.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Grants(pub Vec<(PathBuf, Access)>);
+pub struct Grants(#[serde(with = "crate::path_bytes")] pub Vec<(PathBuf, Access)>);
 
 impl Grants {
     /// Hides `secret`, and takes back all that has been granted in it.

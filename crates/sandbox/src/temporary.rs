@@ -30,6 +30,7 @@ pub struct TemporaryFolders {
     /// Tells the job from all others, under any launcher.
     pub id: u64,
     /// What lies in them but is not temporary: the job's directories, its software, and what an option allows.
+    #[serde(with = "crate::path_bytes")]
     pub lasting: BTreeSet<PathBuf>,
 }
 

@@ -34,7 +34,7 @@ pub struct ArchiveTerms {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Place {
     /// Absolute, and the same on every machine.
-    Folder(PathBuf),
+    Folder(#[serde(with = "holdfast_sandbox::path_bytes")] PathBuf),
     /// In an S3-compatible object store.
     #[expect(missing_docs, reason = "as in s3://bucket/prefix")]
     Bucket { bucket: String, prefix: String },

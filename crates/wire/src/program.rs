@@ -22,6 +22,7 @@ pub struct Program {
     /// The launcher's.
     pub environment: Environment,
     /// The launcher's, in which the job's files are.
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     pub directory: PathBuf,
     /// The launcher's, as `ulimit -s` sets it, in bytes. None if unlimited.
     pub stack_limit: Option<u64>,
@@ -32,6 +33,7 @@ pub struct Program {
     /// Disk for the older part of those logs, if not the usual amount.
     pub log_disk: Option<u64>,
     /// Under `--stage`, the further files to ship. Ranks then always start from the staged copies.
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     pub stage_also: Option<Vec<PathBuf>>,
     /// The executables and their own libraries, of which every machine keeps a copy while the job lasts.
     pub staged: Vec<StagedFile>,
@@ -42,6 +44,7 @@ pub struct Program {
     /// Besides its directories.
     pub grants: Grants,
     /// What the launcher has found in large home folders that the machines may share.
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     pub private_paths: PrivatePaths,
     /// What `/tmp` and its like mean to it.
     pub temporary: TemporaryFolders,
@@ -53,12 +56,14 @@ pub struct App {
     /// How many ranks run it.
     pub ranks: u32,
     /// Absolute, and the same on every machine.
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     pub path: PathBuf,
     /// With the program's name first.
     pub arguments: Vec<OsString>,
     /// Set on top of the job's environment.
     pub variables: Environment,
     /// Where its ranks start, if not in the job's directory, from which a relative path leads.
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     pub working_directory: Option<PathBuf>,
     /// What a machine must offer to run it. None only until the pool's processors are known.
     pub needs: Option<Needs>,

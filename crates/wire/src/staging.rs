@@ -17,6 +17,7 @@ pub struct StagedFile {
     /// Without a folder.
     pub name: String,
     /// Where the launcher found it, with links resolved.
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     pub origin: PathBuf,
     /// Of its contents.
     pub hash: u64,

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use holdfast_launcher::fence::Guard;
 use holdfast_launcher::records;
+use holdfast_sandbox::path_bytes::HasPaths;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 
@@ -43,7 +44,8 @@ impl Cursor {
             let advice = "`holdfast logs` has all of the output; delete that file to have all of it shown again";
             return Err(io::Error::other(format!("{} is damaged. {advice}", path.display())));
         }
-        Ok((last, word(1), bytes.get(COUNTS..).and_then(|it| holdfast_format::from_stored_since(1, it).ok()).flatten()))
+        let writing = bytes.get(COUNTS..).and_then(|it| holdfast_format::from_stored_since(1, it).ok());
+        Ok((last, word(1), writing.and_then(Writing::from_bytes)))
     }
 
     /// Allocates nothing.
@@ -59,7 +61,7 @@ impl Cursor {
     }
 
     pub fn record(&self, writing: Writing) -> io::Result<()> {
-        self.write(&[&self.counts(0)[..], &holdfast_format::to_stored(&writing)].concat())
+        self.write(&[&self.counts(0)[..], &holdfast_format::to_stored(&writing.into_bytes())].concat())
     }
 
     fn record_doubt(&self, length: usize) -> io::Result<()> {

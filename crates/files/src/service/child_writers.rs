@@ -23,6 +23,7 @@ pub(super) struct ChildEffect {
     name: Vec<u8>,
     effect: Effect,
     /// The temporary folder, and its [`identity`] on the child's machine.
+    #[serde(with = "holdfast_sandbox::path_bytes")]
     root: (PathBuf, String),
 }
 
