@@ -64,7 +64,7 @@ fn check_is_users(release: &Path, archive: &Place, mut grants: Grants) -> Result
 /// Whether another build of this format has launched the job.
 pub fn has_another_library(folder: &UndoFolder) -> Result<bool> {
     let own = holdfast_platform::hash(&fs::read(Installation::find()?.mpi)?);
-    Ok(recorded_hash(FORMAT, folder)?.is_some_and(|recorded| recorded != own))
+    Ok(read_record(FORMAT, folder)?.0.is_some_and(|recorded| recorded != own))
 }
 
 /// Becomes `holdfast restart` of the `release` that the user has named, if that is the one that the job's own record in
@@ -77,8 +77,12 @@ pub fn restart(
     grants: Grants,
 ) -> Result<std::convert::Infallible> {
     let (recorded, claimed) = read_record(format, folder)?;
+    let difference = if format == FORMAT {
+        format!("its {LIBRARY} is not this Holdfast's")
+    } else {
+        format!("it is in format {format} and this Holdfast has format {FORMAT}")
+    };
     let release = release.with_context(|| {
-        let difference = if format == FORMAT { format!("its {LIBRARY} is not this Holdfast's") } else { format!("it is in format {format} and this Holdfast has format {FORMAT}") };
         format!(
             "{difference}. A job goes on only under the release that launched it, so pass --release FOLDER, where FOLDER \
              has that release's bin/ and lib/. Nothing has changed"

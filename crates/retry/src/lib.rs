@@ -157,7 +157,7 @@ fn control(real: impl Fn() -> usize, [descriptor, command, flags, ..]: Arguments
         // SAFETY: the path is a C string, and the descriptor is this function's own.
         unsafe {
             let opened =
-                retry(|| libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path.as_ptr(), flags) as usize, [0; 5]);
+                retry(|| libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path.as_ptr(), flags) as usize, [0; 6]);
             (opened as c_int >= 0).then(|| libc::syscall(libc::SYS_close, opened));
         }
     }
