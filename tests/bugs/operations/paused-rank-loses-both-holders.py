@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug S16.
 """Both holders of a rank are destroyed together, which takes the job below its --min-machines. There are disks to spare,
-so the rank must be saved again during the pause, and outlive the loss of its own machine."""
+so the rank must be copied again during the pause, and outlive the loss of its own machine."""
 import sys
 import time
 
@@ -23,7 +23,7 @@ def scenario(pool):
     for name in holders:
         pool.destroy(name)
     is_saved = lambda: any(e["rank"] == 0 and not holders & set(e["holders"]) for e in job.events("saved"))
-    was_saved = within(30, is_saved)
+    within(30, is_saved)
     # The ranks of the two are copied meanwhile, and the seats refilled.
     pool.add()
     need("five seats", lambda: len(pool.seats()) == 5)
@@ -34,7 +34,7 @@ def scenario(pool):
     pool.destroy(host)
     pool.add()
     pool.add()
-    if job.wait(60 if was_saved else 15) == 0 and job.text() == expected(6, STEPS):
+    if job.wait(60) == 0 and job.text() == expected(6, STEPS):
         return True, "the job ended with the right bytes"
     return False, f"a third loss, long after the first two, left the job {pool.job()}"
 

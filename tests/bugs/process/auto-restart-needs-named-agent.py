@@ -11,7 +11,7 @@ BODY = r"""
     unsigned long value;
     while (access("go", F_OK)) usleep(20000), MPI_Iprobe(0, 0, MPI_COMM_WORLD, &argc, MPI_STATUS_IGNORE);
     __asm__ volatile("rdrand %0" : "=r"(value));
-    printf("drawn %lu\n", value), fflush(stdout), await("end");
+    printf("drawn %020lu\n", value), fflush(stdout), await("end");
 """
 
 
