@@ -385,9 +385,9 @@ fn heed(
     owns_pool: bool,
 ) -> Option<i32> {
     let mut stopping = None;
-    for details in signals.forever().filter(|details| details.si_signo != SIGHUP) {
+    for details in signals.forever() {
         let signal = details.si_signo;
-        if is_for_ranks(&details) {
+        if is_for_ranks(&details) || signal == SIGHUP {
             ranks.send((signal, None)).expect("the relay outlives its sender");
             continue;
         }

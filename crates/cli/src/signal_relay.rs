@@ -5,18 +5,20 @@
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use holdfast_files::wire::script::TERMINATING;
 use holdfast_protocol::cluster::Pool;
 use holdfast_protocol::{MachineId, Rank};
 use holdfast_shm::Mail;
 use holdfast_wire::{Request, request};
-use signal_hook::consts::{SIGALRM, SIGQUIT, SIGUSR1};
+use signal_hook::consts::{SIGALRM, SIGHUP, SIGQUIT, SIGUSR1};
 
 use crate::contact::{Contact, LastingContact, Sight, TIMEOUT};
 
 pub const PASSED_ON: [i32; 3] = [SIGUSR1, SIGALRM, SIGQUIT];
+/// A job outlives its launcher's `SIGHUP`, and so those that its scripts get within this time of it.
+const HANGUP_SPREAD: Duration = Duration::from_secs(30);
 const TELL_AGAIN: Duration = Duration::from_secs(2);
 
 /// A signal, and its rank unless it is for all.
@@ -31,9 +33,15 @@ pub fn start(contact: LastingContact, submitter: Option<MachineId>) -> Sender<Ad
 
 fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Receiver<Addressed>) {
     let (mut stamps, mut sight) = (BTreeMap::<Addressed, u64>::new(), None::<Sight>);
+    let mut hung_up_at = None::<Instant>;
     loop {
         let received = signals.recv_timeout(TELL_AGAIN);
         match received {
+            Ok((SIGHUP, None)) => {
+                hung_up_at = Some(Instant::now());
+                continue;
+            }
+            Ok((SIGHUP, _)) if hung_up_at.is_some_and(|at| at.elapsed() < HANGUP_SPREAD) => continue,
             Ok(addressed @ (signal, _)) => {
                 // The time puts it above the stamps of the job's earlier launchers.
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

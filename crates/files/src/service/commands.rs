@@ -386,7 +386,7 @@ pub(super) fn unnamed_file() -> io::Result<File> {
 
 /// Opens `file` again, with a lock that lasts until the last process has closed it.
 fn held(file: &File) -> io::Result<File> {
-    let held = File::options().write(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
+    let held = File::options().append(true).open(format!("/proc/self/fd/{}", file.as_raw_fd()))?;
     flock(&held, FlockOperation::LockShared)?;
     Ok(held)
 }

@@ -14,11 +14,11 @@ use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{self, Pid, PidfdFlags, Resource};
+use rustix::process::{self, Pid, PidfdFlags, Resource, WaitId, WaitIdOptions};
 use serde_bytes::ByteBuf;
 
 use super::commands::Commands;
-use super::script_processes::ScriptProcesses;
+use super::script_processes::{ScriptProcesses, is_under_timeout};
 use super::{disk, supervisor};
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
 use crate::wire::{FileId, frame};
@@ -74,7 +74,9 @@ impl Script {
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
             Script { name, child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
-        let reached = script.await_program(listener, &streams, |signals| commands.signals.follow(signals, rank))?;
+        let reached = script.await_program(listener, &streams, |signals, pid| {
+            commands.signals.follow(signals, rank, is_under_timeout(pid))
+        })?;
         let progress = script.progress(reached);
         Ok((script, progress))
     }
@@ -104,21 +106,31 @@ impl Script {
 
     pub fn follow(&mut self, cue: &Cue) -> io::Result<Progress> {
         let stand_in = self.stand_in.take().ok_or(Errno::SRCH)?;
-        let told = (&stand_in).write_all(&frame(cue));
+        let is_gone = matches!(cue, Cue::Exit { .. }) && self.has_been_hung_up();
+        (&stand_in).write_all(&frame(cue))?;
+        if is_gone {
+            return Err(Errno::SRCH.into());
+        }
         let reached = if let Cue::Exit { .. } = cue {
             self.await_end()?
         } else {
-            told.and_then(|()| self.await_any(&[stand_in.as_fd()]))?;
+            self.await_any(&[stand_in.as_fd()])?;
             Reached::Transferred(script::receive(self.stand_in.insert(stand_in))?)
         };
         Ok(self.progress(reached))
+    }
+
+    fn has_been_hung_up(&self) -> bool {
+        let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        let status = process::waitid(WaitId::Pid(Pid::from_child(&self.child)), options).ok().flatten();
+        status.is_some_and(|status| status.terminating_signal() == Some(libc::SIGHUP))
     }
 
     fn await_program(
         &mut self,
         listener: UnixListener,
         streams: &[Option<FileId>],
-        relay: impl FnOnce(OwnedFd) -> io::Result<()>,
+        relay: impl FnOnce(OwnedFd, Pid) -> io::Result<()>,
     ) -> io::Result<Reached> {
         let ended = self.pidfd.try_clone()?;
         let (stand_in, pid) = loop {
@@ -151,7 +163,7 @@ impl Script {
         let awaited = is_needed || !is_replaced;
         self.stand_in = Some(stand_in);
         if awaited {
-            relay(signals)?;
+            relay(signals, pid)?;
         } else {
             // The script has become the program, so nothing of it is left to wait.
             self.stand_in.take().expect("just put").write_all(&frame(&Cue::Exit { code: 0 }))?;

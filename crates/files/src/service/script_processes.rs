@@ -30,6 +30,11 @@ fn parent_of(process: i32) -> Option<i32> {
     status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
 }
 
+pub(super) fn is_under_timeout(process: Pid) -> bool {
+    let name = parent_of(process.as_raw_pid()).and_then(|parent| std::fs::read(format!("/proc/{parent}/comm")).ok());
+    name.is_some_and(|name| name == b"timeout\n")
+}
+
 fn awaits_child(process: i32) -> bool {
     let call = (0..LOOKS).find_map(|_| {
         let text = std::fs::read_to_string(format!("/proc/{process}/syscall")).unwrap_or_default();

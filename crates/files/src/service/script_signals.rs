@@ -28,10 +28,20 @@ impl ScriptSignals {
     }
 
     /// The stand-in writes the number of each signal that it gets to this `pipe`, and 0 before it exits.
-    pub fn follow(&self, pipe: OwnedFd, rank: u32) -> io::Result<()> {
-        let (own, bytes) = (self.clone(), io::BufReader::new(PipeReader::from(pipe)).bytes().map_while(Result::ok));
-        let signals = bytes.map(i32::from).chain([libc::SIGKILL]).take_while(|signal| *signal != 0);
-        std::thread::Builder::new().spawn(move || signals.for_each(|signal| own.add(rank, signal))).map(drop)
+    /// Nothing tells who has killed it. That is taken for the script's act if it `is_timed`, or has been told to end before.
+    pub fn follow(&self, pipe: OwnedFd, rank: u32, is_timed: bool) -> io::Result<()> {
+        let (own, mut may_be_killed) = (self.clone(), is_timed);
+        let follow = move || {
+            for signal in io::BufReader::new(PipeReader::from(pipe)).bytes().map_while(Result::ok).map(i32::from) {
+                if signal == 0 {
+                    return;
+                }
+                may_be_killed |= matches!(signal, libc::SIGTERM | libc::SIGINT);
+                own.add(rank, signal);
+            }
+            may_be_killed.then(|| own.add(rank, libc::SIGKILL));
+        };
+        std::thread::Builder::new().spawn(follow).map(drop)
     }
 
     fn add(&self, rank: u32, signal: i32) {

@@ -1,0 +1,17 @@
+#!/usr/bin/env python3
+# Bug E8. Expected to fail.
+"""A script's bare SIGKILL must end its program."""
+import sys
+
+sys.dont_write_bytecode = True
+from harness import *
+from short_models import model, script
+
+
+def test(folder):
+    cwd, program = fresh(folder, "run"), model(folder, 'put("running", ""), sleep(3), puts("alive");')
+    job = Job(cwd, "-n", 1, script(cwd, f"{program} &\nuntil [ -e running ]; do sleep 0.05; done; kill -9 $!"))
+    return job.wait() is not None and not job.stdout, f"code {job.process.poll()} and {job.stdout!r}"
+
+
+main(test)
