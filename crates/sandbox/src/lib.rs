@@ -11,6 +11,7 @@ mod late_covers;
 mod listing;
 mod mounts;
 mod name_locks;
+pub mod path_bytes;
 mod policy;
 mod private_files;
 mod process;

@@ -111,6 +111,10 @@ impl Restart {
         let recorded = self.recorded_grants(&folder)?;
         if format < holdfast_format::FORMAT {
             self.refuse_upgraded_pool(format)?;
+        }
+        // A named pool's agents bring their own library.
+        let needs_library = self.pool.is_empty() || self.release.is_some();
+        if format < holdfast_format::FORMAT || needs_library && earlier_release::has_another_library(&folder)? {
             let grants = Grants([recorded.clone().unwrap_or_default().0, self.confinement.grants()?.0].concat());
             earlier_release::restart(format, self.release.as_deref(), &self.archive, &folder, grants)?;
         }
