@@ -11,5 +11,8 @@
 - **Cost.** A program that always differs is stopped after three replays instead of one.
 - **No second try** is made once the replay has taken a snapshot or has moved, since its checkpoint might have the difference behind it;
   under `--protect global`; or when a guard refuses to run a child again.
-- **Open.** After the third difference the job still ends with code 1, and its checkpoints are deleted
-  (`differing-replay-keeps-checkpoints.py`). A halt needs a way on, which `--go-back` is not. Ranks that were lost together do not try again together.
+- **The halt.** At first the third difference still ended the job, and deleted its checkpoints. Now the job halts, and its launcher decides. On a local pool, in `check`
+  and under `--auto-restart` it ends the job with 1. Otherwise it leaves with 69, and each `attach` gives two more tries where those are safe
+  (`differing-replay-keeps-checkpoints.py`). A halted job keeps its machines' memory and disk until it is cancelled.
+- **Rejected.** `--go-back` as the way on, since a receiver's checkpoint may hold bytes that its sender must still repeat.
+- **Open.** Ranks that were lost together do not try again together. A guard that refuses to run a child again still ends the job.

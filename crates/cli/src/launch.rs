@@ -148,7 +148,7 @@ impl Launch {
             }
             _ => true,
         });
-        let (code, replay_failed) = self.run_with(channel(), seats.clone(), true)?;
+        let (code, replay_failed) = self.run_with(channel(), seats.clone(), true, terms.is_some())?;
         if replay_failed && is_checked_restart {
             say(
                 "if each restart stops so at once, and what differs does not matter, pass `holdfast restart --unchecked`",
@@ -162,7 +162,7 @@ impl Launch {
         let ((listener, heard), (records, to_tell)) = (channel(), channel());
         self.progress.listener = Some(listener);
         let additions = records.clone();
-        let job = std::thread::spawn(move || self.run_with((records, to_tell), SeatAddresses::default(), false));
+        let job = std::thread::spawn(move || self.run_with((records, to_tell), SeatAddresses::default(), false, false));
         companion(heard, additions)?;
         job.join().expect("a panic aborts").map(|(code, _)| code)
     }
@@ -173,6 +173,7 @@ impl Launch {
         (records, heard): (Sender<Record>, Receiver<Record>),
         seats: SeatAddresses,
         outlasts_halts: bool,
+        restarts: bool,
     ) -> Result<(i32, bool)> {
         let Launch { contact, log_snapshot, mut task, policy, output, mut progress } = self;
         let known = stage_task(&mut task, &policy, &log_snapshot.pool, &contact)?;
@@ -203,6 +204,7 @@ impl Launch {
             policy,
             owns_pool,
             how_to_go_back: (owns_pool && outlasts_halts).then(how_to_go_back),
+            ends_unrepeatable: owns_pool || restarts || !outlasts_halts,
             diary,
             keeper,
             rank_command,
@@ -281,6 +283,14 @@ fn tell_parting(parting: Parting, pool: &str, made_way: bool) -> i32 {
             ));
             HALTED
         }
+        Parting::Unrepeatable(job, reason, may_retry) => {
+            let way_on = match may_retry {
+                true => format!("To try the replay again, run `holdfast attach --pool {pool} {job}`"),
+                false => "No further try is safe, so restart it from an archive or run it again".into(),
+            };
+            say(format!("job {job} has halted: {reason}. It stays in the pool until it is cancelled. {way_on}"));
+            HALTED
+        }
         Parting::Forked(id) => {
             say(format!(
                 "the output of job {id} so far comes from a history that the pool has not continued, after a rebuilding or \
@@ -332,7 +342,7 @@ fn hooks(description: Description, ranks: Sender<Addressed>) -> (RankCommand, Co
     (Box::new(move |job, rank| rank_command(for_scripts.program().map_err(std::io::Error::other)?, job, rank)), hooks)
 }
 
-/// `EX_UNAVAILABLE`: the job has not ended, and a plain `attach` would not get it any further.
+/// `EX_UNAVAILABLE`: the job has not ended, and its user must decide how it goes on.
 const HALTED: i32 = 69;
 
 /// A code that is not 0 must not become 0 by losing its upper bits.

@@ -55,6 +55,8 @@ pub struct Scenario {
     /// For how many seconds in all a job may be said to be running between two steps forward. Several recoveries may follow
     /// each other in that time.
     pub silent_seconds: u32,
+    /// The user attaches again whenever a job halts at a replay that may be tried again. Otherwise such a halt fails the run.
+    pub retries_replays: bool,
     /// A mistake that is planted, to show that some checker finds it.
     pub bug: Option<Bug>,
 }
@@ -302,6 +304,7 @@ impl Scenario {
             calm_at: 20_000,
             deadline: 400_000,
             silent_seconds: 30,
+            retries_replays: false,
             bug: None,
         }
     }

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug W2.
-"""A replay that sends, prints or writes something else stops the job, also if the receiver has since moved or been replaced."""
+"""A replay that sends, prints or writes something else halts the job, also if the receiver has since moved or been replaced."""
 import os
 import signal
 import sys
@@ -24,7 +24,9 @@ def is_noticed(cwd, pool, program, ranks, how):
     os.kill(pid, signal.SIGKILL)
     job.until("the replay", lambda: job.process.poll() is not None or job.events("caught_up", rank=0))
     (cwd / "stop").touch()
-    return job.wait() == 1 and "rank 0 is not deterministic" in job.stderr
+    code = job.wait()
+    pool.ask("cancel", job.until_event("accepted")["job"])
+    return code == 69 and "rank 0 is not deterministic" in job.stderr
 
 
 def test(folder):

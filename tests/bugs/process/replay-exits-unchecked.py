@@ -21,7 +21,7 @@ def test(folder):
     code, values = job.wait(), job.stdout.split()
     is_one_run = code == 0 and len(values) == 2 and values[0] == values[1]
     is_in_time = "IN_TIME" not in globals() or len(set(values)) == 1
-    return is_one_run or code == 1 and "is not deterministic" in job.stderr and is_in_time, f"exit code {code}, with the values {values}"
+    return is_one_run or code == 69 and "is not deterministic" in job.stderr and is_in_time, f"exit code {code}, with the values {values}"
 
 
 main(test)

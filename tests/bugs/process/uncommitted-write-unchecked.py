@@ -38,7 +38,7 @@ def test(folder):
         raise CannotRun("strace is missing")
     program, pool = build(folder, "unrepeatable_place.c"), Pool(folder, machines=3, slots=1)
     found = [trial(fresh(folder, str(differs)), pool, program, differs) for differs in (False, True)]
-    return found == [(0, b"x", False), (1, b"x", True)], f"code, bytes and blame of a like and an unlike replay: {found}"
+    return found == [(0, b"x", False), (69, b"x", True)], f"code, bytes and blame of a like and an unlike replay: {found}"
 
 
 main(test)

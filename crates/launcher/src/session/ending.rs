@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use holdfast_protocol::cluster::Ending;
 use holdfast_protocol::{Lane, Rank, Stream};
 
-use super::Session;
+use super::{Parting, Session};
 use crate::diary::Diary;
 use crate::fence::Guard;
 
@@ -16,6 +16,10 @@ const NOTICE_AFTER: Duration = Duration::from_secs(10);
 impl Session {
     pub(super) fn look_for_the_end(&mut self) {
         let Some(size) = self.launcher.job().map(|(_, job)| job.spec.size) else { return };
+        if let Some((reason, _)) = self.launcher.job().and_then(|(_, job)| job.why_unrepeatable()) {
+            let ending = self.ends_unrepeatable.then(|| Ending::failure(reason.into()));
+            return ending.into_iter().for_each(|ending| self.end(ending));
+        }
         let published = |from, lane| self.tapes.published(Stream::to_launcher(from, lane));
         for (&rank, exit) in &self.exits.unpublished {
             let printed = exit.ends.iter().find(|(lane, _)| *lane == Lane::Stdout).map_or(0, |(_, end)| *end);
@@ -114,6 +118,12 @@ impl Session {
                 "{count} ranks, such as {rank}, could not finish their replay, so their output may lack their last writes"
             ));
         }
+    }
+
+    /// How the session leaves a job that has halted at a replay which differs, unless it ends that.
+    pub(super) fn unrepeatable(&self) -> Option<Parting> {
+        let (id, job) = self.launcher.job().filter(|_| !self.ends_unrepeatable && self.launcher.ending().is_none())?;
+        job.why_unrepeatable().map(|(reason, may_retry)| Parting::Unrepeatable(id, reason.into(), may_retry))
     }
 
     pub(super) fn tell_of_halt(&mut self) {

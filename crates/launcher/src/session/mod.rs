@@ -79,6 +79,8 @@ pub struct Settings {
     pub owns_pool: bool,
     /// How the user can call [`Remote::go_back`]. With this, the session stays through a halt.
     pub how_to_go_back: Option<String>,
+    /// A job that halts at a replay which differs is ended, since nobody will attach to it.
+    pub ends_unrepeatable: bool,
     /// How a rank starts.
     pub rank_command: RankCommand,
     /// For [`FileService::set_command_hooks`].
@@ -102,6 +104,8 @@ pub enum Parting {
     Left(Option<JobId>),
     /// The job stands still for this reason, until its user lets the survivors go back or cancels it.
     Halted(JobId, String),
+    /// It stands still since a replay differs in this way. If so said, the next launcher has that tried again.
+    Unrepeatable(JobId, String, bool),
     /// This launcher cannot write what it must, for this reason. The job waits for the next.
     Failed(Option<JobId>, String),
     /// Another launcher has taken the job over.
@@ -143,6 +147,7 @@ pub struct Session {
     shortage: Shortage,
     owns_pool: bool,
     how_to_go_back: Option<String>,
+    ends_unrepeatable: bool,
     has_told_of_halt: bool,
     /// Since when the job's end has waited for a rank, and whether the user has been told.
     awaits_rank: Option<(Instant, bool)>,
@@ -220,6 +225,7 @@ impl Session {
             shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
+            ends_unrepeatable: settings.ends_unrepeatable,
             has_told_of_halt: false,
             awaits_rank: None,
             leaving: false,
@@ -308,7 +314,7 @@ impl Session {
                 false => Parting::Halted(id, reason),
             })
         } else {
-            self.leaving.then(|| Parting::Left(job.map(|(id, _)| id)))
+            self.unrepeatable().or(self.leaving.then(|| Parting::Left(job.map(|(id, _)| id))))
         }
     }
 

@@ -239,6 +239,8 @@ impl Job {
         let (alive, minimum) = (members.live.len(), self.spec.min_machines);
         if self.ending.is_some() {
             None
+        } else if let Some((reason, _)) = self.why_unrepeatable() {
+            Some(reason.into())
         } else if self.is_suspended() {
             Some("the job is suspended until `holdfast resume`".into())
         } else if alive < minimum as usize {
@@ -312,6 +314,7 @@ impl Job {
                 (self.launcher, self.is_unread) = ((Epoch(epoch.0 + 1), launcher), false);
                 self.stall.take_if(|(_, stall)| *stall == Stall::Launcher);
                 (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
+                self.retry_replays();
                 true
             }
             JobLogEntry::Crashed { rank, epoch, ref crash, depends } => {

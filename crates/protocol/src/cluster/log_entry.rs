@@ -236,6 +236,9 @@ pub enum ReplayFailure {
     Differs(String),
     /// These ranks were restored from copies that are older than what has been published or saved.
     Outdated(Vec<Rank>),
+    /// As `Differs`, where no disk can be at fault and the rank has had its tries. The job halts, and if so said the next launcher
+    /// gives the rank more.
+    Unrepeatable { reason: String, may_retry: bool },
 }
 
 /// How a job ended.
@@ -342,7 +345,7 @@ pub enum JobLogEntry {
     Halt { layout: View },
     /// A round of this tree version has found that the rescued ranks have replayed their logs, and repeated all that they sent.
     Verified { tree_version: View },
-    /// Ends the job if the program is at fault, and otherwise has it stand still.
+    /// Has the job stand still. Only a mere `Differs` ends it, unless it is unverified.
     ReplayFailed { layout: View, failure: ReplayFailure },
     /// The user consents that the survivors of this halt go back.
     GoBack { halted_in: View },

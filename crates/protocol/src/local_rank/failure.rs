@@ -1,7 +1,7 @@
 //! What a rank's machine does when the process crashes, or its replay differs.
 //!
 //! A race may come out as at first the next time, and each try is compared with all that others have seen. So a replay that differs
-//! counts as a crash of the program's own (`cluster/recovery/crashes.rs`), and only the last one fails the job.
+//! counts as a crash of the program's own (`cluster/recovery/crashes.rs`), and only the last one halts the job.
 
 use super::{Life, LocalRank, ShardContext};
 use crate::cluster::{Crash, JobLogEntry, Origin, Protect, ReplayFailure};
@@ -31,21 +31,33 @@ impl LocalRank {
         let sent = self.base.sent.iter().map(|(_, range)| range.end);
         let progress = sent.chain(self.base.received.iter().map(|(_, end)| *end)).sum();
         let crash = Crash { progress, ..Crash::difference(reason.clone()) };
-        // A checkpoint from amid this replay might have the difference behind it.
-        let has_old_checkpoint = !self.has_snapshotted && context.post(self.rank).origin != Origin::Move;
-        let is_program_at_fault = job.spec.protect == Protect::Log && !job.is_unverified();
-        (has_old_checkpoint && is_program_at_fault && job.ending_by(self.rank, &crash).is_none()).then_some(crash)
+        let has_tries = job.ending_by(self.rank, &crash).is_none() && job.why_unrepeatable().is_none();
+        (self.may_retry(context) && has_tries).then_some(crash)
     }
 
-    /// Ends the process, or else the job, if the replay has differed. True if it is the job.
+    fn may_retry(&self, context: &Context) -> bool {
+        // A checkpoint from amid this replay might have the difference behind it.
+        let has_old_checkpoint = !self.has_snapshotted && context.post(self.rank).origin != Origin::Move;
+        has_old_checkpoint && context.job.spec.protect == Protect::Log && !context.job.is_unverified()
+    }
+
+    /// Ends the process, or else halts the job, if the replay has differed. True if it is the job.
     pub(super) fn review_replay(&mut self, context: &mut Context, around: &mut ShardContext) -> bool {
         let Some(reason) = around.streams.differing.get(&self.rank).cloned() else { return false };
-        let is_final = self.retry(context, around).is_none();
-        if is_final {
-            context.job.report(&ReplayFailure::Differs(reason)).into_iter().for_each(|it| context.propose(it));
-        } else if !self.has_crashed() {
-            around.host.kill(self.rank, reason);
+        let Some(retry) = self.retry(context, around) else {
+            let failure = match context.job.is_unverified() {
+                true => ReplayFailure::Differs(reason),
+                false => ReplayFailure::Unrepeatable { reason, may_retry: self.may_retry(context) },
+            };
+            context.job.report(&failure).into_iter().for_each(|it| context.propose(it));
+            return true;
+        };
+        match &mut self.life {
+            // It may have ended before a halt.
+            Life::Crashed(JobLogEntry::Crashed { crash, .. }, ..) => *crash = retry,
+            Life::Crashed(..) => {}
+            _ => around.host.kill(self.rank, reason),
         }
-        is_final
+        false
     }
 }

@@ -431,6 +431,7 @@ impl Machine {
                     let job = context.job;
                     let held = job.is_suspended() || !job.unavailable.is_empty() || job.short_in.is_some();
                     let held = held || job.awaits_launcher() || job.disk_limits.are_exceeded;
+                    let held = held || job.why_unrepeatable().is_some();
                     share.advance(context, host, no_majority || too_few || held || job.awaits_room(context.members));
                 }
                 share.carry(context, host);

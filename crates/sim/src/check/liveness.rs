@@ -23,6 +23,7 @@ pub(super) struct Liveness {
     /// These have gone on from such disks, and found out.
     outdated: FxHashSet<JobId>,
     any_machine_gone: bool,
+    pub retries_replays: bool,
 }
 
 impl Liveness {
@@ -35,6 +36,7 @@ impl Liveness {
             Sight::Decreed { log_entry: LogEntry::Job(job, JobLogEntry::ReplayFailed { failure, .. }), .. } => {
                 match failure {
                     ReplayFailure::Differs(_) if self.short_logs.contains(job) => {}
+                    ReplayFailure::Unrepeatable { may_retry: true, .. } if self.retries_replays => {}
                     ReplayFailure::Outdated(_) if self.unsound.contains(job) => _ = self.outdated.insert(*job),
                     _ => return Err(format!("a replay of job {job} fails without a cause: {failure:?}")),
                 }

@@ -233,6 +233,12 @@ pub(crate) struct Checkers {
 }
 
 impl Checkers {
+    pub fn new(retries_replays: bool) -> Checkers {
+        let mut checkers = Checkers::default();
+        checkers.liveness.retries_replays = retries_replays;
+        checkers
+    }
+
     pub fn see(&mut self, now: Millis, sight: &Sight) -> Result<(), (Promise, String)> {
         if let Sight::Finished { job, rank, epoch, toy } = *sight
             && self.finishers.get(&(job, rank)).is_none_or(|(latest, _)| *latest < epoch)

@@ -361,6 +361,9 @@ impl World<'_> {
             self.halt(site);
         } else if self.console(site).launcher.why_halted().is_some() {
             self.leave_halted_job(site);
+        } else if self.console(site).launcher.job().is_some_and(|(_, job)| job.why_unrepeatable().is_some()) {
+            self.mark(site, "a job halts at a replay that differs");
+            self.replace_launcher(site, 3_000);
         }
     }
 

@@ -231,7 +231,7 @@ impl<'a> World<'a> {
             legacies: BTreeMap::new(),
             standbys: BTreeMap::new(),
             archives: BTreeMap::new(),
-            checkers: Checkers::default(),
+            checkers: Checkers::new(scenario.retries_replays),
             epochs: FxHashMap::default(),
             is_over: false,
             tracing,

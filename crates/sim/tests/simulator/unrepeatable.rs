@@ -58,3 +58,17 @@ fn a_race_with_two_outcomes_seldom_stops_a_job() {
     assert!(campaign.failures.values().all(|it| it.what.contains("is not deterministic")), "{:#?}", campaign.failures);
     assert!((1..25).contains(&campaign.failures.len()), "{} were stopped", campaign.failures.len());
 }
+
+/// T4.
+#[test]
+fn a_job_whose_replay_keeps_differing_halts_and_gives_one_execution_once_a_try_matches() {
+    let campaign = run_seeds(0..100, THREADS, |seed| {
+        let mut scenario = Scenario { retries_replays: true, ..Scenario::plain(seed, 4, 8) };
+        let job = &mut scenario.jobs[0];
+        (job.program.unrepeatable, job.program.race_outcomes) = (Some((Rank(1), Lane::Data, 2)), 4);
+        job.checkpoint_every = Some(60_000);
+        scenario.with(When::At(4_000), Fault::KillRank(1))
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert!(campaign.marks["a job halts at a replay that differs"] > 10 && campaign.marks["a job completes"] == 100);
+}

@@ -39,6 +39,16 @@ impl Job {
         (is_unprotected || repeats).then_some(Ending { code: 128 + crash.signal, reason: Some(reason) })
     }
 
+    /// Ends a halt at a replay that has kept differing, if more tries may help.
+    pub(in crate::cluster) fn retry_replays(&mut self) {
+        if self.why_unrepeatable().is_some_and(|(_, may_retry)| may_retry) {
+            self.failure = None;
+            for rank in Vec::from_iter(self.ranks().filter(|(_, post)| post.crashes.own > 0).map(|(rank, _)| rank)) {
+                self.posts[rank.0 as usize].crashes.own = 0;
+            }
+        }
+    }
+
     /// True if the layout changed.
     pub(in crate::cluster) fn crashed(
         &mut self,

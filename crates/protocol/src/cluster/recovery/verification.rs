@@ -57,7 +57,7 @@ impl Job {
     }
 
     pub(in crate::cluster) fn is_news(&self, failure: &ReplayFailure) -> bool {
-        self.failure.is_none() || self.has_diverged() && matches!(failure, ReplayFailure::Outdated(_))
+        self.failure.is_none() || !self.is_outdated() && matches!(failure, ReplayFailure::Outdated(_))
     }
 
     pub(in crate::cluster) fn fail_replay(&mut self, failure: ReplayFailure) {
@@ -72,7 +72,13 @@ impl Job {
         matches!(self.failure, Some(ReplayFailure::Differs(_)))
     }
 
-    /// Whether nothing can.
+    /// Why the job has halted, if the program does not replay; and whether another launcher would have it try again.
+    pub fn why_unrepeatable(&self) -> Option<(&str, bool)> {
+        let ReplayFailure::Unrepeatable { reason, may_retry } = self.failure.as_ref()? else { return None };
+        Some((reason, *may_retry))
+    }
+
+    /// Whether not even a global rollback can help.
     pub(crate) fn is_outdated(&self) -> bool {
         matches!(self.failure, Some(ReplayFailure::Outdated(_)))
     }
@@ -80,7 +86,8 @@ impl Job {
     /// The ranks that count as unavailable for either reason.
     pub(in crate::cluster) fn failed_ranks(&self) -> &[Rank] {
         match (&self.failure, &self.unverified) {
-            (Some(ReplayFailure::Outdated(ranks)), _) | (Some(_), Some(Unverified { ranks, .. })) => ranks,
+            (Some(ReplayFailure::Outdated(ranks)), _)
+            | (Some(ReplayFailure::Differs(_)), Some(Unverified { ranks, .. })) => ranks,
             _ => &[],
         }
     }
@@ -93,6 +100,7 @@ impl Job {
                 "the replay of {ranks} differs from what surviving ranks have acted on, most likely because a disk has \
                  lost its last writes in the power cut"
             ),
+            ReplayFailure::Unrepeatable { .. } => return None,
             ReplayFailure::Outdated(_) => format!(
                 "no current copy of {ranks} is left: the disks that came back are older than the job's output or \
                  messages. Cancel the job, and start it again or from its archive"
