@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Fills dist/ from what was built and from the system, so that it works anywhere with only libc installed.
+# Fills dist/ from what was built and from the system, so that it works on a system with no further packages.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 built=${CARGO_TARGET_DIR:-target}/release
-# The compilers' libraries need this very glibc, and would be too old for programs that were built on a later system.
+# The Fortran libraries need this very glibc, and would be too old for programs that were built on a later system.
 runtime=lib/glibc-$(getconf GNU_LIBC_VERSION | cut -d ' ' -f 2)
 mkdir -p dist/bin dist/include dist/share "dist/$runtime"
 
@@ -26,6 +26,11 @@ set_soname() { scripts/lower-glibc.py "$1" && patchelf --set-soname "$soname" "$
 # linker_script NAME LIBRARIES
 linker_script() { echo "INPUT($2)" >"dist/lib/$1.$$" && mv -f "dist/lib/$1.$$" "dist/lib/$1"; }
 
+# MPICH 4.0's mpif.h lacks these, so their results would be cut to 32 bits. The lines suit both forms of source.
+declare_address_arithmetic() {
+  for call in {P,}MPI_AINT_{ADD,DIFF}; do printf '       INTEGER*8 %s\n       EXTERNAL %s\n' "$call" "$call"; done >>"$1"
+}
+
 link() { [[ -L dist/$2 ]] || ln -s "$1" "dist/$2"; }
 
 portable "$built/holdfast" bin/holdfast
@@ -41,7 +46,9 @@ for file in deploy/systemd/holdfast-*; do put "$file" "share/${file##*/}"; done
 portable "$built/libmpi.so" lib/libmpich.so.12
 portable "$(gcc -print-file-name=libmpichcxx.so.12)" lib/libmpichcxx.so.12
 renamed "$(gcc -print-file-name=libmpichfort.so.12)" libmpichfort_stock.so.12
-for library in libgfortran.so.5 libquadmath.so.0 libstdc++.so.6 libgcc_s.so.1; do
+# Every Debian has libstdc++ and libgcc_s, since apt needs them.
+rm -f "dist/$runtime"/{libstdc++.so.6,libgcc_s.so.1}
+for library in libgfortran.so.5 libquadmath.so.0; do
   put "$(gcc -print-file-name=$library)" "$runtime/$library"
 done
 # The linker wants the names without a number, and mpi4py would take another MPI's libmpi.so if we had none.
@@ -60,7 +67,11 @@ link mpiexec bin/mpirun
 for name in mpicc mpicxx mpic++ mpifort mpif90 mpif77; do put scripts/commands/mpicc "bin/$name"; done
 for header in "/usr/include/$(gcc -print-multiarch)"/mpich/*; do
   name=${header##*/}
-  put "$header" "include/${name/#mpi_f08.mod/mpi_f08_stock.mod}"
+  case $name in
+    mpi_f08.mod) put "$header" include/mpi_f08_stock.mod ;;
+    mpif.h) put "$header" include/mpif.h declare_address_arithmetic ;;
+    *) put "$header" "include/$name" ;;
+  esac
 done
 
 scripts/link-bindings.py dist/lib

@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use holdfast_format::{Unreadable, from_stored_since, to_stored};
+use holdfast_sandbox::path_bytes::HasPaths;
 use holdfast_sandbox::{
-    Access, Grants, HIDE_LINKS, LOCAL_POOL_PREFIX, OWN_PREFIX, RECORD_LINKS, data_folders_in_use, folder_of_jobs,
-    resolved,
+    Access, Grants, HIDE_LINKS, OWN_PREFIX, RECORD_LINKS, data_folders_in_use, folder_of_jobs, is_local_pools, resolved,
 };
 
 /// Among a job's records, the list of all that is hidden from it.
@@ -29,8 +29,14 @@ fn link(folder: &str, name: &str, target: &Path) -> io::Result<PathBuf> {
     }
 }
 
-/// Has the user's other jobs cover these records, and forgets those that are gone.
-pub fn hide_from_other_jobs(records: &Path) {
+/// Hides a new `folder` from the user's other jobs, those that run and those to come. It must hold nothing secret yet.
+pub fn hide_from_other_jobs(folder: &Path) {
+    hide_from_later_sandboxes(folder);
+    holdfast_sandbox::hide_from_running_jobs(folder).unwrap_or_else(crate::console::say);
+}
+
+/// Also forgets the records that are gone.
+fn hide_from_later_sandboxes(records: &Path) {
     let known = link(RECORD_LINKS, &hash(records), records).and_then(fs::read_dir).into_iter().flatten().flatten();
     let gone = known.map(|link| link.path()).filter(|link| link.try_exists().is_ok_and(|exists| !exists));
     gone.for_each(|link| _ = fs::remove_file(link));
@@ -38,9 +44,8 @@ pub fn hide_from_other_jobs(records: &Path) {
 
 /// Has jobs cover the data folders on this computer also after their agents have stopped.
 pub fn remember_data_folders() {
-    let is_local_pools = |folder: &PathBuf| folder.to_string_lossy().contains(LOCAL_POOL_PREFIX);
     let lasting = data_folders_in_use().into_iter().flatten().filter(|folder| !is_local_pools(folder));
-    lasting.for_each(|folder| hide_from_other_jobs(&folder));
+    lasting.for_each(|folder| hide_from_later_sandboxes(&folder));
 }
 
 /// Where a `path` of `--hide` leads, and where it has led before: a job may have turned a link on the way elsewhere.
@@ -58,8 +63,8 @@ pub fn targets_of(path: &Path) -> Result<Vec<PathBuf>> {
 
 /// Lists among a job's `records` what its `grants` hide. A full disk must not refuse the job.
 pub fn note_in(records: &Path, grants: &Grants) {
-    let hidden = grants.0.iter().filter(|(_, access)| *access == Access::Hidden).map(|(path, _)| path);
-    let (bytes, draft) = (to_stored(&Vec::from_iter(hidden)), records.join(HIDDEN).with_extension("part"));
+    let hidden = grants.0.iter().filter(|(_, access)| *access == Access::Hidden).map(|(path, _)| path.clone());
+    let (bytes, draft) = (to_stored(&Vec::from_iter(hidden).into_bytes()), records.join(HIDDEN).with_extension("part"));
     fs::remove_file(&draft).ok();
     let written = File::create_new(&draft).and_then(|mut file| file.write_all(&bytes).and_then(|()| file.sync_all()));
     written.and_then(|()| fs::rename(draft, records.join(HIDDEN))).ok();
@@ -74,7 +79,7 @@ pub fn noted_in(directory: &Path) -> Result<Vec<PathBuf>> {
         if entry.file_name().to_string_lossy().starts_with(OWN_PREFIX)
             && list.symlink_metadata().is_ok_and(|it| it.is_file() && it.uid() == user)
         {
-            match from_stored_since::<Vec<PathBuf>>(1, &fs::read(&list)?) {
+            match from_stored_since(1, &fs::read(&list)?).map(Vec::<PathBuf>::from_bytes) {
                 Err(Unreadable::Damaged) => {}
                 paths => hidden.extend(paths.with_context(|| format!("cannot read {}", list.display()))?),
             }

@@ -175,14 +175,18 @@ interpose! {
     // libc makes that system call itself.
     fn fexecve(program: c_int, arguments: Strings, environment: Strings) -> c_int = |real| {
         if crate::from_program() {
-            children::before_exec(format!("/proc/self/fd/{program}\0").as_ptr().cast());
+            let path = format!("/proc/self/fd/{program}\0").leak().as_ptr().cast();
+            children::before_exec(path);
+            children::make_way_for(path);
         }
         real(program, arguments, environment)
     };
 
     // Other files in /dev/shm start as the job's.
     fn shm_open(name: *const c_char, flags: c_int, mode: libc::mode_t) -> c_int = |real| {
-        if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY {
+        // LLVM's and Intel's OpenMP so look for a second copy of themselves in the same process.
+        let is_private = std::ffi::CStr::from_ptr(name).to_bytes().starts_with(b"/__KMP_REGISTERED_LIB_");
+        if flags & (libc::O_ACCMODE | libc::O_CREAT) != libc::O_RDONLY && !is_private {
             files::report(|| files::SHARED_MEMORY_NOTICE.into());
         }
         children::note_other_channel();
@@ -193,6 +197,11 @@ interpose! {
     fn shm_unlink(name: *const c_char) -> c_int = |real| {
         let _suspended = files::enter();
         real(name)
+    };
+
+    fn inotify_add_watch(queue: c_int, name: *const c_char, events: u32) -> c_int = |real| {
+        (!name.is_null()).then(|| files::report_watch(std::ffi::CStr::from_ptr(name).to_bytes()));
+        real(queue, name, events)
     };
 
     // Not redirected, because libc opens sockets to look names up, or not, depending on the machine.

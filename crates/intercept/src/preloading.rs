@@ -47,6 +47,7 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
     }
     let for_children = [layer.unwrap_or_default(), preloaded].concat();
     first.push(for_children.clone());
+    first.extend(replaced::own_compilers_libraries());
     let list = first.join(&b':');
     if holdfast_rank::valgrind::is_running() {
         let problem = "Valgrind cannot follow a program with a PMPI tool, or one that is built for another MPI";
@@ -98,6 +99,18 @@ fn bypassed_tools() -> Vec<Vec<u8>> {
         let passes_on = |name: &[u8]| name == b"dlsym" || name.strip_prefix(b"P").is_some_and(is_call);
         !is_part_of_an_mpi(path) && symbols.imported().any(passes_on) && symbols.defined().any(is_call)
     })
+}
+
+/// A list of `preloaded` libraries without those that call MPI, since a program that has no MPI could not load them.
+pub(crate) fn without_mpi_tools(preloaded: &[u8]) -> Vec<u8> {
+    let is_call = |name: &[u8]| [&b"PMPI_"[..], b"MPI_", b"pmpi_"].iter().any(|prefix| name.starts_with(prefix));
+    let is_tool = |name: &[u8]| {
+        loaded::has_library(|path, symbols| {
+            path.ends_with(name) && symbols.imported().chain(symbols.defined()).any(is_call)
+        })
+    };
+    let names = preloaded.split(|byte| b": ".contains(byte));
+    Vec::from_iter(names.filter(|name| !name.is_empty() && !is_tool(name))).join(&b':')
 }
 
 /// Those that wrap Fortran's calls, which preloaded bindings would hide.

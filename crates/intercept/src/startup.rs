@@ -81,6 +81,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
             files::direct::close();
             files::children::before_snapshot();
             clocks::before_snapshot();
+            crate::sharing::before_snapshot();
             crate::supervisor::before_snapshot();
         },
         after_snapshot: |restored| {
@@ -225,6 +226,7 @@ fn after_attach(world: World) {
     if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
+    crate::fortran::install();
     holdfast_rank::NAME_CLOCK.set(clocks::threads::name).ok();
     if LOADERS_DEPTH.load(Relaxed) == 0 {
         clocks::replace_timers();

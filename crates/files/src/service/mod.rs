@@ -9,11 +9,14 @@ mod child_reads;
 mod child_writers;
 mod children;
 mod claims;
+mod command_input;
 mod commands;
 mod disk;
 mod disk_errors;
 mod episode;
 mod errands;
+mod first_sights;
+mod full_disk;
 mod grants;
 mod guards;
 mod handover;
@@ -46,6 +49,7 @@ mod reopening;
 mod repeated_writes;
 mod script;
 mod script_processes;
+mod script_signals;
 mod second_writers;
 mod sights;
 mod supervised_rank;
@@ -236,7 +240,7 @@ impl FileService {
 
     /// Answers [`Action::StartScript`].
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
-        self.errands.start_script(rank, command);
+        self.errands.start_script(rank, command, self.files.background());
     }
 
     /// The next thing to do.
@@ -300,8 +304,7 @@ impl FileService {
     /// Makes durable all that the job has changed so far. After an error, which is for the user, some of that may be lost.
     pub fn sync(&mut self) -> Result<(), String> {
         let synced = self.files.sync().inspect_err(|_| self.void_records());
-        // Or nobody could unmount those disks.
-        (!self.files.unsynced.roots.is_empty() && !self.has_commands()).then(|| self.files.unsynced.roots.clear());
+        (self.files.unsynced.has_roots && !self.has_commands()).then(|| self.files.close_roots());
         synced
     }
 
@@ -408,7 +411,7 @@ impl FileService {
             self.name_shortfalls();
         }
         match request {
-            Request::Run { .. } | Request::OpenFilter { .. } => self.files.watch_mapped_files(),
+            Request::Run { .. } | Request::OpenFilter { .. } => self.files.expect_other_writers(),
             Request::BeforeChild => self.files.doubt_mapped_files(),
             _ => {}
         }
@@ -428,13 +431,13 @@ impl FileService {
             }
             Request::Run { .. } | Request::OpenFilter { .. } | Request::Feed { .. } | Request::CloseFilter { .. } => {
                 self.hold_for_errand(rank, request);
-                self.errands.serve_command(rank, request, &mut self.files);
+                self.errands.serve_command(rank, request, &mut self.files, &self.input);
             }
             Request::Script(ref cue) => {
                 self.hold_for_errand(rank, request);
                 match cue {
                     Cue::Start => self.actions.push_back(Action::StartScript { rank }),
-                    _ => self.errands.cue_script(rank, cue.clone()),
+                    _ => self.errands.cue_script(rank, cue.clone(), self.files.background()),
                 }
             }
             _ => {

@@ -10,7 +10,7 @@ use std::ffi::{CString, OsStr};
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::mem::MaybeUninit;
-use std::os::fd::{AsFd, AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
@@ -26,9 +26,11 @@ use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
 
 use super::background::{self, Background, Watch, is_gone, is_locked};
 use super::capture::Capture;
+use super::command_input::taken;
 use super::disk;
 use super::supervisor::{self, check, close_all_but, close_range};
 use crate::wire::Answer;
+use crate::wire::script::TERMINATING;
 
 /// Among the job's records.
 pub const COMMANDS_FOLDER: &str = "commands";
@@ -37,6 +39,8 @@ const NEW: u8 = b'n';
 const WITHDRAWN: u8 = b'w';
 const BEGUN: u8 = b'b';
 const ENDED: u8 = b'e';
+/// What it has read of its input.
+const TAKEN_AT: u64 = 40;
 /// The process id of the last launcher whose connection the supervisor has accepted.
 const ACCEPTED_AT: u64 = 52;
 /// The process id of the latest launcher to wait for the command, unless that is the first.
@@ -47,11 +51,11 @@ const UNFOLLOWED_AT: u64 = 62;
 const UNSERVED_AT: u64 = 63;
 const STATUS_AT: u64 = 64;
 const OUTPUT_AT: u64 = STATUS_AT + 16;
+// SAFETY: it is used only by a waiter, which keeps it open then.
+const INPUT: BorrowedFd = unsafe { BorrowedFd::borrow_raw(0) };
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// How long the end of a command whose record has been removed is waited for. Its waiter may be stopped.
 const END_TIME: Duration = Duration::from_secs(5);
-/// These may be a shutdown's, which the rank must not hear of as the command's result.
-const STOPPING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
 
 /// Where the end of one command is written down.
 #[derive(Clone)]
@@ -160,7 +164,8 @@ impl Record {
             let word = |at: u64| Some(u64::from_ne_bytes(*bytes.get(at as usize..)?.first_chunk()?));
             let (stdout, stderr) = bytes.get(OUTPUT_AT as usize..)?.split_at_checked(word(STATUS_AT + 8)? as usize)?;
             let (stdout, stderr) = (stdout.to_vec().into(), stderr.to_vec().into());
-            (bytes[0] == ENDED).then_some(Answer::Ran { wait_status: word(STATUS_AT)? as i32, stdout, stderr })
+            let taken = postcard::from_bytes(&bytes[TAKEN_AT as usize..]).ok()?;
+            (bytes[0] == ENDED).then_some(Answer::Ran { wait_status: word(STATUS_AT)? as i32, stdout, stderr, taken })
         };
         parse().ok_or(Errno::SRCH.into())
     }
@@ -276,14 +281,17 @@ impl Waiter {
         Some((Pid::from_raw(i32::from_ne_bytes(id))?, supervisor::receive(self.0.as_fd(), RecvFlags::empty()).ok()))
     }
 
-    /// Waits for the command, and tells whether the waiter stays for what that has left running. None if it has been killed.
-    pub fn wait(mut self) -> Option<(ExitStatus, bool)> {
-        let mut words = [[0; 4]; 2];
+    /// Waits for the command. If the waiter stays for what that has left running, it keeps the stdout and stderr beyond
+    /// these lengths. None if it has been killed.
+    pub fn wait(mut self) -> Option<End> {
+        let mut words = [[0; 8]; 4];
         self.0.read_exact(words.as_flattened_mut()).ok()?;
-        let [status, stays] = words.map(i32::from_ne_bytes);
-        Some((ExitStatus::from_raw(status), stays != 0))
+        let [status, stays, told @ ..] = words.map(u64::from_ne_bytes);
+        Some((ExitStatus::from_raw(status as i32), (stays != 0).then_some(told)))
     }
 }
+
+pub(super) type End = (ExitStatus, Option<[u64; 2]>);
 
 impl Post {
     /// Returns only in the command's process, or if there is none.
@@ -317,8 +325,22 @@ impl Post {
         let watched = leader.as_ref().map(AsFd::as_fd);
         let [[a, b], [c, d]] = self.capture.descriptors(stdout);
         let [folder, record, background] = [&self.folder, &self.record, &self.watch.folder].map(AsFd::as_fd);
-        let kept =
-            [self.launcher.as_fd(), folder, record, background, stdout, stderr, watched.unwrap_or(a), a, b, c, d];
+        // A filter's pipe must break when that ends.
+        let input = if self.is_inheritable { INPUT } else { a };
+        let kept = [
+            self.launcher.as_fd(),
+            folder,
+            record,
+            background,
+            stdout,
+            stderr,
+            watched.unwrap_or(a),
+            input,
+            a,
+            b,
+            c,
+            d,
+        ];
         close_all_but(kept.map(|it| it.as_raw_fd() as u32));
         process::chdir(c"/").ok();
         let mut ended = None;
@@ -340,14 +362,18 @@ impl Post {
         if has_left_any && files.is_none() && is_gone(&self.folder, &self.name) {
             return background::end_group(command);
         }
-        if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| STOPPING.contains(&signal)) {
+        // Such a signal may be a shutdown's, which the rank must not hear of as the command's result.
+        if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| TERMINATING.contains(&signal)) {
             self.write_end(status.as_raw()).ok();
         }
         flock(&self.record, FlockOperation::Unlock).ok();
-        self.tell([status.as_raw(), files.is_some().into()].map(i32::to_ne_bytes).as_flattened());
+        let told = self.output.each_ref().map(|file| rustix::fs::fstat(file).map_or(0, |it| it.st_size as u64));
+        self.tell(
+            [status.as_raw() as u64, files.is_some().into(), told[0], told[1]].map(u64::to_ne_bytes).as_flattened(),
+        );
         let has_failed = || self.needs_launcher && is_set(&self.record, UNSERVED_AT);
         if let Some(files) = files {
-            self.watch.keep(files, (command, &self.output, &mut self.capture), &self.folder, has_failed);
+            self.watch.keep(files, (command, &self.output, &mut self.capture), told, &self.folder, has_failed);
         }
     }
 
@@ -368,6 +394,8 @@ impl Post {
         };
         let (length, _) = (copy(&self.output[0])?, copy(&self.output[1])?);
         self.record.write_all_at([status as u64, length].map(u64::to_ne_bytes).as_flattened(), STATUS_AT)?;
+        let taken = postcard::to_slice(&taken(INPUT), &mut buffer).map_err(|_| Errno::INVAL)?;
+        self.record.write_all_at(taken, TAKEN_AT)?;
         self.record.write_all_at(&[ENDED], 0)
     }
 }
@@ -378,7 +406,7 @@ fn take_default_signals() {
     // SAFETY: the set is filled before it is read.
     unsafe {
         libc::sigfillset(blocked.as_mut_ptr());
-        for signal in STOPPING {
+        for signal in TERMINATING {
             libc::signal(signal, libc::SIG_DFL);
             libc::sigdelset(blocked.as_mut_ptr(), signal);
         }

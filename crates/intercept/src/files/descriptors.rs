@@ -55,6 +55,7 @@ pub(super) struct Description {
     pub is_shared_without_name: bool,
     pub shared_position: Option<shared_position::SharedPosition>,
     rest: streams::Rest,
+    pub copy: RefCell<std::rc::Weak<streams::SharedCopy>>,
 }
 
 impl Description {
@@ -75,6 +76,7 @@ impl Description {
                 is_shared_without_name: false,
                 shared_position: None,
                 rest: Default::default(),
+                copy: Default::default(),
             }
             .into(),
         )
@@ -257,6 +259,7 @@ impl Files {
         {
             self.follow_renaming(descriptor);
         }
+        shared.borrow().leave_children(&operation);
         if self.facts.may_write {
             self.note_operation(descriptor, &operation, &shared);
         }
@@ -325,6 +328,7 @@ impl Files {
                 Ok(0)
             }
             Operation::Fail(error) => Err(error),
+            Operation::Map { .. } if description.flags & libc::O_ACCMODE == libc::O_WRONLY => Err(Errno::ACCESS),
             Operation::Advise => Ok(0),
             Operation::CountUnread(into) => {
                 let Backing::Job { handle, .. } = description.backing else { return Err(Errno::NOTTY) };
@@ -364,6 +368,7 @@ impl Files {
             Operation::Resize { size, grow_only } => {
                 return self.resize(handle, unsigned(size)?, grow_only).map(|()| 0);
             }
+            Operation::Map { .. } if self.client.is_folder(handle) => return Err(Errno::NODEV),
             Operation::Map { access, flags, .. } if is_shared_and_writable(access, flags) => {
                 return Err(self.refuse_mapping(path));
             }

@@ -46,7 +46,7 @@ pub(crate) fn caller_state() -> Option<CallerState> {
 }
 
 /// Whether the kernel would execute it. A search of `PATH` tries names in vain, and libc gives a file of no format to the shell.
-fn is_executable(path: &CStr) -> bool {
+pub(super) fn is_executable(path: &CStr) -> bool {
     let flags = rustix::fs::OFlags::CLOEXEC | rustix::fs::OFlags::NONBLOCK;
     let mut start = *b"\x7fELF";
     holdfast_rank::open(path, flags, rustix::fs::Mode::empty()).and_then(|it| rustix::io::read(it, &mut start)).ok();
@@ -96,6 +96,14 @@ impl Files {
         CString::new(path)
             .ok()
             .filter(|it| is_executable(it) && (joining::is_provisional() || id(path) == id(&self.program)))
+    }
+
+    /// Whether a script waits for the rank, or only that can serve one of the standard streams.
+    pub(super) fn must_outlast_exec(&mut self) -> bool {
+        let input = self.descriptors.get(&0).cloned();
+        self.script.is_some()
+            || self.descriptors.range(1..=2).next().is_some()
+            || input.is_some_and(|input| self.rest_of(&mut input.borrow_mut()).is_none_or(|rest| !rest.is_empty()))
     }
 
     /// The files that an `exec` keeps open. The error names what it cannot take along.

@@ -32,7 +32,7 @@ mod walks;
 
 use holdfast_files::client::{Client, Direct, Link};
 use holdfast_files::wire::script::Setting;
-use holdfast_files::wire::{Answer, Grant, Handle, Request};
+use holdfast_files::wire::{Grant, Handle, Request};
 use libc::c_long;
 use rustix::io::Result;
 use std::cell::UnsafeCell;
@@ -51,7 +51,7 @@ use names::Verdict;
 use places::Places;
 
 pub(crate) use descriptors::{borrowed, is_ours};
-pub(crate) use names::SHARED_MEMORY_NOTICE;
+pub(crate) use names::{SHARED_MEMORY_NOTICE, report_watch};
 pub(crate) use order::enter;
 
 pub(crate) struct Launcher;
@@ -302,7 +302,7 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         Some((Call::OnName(name, operation), mut files)) => files.operate_on_name(name, operation)?,
         Some((Call::Lock(descriptor, call), files)) => return locks::carry_out(files, descriptor, call),
         Some((Call::WorkingFolder(into), mut files)) => {
-            files.asks_for_working_folder().then(|| files.follow_working_folder());
+            files.is_in_order.then(|| files.follow_working_folder());
             return structures::put_path(&files.folder, into);
         }
         Some((Call::Replacing(descriptors), mut files)) => {
@@ -322,7 +322,9 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
         return Ok(result);
     }
     // SAFETY: the caller says so.
-    unsafe { carry_out(verdict, number, arguments).inspect(|_| first_seen::after_call(number, arguments)) }
+    let result =
+        unsafe { carry_out(verdict, number, arguments).inspect(|_| first_seen::after_call(number, arguments)) };
+    result.inspect(|_| children::after_call(number))
 }
 
 /// # Safety
@@ -365,6 +367,7 @@ pub(crate) fn refresh_mappings() {
 /// The code to end with, once the script that started the program has run to its end.
 pub(crate) fn exit_code(code: libc::c_int) -> libc::c_int {
     crate::supervisor::before_output();
+    crate::supervisor::name_repeated_logs();
     // A thread that fails must not wait for another, which may be blocked in MPI for ever.
     let ends_well = code == 0 || holdfast_rank::is_finalized();
     if !ends_well && !holdfast_rank::recording() {
@@ -425,13 +428,13 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
 /// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
 pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
-    let command = &files.under_mask(command);
+    let (command, input) = (&files.under_mask(command), files.input_for_command());
     let Files { client, folder, environment, .. } = &mut *files;
-    let request = Request::Run { command, folder, variables: environment.changes() };
+    let request = Request::Run { command, folder, variables: environment.changes(), input };
     let answer = holdfast_rank::signals::endless_wait(|| client.request(&request));
     files.refresh_mappings(true, true);
-    drop(files);
-    Some(answer.map(print_output))
+    descriptors::streams::after_command(files, &answer);
+    Some(answer.map(|answer| filters::print_output(answer, [1, 2])))
 }
 
 fn enter_for_command(command: &[u8]) -> Option<Entered> {
@@ -445,16 +448,6 @@ fn enter_for_command(command: &[u8]) -> Option<Entered> {
         holdfast_rank::abort(1, &problem);
     }
     Some(files)
-}
-
-/// Gives the command's wait status.
-fn print_output(answer: Answer) -> usize {
-    let Answer::Ran { wait_status, stdout, stderr } = answer else { unreachable!("it answers a command") };
-    // Through this rank's own streams, so that it is printed once and in its place.
-    std::io::Write::write_all(&mut std::io::stdout(), &stdout).ok();
-    std::io::Write::flush(&mut std::io::stdout()).ok();
-    std::io::Write::write_all(&mut std::io::stderr(), &stderr).ok();
-    wait_status as usize
 }
 
 /// Six letters for a temporary file, which are the same on a replay.

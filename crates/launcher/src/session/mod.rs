@@ -2,6 +2,8 @@
 
 mod arrivals;
 mod ending;
+mod held_output;
+mod salvage;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -131,6 +133,7 @@ pub struct Session {
     tapes: MemoryTapes,
     stdout: Printer,
     stderr: Printer,
+    held_output: held_output::HeldOutput,
     files: FileService,
     rank_command: RankCommand,
     seats: SeatAddresses,
@@ -144,13 +147,17 @@ pub struct Session {
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
     newly_published: BTreeMap<Stream, Offset>,
+    /// How much of each stream has come to this launcher.
+    arrived: BTreeMap<Stream, Offset>,
+    secret: Vec<u8>,
     shortage: Shortage,
     owns_pool: bool,
     how_to_go_back: Option<String>,
     ends_unrepeatable: bool,
     has_told_of_halt: bool,
-    /// Since when the job's end has waited for a rank, and whether the user has been told.
-    awaits_rank: Option<(Instant, bool)>,
+    /// What the job's end waits for.
+    awaits_rank: ending::Wait,
+    awaits_script: ending::Wait,
     leaving: bool,
     polled_at: Millis,
     /// What it has failed to write. It leaves without another word to the pool.
@@ -161,6 +168,12 @@ pub struct Session {
     outdated: bool,
 }
 
+fn start_scout(settings: &Settings, session: Remote) -> Scout {
+    Scout::new(settings.addresses.clone(), &settings.secret, move |_, answer| {
+        answer.into_iter().for_each(|survey| session.post(Mail::Survey(Box::new(survey))));
+    })
+}
+
 impl Session {
     /// Nothing is sent before [`Session::run`].
     pub fn new(settings: Settings) -> io::Result<Session> {
@@ -168,10 +181,7 @@ impl Session {
         let consents = matches!(settings.task, Task::Attach { go_back: true, .. });
         let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
-        let (for_scout, for_files) = (remote.clone(), remote.clone());
-        let scout = Scout::new(settings.addresses.clone(), &settings.secret, move |_, answer| {
-            answer.into_iter().for_each(|survey| for_scout.post(Mail::Survey(Box::new(survey))));
-        });
+        let (scout, for_files) = (start_scout(&settings, remote.clone()), remote.clone());
         let mut files = FileService::new(settings.policy, move || for_files.wake());
         files.set_keeper(settings.keeper);
         files.set_command_hooks(settings.command_hooks);
@@ -194,7 +204,7 @@ impl Session {
         }
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         let cluster_history = settings.log_snapshot.cluster_history.clone();
-        let lease = || Lease::start(me, settings.addresses, settings.secret, cluster_history, remote.clone());
+        let lease = || Lease::start(me, settings.addresses, settings.secret.clone(), cluster_history, remote.clone());
         let lease = (!settings.owns_pool).then(lease);
         let mut launcher = Launcher::new(me, errand, settings.log_snapshot, 0).with_checksums(legacy.checksums);
         consents.then(|| launcher.consent_to_go_back());
@@ -210,6 +220,7 @@ impl Session {
             tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
+            held_output: Default::default(),
             remote,
             files,
             rank_command: settings.rank_command,
@@ -222,12 +233,15 @@ impl Session {
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
+            arrived: BTreeMap::new(),
+            secret: settings.secret,
             shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             ends_unrepeatable: settings.ends_unrepeatable,
             has_told_of_halt: false,
-            awaits_rank: None,
+            awaits_rank: Default::default(),
+            awaits_script: Default::default(),
             leaving: false,
             polled_at: 0,
             trouble: None,
@@ -249,13 +263,17 @@ impl Session {
             if let Some(parting) = self.parting() {
                 break parting;
             }
+            self.files.relay_signals();
             self.wait(&mut events, due)?;
         };
+        let mut late_output = Default::default();
         if let Parting::Ended(ending) = &parting {
+            self.print_held(self.held_output.chunks.len());
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
+            self.salvage_output(ending);
+            late_output = self.files.take_late_output();
         }
-        let late_output = self.files.take_late_output();
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
         } else {
@@ -395,7 +413,8 @@ impl Session {
         }
         let others =
             [self.uplink.lock().transport.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
-        others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
+        let others = others.into_iter().flatten().chain(self.held_output.deadline());
+        others.fold(self.began + Duration::from_millis(due), Instant::min)
     }
 
     fn read_mail(&mut self) {

@@ -21,6 +21,7 @@ mod refusals;
 mod second_run;
 mod sights;
 mod starts;
+mod successor;
 mod telling;
 mod transcript;
 mod unwatched;
@@ -61,6 +62,8 @@ pub(super) use others_writes::before_notice;
 pub(crate) use others_writes::expect_offers;
 pub(crate) use refusals::{before_seek, note_result};
 pub(super) use sights::record_sights;
+pub(crate) use successor::make_way_for;
+pub(super) use telling::after_call;
 pub(crate) use unwatched::before_snapshot;
 pub(super) use writes::{Closed, before_call, before_process};
 
@@ -82,6 +85,8 @@ struct Children {
     problem: Option<String>,
     /// The inodes of the pipes that may lead to them.
     pipes: BTreeSet<u64>,
+    /// Their descriptors at the last snapshot, since a restore gives them other inodes.
+    saved_pipes: Vec<c_int>,
     transcript: Option<Transcript>,
 }
 
@@ -486,6 +491,6 @@ pub(super) fn note_request() {
     note_end();
 }
 
-pub(super) fn say(text: &str) {
+pub(crate) fn say(text: &str) {
     super::borrowed(2).and_then(|stderr| super::write_all(stderr, text.as_bytes())).ok();
 }
