@@ -8,4 +8,4 @@
 - **Tests.** `tests/bugs/operations/losses-break-off-every-commit.py`; the simulator's `large_ranks`, and `--large`, which draws sizes and rates.
 - **Cost.** As in that note. A replay of over 24 s that everybody waits for shows as a pause.
 - **What is left.** Between two long recoveries, ranks may repeat work of which no survivor knows, and that passes for progress. 4 of 400 seeds of `--large` so said `running` for over 30 s in all.
-  That mode's checker allows 60 s, and all others keep 30.
+  That mode's checker allows 60 s, and all others keep 30. Of 2,500 further seeds only 1722 fails, at that limit; it has not been traced.

@@ -177,9 +177,8 @@ fn start_scout(settings: &Settings, session: Remote) -> Scout {
 impl Session {
     /// Nothing is sent before [`Session::run`].
     pub fn new(settings: Settings) -> io::Result<Session> {
-        let (poll, _guard) = (Poll::new()?, Guard::enter());
+        let (poll, (sender, mail), _guard) = (Poll::new()?, channel(), Guard::enter());
         let consents = matches!(settings.task, Task::Attach { go_back: true, .. });
-        let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
         let (scout, for_files) = (start_scout(&settings, remote.clone()), remote.clone());
         let mut files = FileService::new(settings.policy, move || for_files.wake());
