@@ -81,6 +81,8 @@ pub struct Settings {
     pub owns_pool: bool,
     /// How the user can call [`Remote::go_back`]. With this, the session stays through a halt.
     pub how_to_go_back: Option<String>,
+    /// A job that halts at a replay which differs is ended, since nobody will attach to it.
+    pub ends_unrepeatable: bool,
     /// How a rank starts.
     pub rank_command: RankCommand,
     /// For [`FileService::set_command_hooks`].
@@ -104,6 +106,8 @@ pub enum Parting {
     Left(Option<JobId>),
     /// The job stands still for this reason, until its user lets the survivors go back or cancels it.
     Halted(JobId, String),
+    /// It stands still since a replay differs in this way. If so said, the next launcher has that tried again.
+    Unrepeatable(JobId, String, bool),
     /// This launcher cannot write what it must, for this reason. The job waits for the next.
     Failed(Option<JobId>, String),
     /// Another launcher has taken the job over.
@@ -149,6 +153,7 @@ pub struct Session {
     shortage: Shortage,
     owns_pool: bool,
     how_to_go_back: Option<String>,
+    ends_unrepeatable: bool,
     has_told_of_halt: bool,
     /// What the job's end waits for.
     awaits_rank: ending::Wait,
@@ -172,9 +177,8 @@ fn start_scout(settings: &Settings, session: Remote) -> Scout {
 impl Session {
     /// Nothing is sent before [`Session::run`].
     pub fn new(settings: Settings) -> io::Result<Session> {
-        let (poll, _guard) = (Poll::new()?, Guard::enter());
+        let (poll, (sender, mail), _guard) = (Poll::new()?, channel(), Guard::enter());
         let consents = matches!(settings.task, Task::Attach { go_back: true, .. });
-        let (sender, mail) = channel();
         let remote = Remote { mail: sender, waker: Arc::new(Waker::new(poll.registry(), WAKER)?) };
         let (scout, for_files) = (start_scout(&settings, remote.clone()), remote.clone());
         let mut files = FileService::new(settings.policy, move || for_files.wake());
@@ -233,6 +237,7 @@ impl Session {
             shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
+            ends_unrepeatable: settings.ends_unrepeatable,
             has_told_of_halt: false,
             awaits_rank: Default::default(),
             awaits_script: Default::default(),
@@ -326,7 +331,7 @@ impl Session {
                 false => Parting::Halted(id, reason),
             })
         } else {
-            self.leaving.then(|| Parting::Left(job.map(|(id, _)| id)))
+            self.unrepeatable().or(self.leaving.then(|| Parting::Left(job.map(|(id, _)| id))))
         }
     }
 
