@@ -329,7 +329,8 @@ impl Job {
             JobLogEntry::LeaveOut { generation, layout, ref ranks } => {
                 layout == self.layout && self.leave_out(generation, ranks, view)
             }
-            JobLogEntry::Repair => self.begin_repairs(members),
+            JobLogEntry::RepairFromHolders => self.begin_repairs(members, true),
+            JobLogEntry::Repair => self.begin_repairs(members, false) | self.spread_guests_copies(members),
             JobLogEntry::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members),
             JobLogEntry::Unrestorable { rank, epoch } => {
                 self.running(rank, epoch).map(|post| post.strand(members)).is_some()

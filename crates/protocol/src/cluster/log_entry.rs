@@ -319,8 +319,8 @@ pub enum JobLogEntry {
     /// Every wanted holder of these ranks, as of the given tenures, has checkpoint and journal.
     /// The generation is that of a checkpoint that is thereby saved alone, or else 0.
     Secured(Vec<(Rank, u32, Generation)>),
-    /// Ranks that run nowhere have been short of copies for some seconds, and are to get further holders.
-    Repair,
+    /// The `Repair` of formats 2 to 4, which is only for ranks that run nowhere and have a holder's disk.
+    RepairFromHolders,
     /// Such a holder's disk has what the others have of these ranks; if so said, with all of their outcomes.
     Repaired { holder: MachineId, ranks: Vec<(Rank, Epoch, bool)> },
     /// No holder could give the rank's new machine a sound copy.
@@ -372,4 +372,7 @@ pub enum JobLogEntry {
     Unread { launcher: MachineId, is_unread: bool },
     /// The generation goes on without these ranks, and no checkpoint may count on their snapshots.
     LeaveOut { generation: Generation, layout: View, ranks: Vec<Rank> },
+    /// For some seconds, ranks that run nowhere have been short of copies, or guests have had all theirs in one zone. They are to
+    /// get further holders.
+    Repair,
 }

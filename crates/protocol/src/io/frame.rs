@@ -124,6 +124,8 @@ pub enum JobFrame {
     QueryReplica { rank: Rank, epoch: Epoch },
     /// The answer.
     Replica { rank: Rank, epoch: Epoch, replica: Box<Replica> },
+    /// The sender could not read this from the receiver, and has it from elsewhere now.
+    SoundParcel(Parcel),
     /// While there is no majority.
     Stock(Box<Stock>),
     /// To such a machine, from one that has heard of no other copy.
@@ -464,6 +466,10 @@ pub struct Replica {
 pub struct Stock {
     /// Each with how far its log is settled, and how much of that it knows to have been relied on.
     pub ranks: Vec<(Rank, Stamp, Stamp)>,
+    /// Unset if it is leaving or cannot write its records. Its copies can then be fetched, but do not count.
+    pub is_lasting: bool,
+    /// Some of its hints have yet to arrive.
+    pub is_fetching: bool,
     pub room: u32,
     /// Machines that wait to join: the sender, if it does, and some that it hears from.
     pub unjoined: Vec<Arc<MachineSpec>>,

@@ -8,6 +8,7 @@ use crate::io::host::{Storage, TransferError};
 use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::replica::Original;
+use crate::replica::read_repair::ReadRepair;
 use crate::types::determinant_log::Journal;
 use crate::types::ids::*;
 use crate::types::manifest::Manifest;
@@ -116,13 +117,17 @@ impl Restore {
         }
     }
 
-    pub fn handle_fetched(&mut self, result: Result<(), TransferError>, now: Millis) {
+    pub fn handle_fetched(&mut self, result: Result<(), TransferError>, read_repair: &mut ReadRepair, now: Millis) {
         let Step::Fetching(holder, stored_replica) = &mut self.step else { return };
         let holder = *holder;
         match result {
             Ok(()) => self.step = Step::Fetched(std::mem::take(stored_replica)),
             Err(TransferError::Unfit(reason)) => self.step = Step::Unfit(reason),
-            Err(error) => self.failed(holder, error == TransferError::Unsound, now),
+            Err(TransferError::Unsound) => {
+                read_repair.suspect(holder, self.rank, stored_replica.0.parcels().collect());
+                self.failed(holder, true, now)
+            }
+            Err(_) => self.failed(holder, false, now),
         }
     }
 

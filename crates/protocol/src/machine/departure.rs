@@ -8,7 +8,8 @@ use crate::types::ids::*;
 impl Machine {
     /// Whether a job would be short of a rank or a copy if this draining machine stopped now.
     pub fn is_needed(&self) -> bool {
-        self.has_unreplaced_copy || self.node.pool.counts_on(self.spec.disk)
+        let hands_on = self.adrift.is_some() && self.shares.values().any(|share| share.keep.has_copies_to_hand_on());
+        hands_on || self.has_unreplaced_copy || self.node.pool.counts_on(self.spec.disk)
     }
 
     pub(super) fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {

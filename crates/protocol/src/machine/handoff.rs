@@ -39,9 +39,11 @@ impl Machine {
         // One that has just started needs time to find the others.
         let wait = if self.standing == Standing::Member { SILENCE } else { 2 * SILENCE };
         let has_paused = self.node.lacks_majority(now) && now >= since + WAKING + wait;
+        let is_leaving = self.draining;
         match self.standing {
-            Standing::Member => self
-                .with_shares(now, host, |share, context, host| share.keep.advance_handoff(context, host, has_paused)),
+            Standing::Member => self.with_shares(now, host, |share, context, host| {
+                share.keep.advance_handoff(context, host, has_paused, is_leaving)
+            }),
             Standing::Joining => self.tend_handoff_unjoined(now, host, has_paused),
             Standing::Evicted | Standing::Left => {}
         }
@@ -60,9 +62,10 @@ impl Machine {
                 });
             }
         }
+        let is_leaving = self.draining;
         for job in jobs {
             self.with_share(job, now, host, |share, context, host| {
-                share.keep.advance_unjoined(context, host, has_paused)
+                share.keep.advance_unjoined(context, host, has_paused, is_leaving)
             });
         }
     }

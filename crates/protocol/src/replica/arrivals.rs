@@ -49,11 +49,14 @@ impl ReplicaStore {
     /// Has the own copy written from what a restore has fetched.
     pub fn store_fetched(&mut self, context: &Context, storage: &mut dyn Storage, base: &Manifest) {
         for parcel in base.parcels() {
-            let is_lacking = self.wants(parcel) && !self.stored.contains(&parcel) && !self.is_coming(parcel);
-            if is_lacking && storage.publish_fetched(parcel) {
+            let is_sound = self.stored.contains(&parcel) && !self.read_repair.is_suspect(context.me, parcel);
+            if self.wants(parcel) && !is_sound && !self.is_coming(parcel) && storage.publish_fetched(parcel) {
                 mark("an own copy is written from what a restore has fetched");
                 self.fetched.insert(parcel);
-                self.store(context, storage, parcel, context.me, true);
+                match self.stored.contains(&parcel) {
+                    true => self.store_again(context, storage, parcel, context.me),
+                    false => self.store(context, storage, parcel, context.me, true),
+                }
             }
         }
     }

@@ -81,6 +81,7 @@ impl ReplicaStore {
                 return;
             }
             self.storing.insert(parcel);
+            self.read_repair.sources.insert(parcel, from);
             storage.store(parcel, source);
         }
         if is_pressed {

@@ -5,6 +5,8 @@
 //! hands its own to such a machine. That keeps it as a *hint*, which is treated like an own copy
 //! (`own_copies.rs`): the pool counts it only once the rank is unavailable. It is deleted when a later checkpoint is saved, or
 //! when another machine has outcomes of the rank that were relied on and that it lacks.
+//!
+//! The copies of a machine that is leaving, or cannot write, do not count. It hands them on like any other.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,12 +36,25 @@ pub(super) struct Handoff {
     tries: BTreeMap<Rank, usize>,
     /// Until then a machine that has yet to join writes nothing.
     has_taken_hint: bool,
+    is_leaving: bool,
+    /// If it left, a rank would be short of a copy that another machine could take, or is fetching.
+    is_needed: bool,
+}
+
+impl Stock {
+    fn has(&self, rank: Rank, least_settled: Stamp) -> bool {
+        self.ranks.iter().any(|(of, settled, _)| *of == rank && *settled >= least_settled)
+    }
+
+    fn could_take(&self, rank: Rank) -> bool {
+        self.room > 0 && !self.has(rank, 0)
+    }
 }
 
 impl Handoff {
     /// Members come first, since the others can find those. Each try goes to another machine, as the last may have declined.
     fn next_taker(&mut self, context: &Context, rank: Rank) -> Option<MachineId> {
-        let mut takers = Vec::from_iter(self.stocks.iter_mut().filter(|(_, (stock, _))| stock.room > 0));
+        let mut takers = Vec::from_iter(self.stocks.iter_mut().filter(|(_, (stock, _))| stock.could_take(rank)));
         takers.sort_by_key(|(id, _)| !context.members.is_live(**id));
         let tries = self.tries.entry(rank).or_default();
         let (taker, (stock, _)) = takers.swap_remove(tries.checked_rem(takers.len())?);
@@ -50,8 +65,14 @@ impl Handoff {
 
 impl ReplicaStore {
     /// All that a machine which has yet to join does for a job.
-    pub fn advance_unjoined(&mut self, context: &mut Context, host: &mut dyn JobHost, has_paused: bool) {
-        self.advance_handoff(context, host, has_paused);
+    pub fn advance_unjoined(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        has_paused: bool,
+        is_leaving: bool,
+    ) {
+        self.advance_handoff(context, host, has_paused, is_leaving);
         if self.handoff.has_taken_hint {
             self.write_changes(context.now, host);
             self.tidy_parcels(context, host);
@@ -59,21 +80,41 @@ impl ReplicaStore {
     }
 
     /// What a machine does without news of a majority. It hands nothing off until it `has_paused` for that.
-    pub fn advance_handoff(&mut self, context: &mut Context, host: &mut dyn JobHost, has_paused: bool) {
-        if !self.tell_stock(context, host) || !has_paused {
+    pub fn advance_handoff(
+        &mut self,
+        context: &mut Context,
+        host: &mut dyn JobHost,
+        has_paused: bool,
+        is_leaving: bool,
+    ) {
+        self.handoff.is_leaving = is_leaving;
+        if !self.tell_stock(context, host) {
             return;
         }
+        self.handoff.is_needed = false;
         for (rank, _, relied_on) in self.ranks_in_stock(context) {
             // An old disk must not pass for a copy. But a member's log may have grown since it spoke.
             let has_copy = |(id, (stock, _)): &(&MachineId, &(Stock, Millis))| {
                 let least = if context.members.is_live(**id) { 0 } else { relied_on };
-                stock.ranks.iter().any(|(of, settled, _)| *of == rank && *settled >= least)
+                stock.is_lasting && stock.has(rank, least)
             };
-            let copies = 1 + self.handoff.stocks.iter().filter(has_copy).count();
-            let Some(hint) = (copies < COPIES).then(|| self.hint_of(context, rank)).flatten() else { continue };
+            let others = self.handoff.stocks.iter().filter(has_copy).count();
+            let needs_it = |it: &Stock| others < COPIES && it.could_take(rank) || it.is_fetching && it.has(rank, 0);
+            self.handoff.is_needed |= self.handoff.stocks.values().any(|(stock, _)| needs_it(stock));
+            let is_due = has_paused && others + usize::from(self.is_lasting()) < COPIES;
+            let Some(hint) = is_due.then(|| self.hint_of(context, rank)).flatten() else { continue };
             let Some(taker) = self.handoff.next_taker(context, rank) else { continue };
             context.send(taker, JobFrame::Hint(Box::new(hint)));
         }
+    }
+
+    /// Whether this machine, if it is to leave, has copies to hand on first.
+    pub fn has_copies_to_hand_on(&self) -> bool {
+        self.handoff.is_needed
+    }
+
+    fn is_lasting(&self) -> bool {
+        self.can_write() && !self.handoff.is_leaving
     }
 
     /// The machines that have lately said that they have copies.
@@ -105,7 +146,9 @@ impl ReplicaStore {
         let is_heard = |id| id == context.me || self.handoff.stocks.contains_key(&id);
         let unjoined =
             context.unjoined().from(context.me).filter(|it| is_heard(it.id)).take(NEIGHBOURS).cloned().collect();
-        let stock = Stock { ranks: self.ranks_in_stock(context), room: self.room_for_hints(context, host), unjoined };
+        let is_fetching = self.own_copies.values().any(|it| it.is_hint && it.parcels().any(|it| self.is_coming(it)));
+        let (ranks, room) = (self.ranks_in_stock(context), self.room_for_hints(context, host));
+        let stock = Stock { ranks, is_lasting: self.is_lasting(), is_fetching, room, unjoined };
         for peer in self.peers(context, &stock) {
             context.send(peer, JobFrame::Stock(Box::new(stock.clone())));
         }
@@ -145,7 +188,7 @@ impl ReplicaStore {
         let held = self.stored_replicas.iter().filter(|(rank, _)| self.has_held_copy(context, **rank));
         let own = self.own_copies.iter().filter(|(rank, it)| it.is_hint || self.has_own_copy(context, **rank));
         let all = held.chain(own.map(|(rank, copy)| (rank, &copy.stored_replica)));
-        let all = all.filter(|(rank, _)| context.job.post(**rank).is_some() && self.can_write());
+        let all = all.filter(|(rank, _)| context.job.post(**rank).is_some());
         // Stamps are the whole job's, and a disk may not have the last word of what was relied on.
         let heard = self.handoff.stocks.values().flat_map(|(stock, _)| &stock.ranks).map(|it| it.2).max().unwrap_or(0);
         all.map(|(rank, stored_replica)| {
@@ -156,17 +199,22 @@ impl ReplicaStore {
 
     fn has_held_copy(&self, context: &Context, rank: Rank) -> bool {
         let (Some(post), members) = (context.job.post(rank), context.members) else { return false };
+        // A new holder may have all that it takes before the pool has heard so. That may be the rank's own machine.
+        let claim = self.claim(rank);
+        let new = post.holders.iter().filter(|holder| !holder.ready && claim.settled > 0);
+        let mut new = new.filter_map(|holder| members.spec(holder.machine));
+        let follows = self.stored_replicas.get(&rank).is_some_and(|it| it.following);
         let is_counted = match context.unjoined().get(context.me).filter(|_| !members.is_live(context.me)) {
-            Some(me) => post.has_copy_on(me.disk, members),
-            None => post.can_be_copied_from(context.me, members),
+            Some(me) => post.has_copy_on(me.disk, members) || new.any(|it| it.disk == me.disk),
+            None => post.can_be_copied_from(context.me, members) || follows && new.any(|it| it.id == context.me),
         };
-        is_counted && context.job.has_saved_checkpoint(&self.claim(rank))
+        is_counted && context.job.has_saved_checkpoint(&claim)
     }
 
     /// One of the job's machines takes a third machine's copies, as in any repair. A spare or a newcomer has none yet, and
     /// takes as many as such a machine has with its own.
     fn room_for_hints(&self, context: &Context, host: &dyn JobHost) -> u32 {
-        if context.now < self.own_room_at || !self.can_write() || context.has_full_disk(context.me) {
+        if context.now < self.own_room_at || !self.is_lasting() || context.has_full_disk(context.me) {
             return 0;
         }
         let job = context.job;

@@ -7,6 +7,7 @@ pub(crate) mod histories;
 pub(crate) mod message_cache;
 pub(crate) mod own_copies;
 pub(crate) mod own_log;
+pub(crate) mod read_repair;
 pub(crate) mod records;
 pub(crate) mod repair;
 pub(crate) mod reports;
@@ -31,6 +32,7 @@ use histories::Source;
 pub(crate) use own_copies::Original;
 use own_copies::OwnCopy;
 use own_log::OwnLog;
+use read_repair::ReadRepair;
 use repair::Repair;
 use reports::Loan;
 
@@ -123,6 +125,7 @@ pub(crate) struct ReplicaStore {
     /// The most that a roll call has settled here.
     settled: Stamp,
     handoff: Handoff,
+    pub read_repair: ReadRepair,
     /// The writes that those depend on.
     own_writes: Writes,
     /// What this machine had heard when it was given up.
@@ -358,6 +361,7 @@ impl ReplicaStore {
     }
 
     pub fn handle_stored(&mut self, context: &mut Context, parcel: Parcel, result: Result<(), TransferError>) {
+        self.read_repair.handle_stored(context.me, parcel, &result);
         if self.storing.remove(&parcel) && result.is_ok() {
             self.stored.insert(parcel);
         }
@@ -419,6 +423,7 @@ impl ReplicaStore {
         self.report_replica(context, storage);
         self.make_unsynced_tails(context);
         self.offer_own_copies(context);
+        self.offer_sound_parcels(context);
         self.apply_seals();
         self.advance_repairs(context);
         self.write_changes(context.now, storage);

@@ -130,7 +130,7 @@ impl ReplicaStore {
             Some(_) => (repair.ask_at, self.tidy) = (context.now + RETRY, false),
             None if context.now < repair.ask_at => {}
             None => {
-                let mut disks = post.disks_with_copy(context.members);
+                let mut disks = post.disks_to_copy(context.members);
                 disks.retain(|disk| {
                     repair.is_whole != Some(true) && repair.tries.get(disk).is_none_or(|it| *it < TRIES)
                 });

@@ -106,7 +106,7 @@ impl JobShard {
         if self.door.expects(rank) {
             self.door.handle_fetched(context, host, rank, result);
         } else if let Some(restore) = self.restores.get_mut(&rank) {
-            restore.handle_fetched(result, context.now);
+            restore.handle_fetched(result, &mut self.keep.read_repair, context.now);
         }
     }
 

@@ -59,6 +59,7 @@ impl JobShard {
             JobFrame::Replica { rank, epoch, replica } => {
                 self.keep.handle_replica(context, host, (rank, epoch, from), *replica)
             }
+            JobFrame::SoundParcel(parcel) => self.keep.store_again(context, host, parcel, from),
             JobFrame::Stock(stock) => self.keep.handle_stock(context.now, from, *stock),
             JobFrame::Hint(hint) => self.keep.handle_hint(context, host, from, *hint),
             JobFrame::Call(call) => self.roll_call.handle_call(context, call),

@@ -367,7 +367,7 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
             JobLogEntry::Crashed { .. } => "decree Crashed",
             JobLogEntry::Moved { .. } => "decree Moved",
             JobLogEntry::Secured(_) => "decree Secured",
-            JobLogEntry::Repair => "decree Repair",
+            JobLogEntry::Repair | JobLogEntry::RepairFromHolders => "decree Repair",
             JobLogEntry::Repaired { .. } => "decree Repaired",
             JobLogEntry::Unrestorable { .. } => "decree Unrestorable",
             JobLogEntry::Unfit { .. } => "decree Unfit",

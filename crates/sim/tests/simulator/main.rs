@@ -6,6 +6,7 @@ mod found;
 mod full_disks;
 mod global;
 mod large_ranks;
+mod last_copies;
 mod model;
 mod new_processes;
 mod old_disks;

@@ -6,7 +6,7 @@ use crate::THREADS;
 
 const TIMINGS: u64 = 20;
 
-fn completes(scenario: impl Fn(u64) -> Scenario + Sync) -> Campaign {
+pub fn completes(scenario: impl Fn(u64) -> Scenario + Sync) -> Campaign {
     let patient = |seed| Scenario { limits_wait: false, calm_at: 120_000, ..scenario(seed) };
     let campaign = run_seeds(0..TIMINGS, THREADS, patient);
     assert!(campaign.failures.is_empty(), "{} fail: {:?}", campaign.failures.len(), campaign.failures);
@@ -131,7 +131,7 @@ fn lose_both_holders_in_a_pause(merges_sends: bool) {
     });
 }
 
-fn without_majority(seed: u64, machines: usize) -> Scenario {
+pub fn without_majority(seed: u64, machines: usize) -> Scenario {
     let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, machines, machines as u32) };
     scenario.jobs[0].program.rounds = 150;
     scenario.with(At(4_000 + 37 * seed), StoreOutage(70_000))

@@ -302,7 +302,7 @@ impl Job {
     }
 }
 
-fn want(post: &mut Post, chosen: &[MachineId]) -> bool {
+pub(super) fn want(post: &mut Post, chosen: &[MachineId]) -> bool {
     // Anybody can restore a rank that has not started.
     let ready = post.holders.is_empty() && post.origin == Origin::Launch;
     let mut holders = post.holders.clone();
@@ -320,7 +320,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::cluster::{JobSpec, LogEntry, MachineSpec, Pool};
+    use crate::cluster::{JobLogEntry, JobSpec, LogEntry, MachineSpec, Pool};
 
     fn join(pool: &mut Pool, number: u64, zone: &str) {
         let (id, disk, name, zone) = (MachineId(number), DiskId(number), format!("m{number}"), Some(zone.into()));
@@ -344,6 +344,19 @@ mod tests {
             pool.apply(&LogEntry::DiskFull(MachineId(number), full));
             assert!(every_rank_is_to_be_held_outside_zone_a(&pool), "after machine {number}");
         }
+    }
+
+    /// Bug K17.
+    #[test]
+    fn a_rank_that_has_yet_to_move_to_another_zone_is_held_outside_its_own() {
+        let mut pool = Pool::default();
+        (1..=3).for_each(|number| join(&mut pool, number, "a"));
+        pool.apply(&LogEntry::Submit(Arc::new(JobSpec { size: 6, ..JobSpec::default() })));
+        (4..).zip(["b", "c", "b", "c"]).for_each(|(number, zone)| join(&mut pool, number, zone));
+        let needs_repair = |pool: &Pool| pool.jobs[&JobId(1)].first_to_repair(&pool.members).is_some();
+        assert!(needs_repair(&pool));
+        pool.apply(&LogEntry::Job(JobId(1), JobLogEntry::Repair));
+        assert!(every_rank_is_to_be_held_outside_zone_a(&pool) && !needs_repair(&pool));
     }
 
     #[test]

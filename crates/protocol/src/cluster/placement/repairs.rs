@@ -5,11 +5,13 @@
 //!
 //! A new holder may have been sent all of a rank's log, and not yet its checkpoint, when the rank is lost. It gets that in the
 //! same way from old holders that return, and is then as ready as if the rank's machine had supplied it.
+//!
+//! Holders are chosen by the zone of a rank's home. A guest that is slow to move there also gets one outside its present zone.
 
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use crate::cluster::placement::copysets::can_hold;
+use crate::cluster::placement::copysets::{can_hold, want};
 use crate::cluster::{COPIES, Holder, Job, JobSpec, Members, Origin, Place, Post, Protect};
 use crate::marks::mark;
 use crate::types::ids::*;
@@ -45,16 +47,27 @@ impl Post {
         self.holders.iter().filter(|it| self.has_copy(it)).filter_map(|it| members.heir_to_disk(it.machine)).collect()
     }
 
+    /// The holders whose disks are worth copying. Without a live one that is ready, those include the former ones, among which are
+    /// the machines that have offered an own copy or a hint.
+    fn holders_to_copy(&self, members: &Members) -> impl Iterator<Item = MachineId> {
+        let former = if self.sources(members).next().is_none() { &self.former_holders[..] } else { &[] };
+        self.holders.iter().filter(|it| self.has_copy(it)).map(|it| it.machine).chain(former.iter().copied())
+    }
+
+    /// The live machines with their disks.
+    pub(crate) fn disks_to_copy(&self, members: &Members) -> BTreeSet<MachineId> {
+        self.holders_to_copy(members).filter_map(|holder| members.heir_to_disk(holder)).collect()
+    }
+
     /// Whether `machine` is one of them, and its copy has not proved unsound.
     pub(crate) fn can_be_copied_from(&self, machine: MachineId, members: &Members) -> bool {
-        self.disks_with_copy(members).contains(&machine) && !self.unsound.contains(&machine)
+        self.disks_to_copy(members).contains(&machine) && !self.unsound.contains(&machine)
     }
 
     /// The same of a disk, whether or not its machine is a member.
     pub(crate) fn has_copy_on(&self, disk: DiskId, members: &Members) -> bool {
         let has_disk = |machine: MachineId| members.spec(machine).is_some_and(|spec| spec.disk == disk);
-        self.holders.iter().any(|it| self.has_copy(it) && has_disk(it.machine))
-            && !self.unsound.iter().copied().any(has_disk)
+        self.holders_to_copy(members).any(has_disk) && !self.unsound.iter().copied().any(has_disk)
     }
 
     /// Whether `holder` is to copy it from those.
@@ -69,7 +82,7 @@ impl Post {
 
     /// The machines that have or are getting a copy, and can keep it. None unless more are needed, and can be made.
     fn too_few_keepers(&self, members: &Members, job: &JobSpec) -> Option<BTreeSet<MachineId>> {
-        let mut keepers = Some(self.disks_with_copy(members)).filter(|disks| !disks.is_empty())?;
+        let mut keepers = (!self.disks_to_copy(members).is_empty()).then(|| self.disks_with_copy(members))?;
         if self.is_ready_to_start(members) {
             // Roll calls go on, and a disk that has returned takes no part in them. Its log would soon be too old.
             keepers = self.sources(members).collect();
@@ -107,7 +120,7 @@ impl Job {
     /// The holders of a lost rank that lack only its checkpoint, if no holder is ready and a disk with that is back.
     fn holders_without_checkpoint(&self, rank: Rank, members: &Members) -> Vec<MachineId> {
         let post = &self.posts[rank.0 as usize];
-        if post.sources(members).next().is_some() || post.disks_with_copy(members).is_empty() {
+        if post.sources(members).next().is_some() || post.disks_to_copy(members).is_empty() {
             return Vec::new();
         }
         let holders = post.live_holders(members).map(|holder| holder.machine);
@@ -116,22 +129,68 @@ impl Job {
             .collect()
     }
 
-    /// The first rank that runs nowhere, and should have a further holder which the pool could give it.
+    /// The guests whose holders are both in their host's zone, each with the machines elsewhere that could hold it, if any.
+    fn confined_guests<'a>(
+        &'a self,
+        members: &'a Members,
+    ) -> impl Iterator<Item = (Rank, impl Iterator<Item = MachineId> + 'a)> + 'a {
+        let zone = |machine| members.live.get(&machine).and_then(|member| member.spec.zone.as_ref());
+        let hosts = self.posts.parts().iter().filter(move |(id, it)| zone(*id).is_some() && it.hosted != it.residents);
+        let ranks = hosts.flat_map(|(host, part)| part.hosted.iter().map(move |rank| (host, *rank)));
+        ranks.filter_map(move |(host, rank)| {
+            let post = &self.posts[rank.0 as usize];
+            let is_confined = post.wanted_holders().filter(|it| zone(*it) == zone(host)).count() == COPIES
+                && post.wanted_holders().count() == COPIES;
+            let outsiders = members.live.iter().filter(move |(id, member)| {
+                member.spec.zone.as_ref() != zone(host) && can_hold(member, &self.spec) && post.home != Some(**id)
+            });
+            let is_guest = post.abode() != Some(host) && !post.runs_nowhere();
+            (is_guest && is_confined && outsiders.clone().next().is_some())
+                .then(|| (rank, outsiders.map(|(id, _)| *id)))
+        })
+    }
+
+    /// Gives each of those a holder in another zone. True if there were any.
+    pub(in crate::cluster) fn spread_guests_copies(&mut self, members: &Members) -> bool {
+        self.posts.reindex();
+        let (mut added, mut choices) = (BTreeMap::<MachineId, usize>::new(), Vec::new());
+        for (rank, outsiders) in self.confined_guests(members) {
+            let load = |id: &MachineId| self.posts.held_by(*id).len() + added.get(id).unwrap_or(&0);
+            let outsider = outsiders.min_by_key(load).expect("there is one");
+            *added.entry(outsider).or_default() += 1;
+            choices.push((rank, outsider));
+        }
+        for &(rank, outsider) in &choices {
+            let post = &mut self.posts[rank.0 as usize];
+            let kept =
+                post.holders.iter().filter(|it| it.wanted).min_by_key(|it| !it.ready).expect("it has two").machine;
+            want(post, &[kept, outsider]);
+        }
+        !choices.is_empty()
+    }
+
+    /// The first rank that should have a further holder which the pool could give it.
     pub(crate) fn first_to_repair(&self, members: &Members) -> Option<(Rank, Epoch)> {
-        let (rank, post) = self.ranks_that_run_nowhere().find(|(rank, post)| {
-            self.spec.protect != Protect::None
-                && (post.is_due_for_repair(members, &self.spec)
-                    || !self.holders_without_checkpoint(*rank, members).is_empty())
-        })?;
-        Some((rank, post.epoch))
+        if self.spec.protect == Protect::None {
+            return None;
+        }
+        let short = self.ranks_that_run_nowhere().find(|(rank, post)| {
+            post.is_due_for_repair(members, &self.spec) || !self.holders_without_checkpoint(*rank, members).is_empty()
+        });
+        let rank =
+            short.map(|(rank, _)| rank).or_else(|| self.confined_guests(members).next().map(|(rank, _)| rank))?;
+        Some((rank, self.posts[rank.0 as usize].epoch))
     }
 
     /// Gives all such ranks further holders. True if there were any.
-    pub(in crate::cluster) fn begin_repairs(&mut self, members: &Members) -> bool {
+    pub(in crate::cluster) fn begin_repairs(&mut self, members: &Members, needs_holders_disk: bool) -> bool {
         let able = members.live.iter().filter(|(_, member)| can_hold(member, &self.spec));
         let mut by_load: BTreeSet<_> = able.map(|(id, _)| (self.posts.held_by(*id).len(), *id)).collect();
         let (zone, mut changed) = (|machine: &MachineId| members.live[machine].spec.zone.as_ref(), false);
         for rank in Vec::from_iter(self.ranks_that_run_nowhere().map(|(rank, _)| rank)) {
+            if needs_holders_disk && self.posts[rank.0 as usize].disks_with_copy(members).is_empty() {
+                continue;
+            }
             let holders = self.holders_without_checkpoint(rank, members);
             let post = &mut self.posts[rank.0 as usize];
             changed |= !holders.is_empty();

@@ -1,0 +1,59 @@
+//! A rank's last copies are in an awkward place, and must be passed on before that is lost too.
+
+use holdfast_sim::{DiskFate, Fault::*, Scenario, Store, Target::*, When::*};
+
+use crate::pauses::{completes, without_majority};
+
+/// Bug K11.
+#[test]
+fn machines_that_get_notices_together_hand_their_copies_on_without_a_majority() {
+    completes(|seed| {
+        let all = [HostOf(2), HolderOf(2, 0), HolderOf(2, 1)];
+        without_majority(seed, 3)
+            .with(At(10_000), Burst(vec![Join; 3]))
+            .with(At(25_000), Burst(all.map(Drain).into()))
+            .with(At(40_000), Burst(all.map(Destroy).into()))
+    });
+}
+
+/// Bug K14.
+#[test]
+fn a_full_disk_hands_its_copies_on_without_a_majority() {
+    completes(|seed| {
+        let mut scenario = without_majority(seed, 3);
+        scenario.jobs[0].program.clock_rate = 100;
+        scenario
+            .with(At(3_000 + 100 * seed), Burst((0..3).map(|it| FillDisk(Any(it), 50_000)).collect()))
+            .with(At(10_000), Burst(vec![Destroy(Any(0)), Destroy(Any(1))]))
+            .with(At(12_000), Burst(vec![Join; 3]))
+            .with(At(40_000), Destroy(Any(0)))
+    });
+}
+
+/// Bug K12. The seed decides the copysets, and in this one ranks 0 and 8 share none.
+#[test]
+fn an_own_copy_is_passed_on_while_the_job_waits_for_another_rank() {
+    completes(|seed| {
+        let late = [HostOf(8), HolderOf(8, 0), HolderOf(8, 1)].map(|it| Restart(it, DiskFate::Same, 60_000));
+        let reboot = vec![Restart(HostOf(0), DiskFate::Same, 2_000), Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))];
+        let offered = After { mark: "a machine's copy of its own rank comes to count", count: 1, delay: 20_000 };
+        Scenario { store: Some(Store::Site), ..Scenario::plain(0, 9, 9) }
+            .with(At(4_000 + 37 * seed), Burst(late.into()))
+            .with(At(15_000), Burst(reboot))
+            .with(offered, Destroy(Marked))
+    });
+}
+
+/// Bug K13. One holder's damage is found by the other's replacement, or by a restore.
+#[test]
+fn a_copy_that_is_found_damaged_is_fetched_again() {
+    for victim in [HolderOf(0, 1), HostOf(0)] {
+        let campaign = completes(|seed| {
+            Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 6, 3) }
+                .with(At(4_000 + 37 * seed), Suspend(50_000))
+                .with(At(8_000), Corrupt(HolderOf(0, 0)))
+                .with(At(10_000), Destroy(victim))
+        });
+        assert!(campaign.marks.contains_key("a damaged parcel is fetched again"));
+    }
+}
