@@ -8,3 +8,4 @@
 - **Test.** `a_rank_that_has_yet_to_move_to_another_zone_is_held_outside_its_own`, in `cluster/placement/copysets.rs`.
 - **Cost.** Such a rank's checkpoint is copied once more.
 - **Left.** A rank's new home is never its holder. If that is the only machine outside the zone, the rank has no copy outside until it has moved.
+  That is from reading the code: with a suspended job it did not show.

@@ -36,8 +36,8 @@ pub(super) struct Handoff {
     tries: BTreeMap<Rank, usize>,
     /// Until then a machine that has yet to join writes nothing.
     has_taken_hint: bool,
-    is_leaving: bool,
-    /// If it left, a rank would be short of a copy that another machine could take, or is fetching.
+    leaving_since: Option<Millis>,
+    /// If it left, a rank might be short of a copy that another machine could take, or is fetching.
     is_needed: bool,
 }
 
@@ -87,11 +87,13 @@ impl ReplicaStore {
         has_paused: bool,
         is_leaving: bool,
     ) {
-        self.handoff.is_leaving = is_leaving;
+        self.handoff.leaving_since = is_leaving.then(|| self.handoff.leaving_since.unwrap_or(context.now));
         if !self.tell_stock(context, host) {
             return;
         }
         self.handoff.is_needed = false;
+        // Notices come together, so what the others said before this machine got its own may no longer hold.
+        let has_news = self.handoff.leaving_since.is_some_and(|since| context.now > since + SILENCE);
         for (rank, _, relied_on) in self.ranks_in_stock(context) {
             // An old disk must not pass for a copy. But a member's log may have grown since it spoke.
             let has_copy = |(id, (stock, _)): &(&MachineId, &(Stock, Millis))| {
@@ -99,7 +101,8 @@ impl ReplicaStore {
                 stock.is_lasting && stock.has(rank, least)
             };
             let others = self.handoff.stocks.iter().filter(has_copy).count();
-            let needs_it = |it: &Stock| others < COPIES && it.could_take(rank) || it.is_fetching && it.has(rank, 0);
+            let may_be_short = others < COPIES || !has_news;
+            let needs_it = |it: &Stock| may_be_short && it.could_take(rank) || it.is_fetching && it.has(rank, 0);
             self.handoff.is_needed |= self.handoff.stocks.values().any(|(stock, _)| needs_it(stock));
             let is_due = has_paused && others + usize::from(self.is_lasting()) < COPIES;
             let Some(hint) = is_due.then(|| self.hint_of(context, rank)).flatten() else { continue };
@@ -114,7 +117,7 @@ impl ReplicaStore {
     }
 
     fn is_lasting(&self) -> bool {
-        self.can_write() && !self.handoff.is_leaving
+        self.can_write() && self.handoff.leaving_since.is_none()
     }
 
     /// The machines that have lately said that they have copies.
