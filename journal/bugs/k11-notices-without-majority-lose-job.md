@@ -6,7 +6,9 @@
   with the only hints.
 - **Fix.** A machine says whether its copies last (`replica/hints.rs`). Those of a leaving one do not count, and it takes no hints. Its agent stays,
   within the usual limit, while another machine could take a copy that is needed, or is fetching one.
-  It first listens for 3 s, since machines that get notices together would each rely on the others. Without that, one run in two lost a rank.
+  It first listens for 3 s, since machines that get notices together would each rely on the others.
 - **Test.** `tests/bugs/operations/notices-without-majority-lose-job.py`, and `last_copies.rs` of the simulator's tests.
 - **Cost.** An agent that cannot join may take some seconds longer to stop.
-- **Left.** A newcomer takes at most three machines' ranks, whatever its disk.
+- **Left.** If the newcomers then get notices together too, they may still exit without having handed their hints on (`notices-to-newcomers-lose-job.py`:
+  3 of 6 runs on a loaded machine). The cause is not known. They may not have heard of the later newcomers yet.
+  A newcomer takes at most three machines' ranks, whatever its disk.
