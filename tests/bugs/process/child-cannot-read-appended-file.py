@@ -6,5 +6,6 @@ from harness import main
 
 PLAN = """0 rank open 0 a 1026; 0 rank write 0 9; 0 rank seek 0 0; 0 fork read 0 5; 0 rank read 0 2; 0 fork write 0 3;
     0 rank write 0 4 7; 0 rank cat a"""
+RENAMED = "0 rank open 0 a 1026; 0 rank rename a c; 0 fork write 0 3; 0 rank write 0 4 7; 0 rank cat c"
 
-main(lambda folder: agree(folder, PLAN))
+main(lambda folder: agree(folder, PLAN, RENAMED))

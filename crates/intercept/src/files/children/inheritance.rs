@@ -106,6 +106,9 @@ pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> 
         let (handle, path) = files.handle_of(number).zip(files.path_of(number))?;
         let is_input = flags & libc::O_ACCMODE == libc::O_RDONLY
             || flags & libc::O_ACCMODE == libc::O_RDWR && position? < files.client.status(handle).ok()?.size;
+        // A child is likely to write a log, which it cannot do to a copy.
+        let is_log = is_input && flags & libc::O_APPEND != 0;
+        let path = is_log.then(|| files.follow_renaming(number)).flatten().unwrap_or(path);
         let name = is_input.then(|| files.launchers_name(&path))?;
         Some((number, input_of(files, handle, name, if way == Way::Fork { FORKED_COPY_MAX } else { COPY_MAX })))
     };
