@@ -12,8 +12,8 @@ from file_plans import OUTSIDE, RandomPlan
 from file_runs import Run, build_programs, on_stock
 from harness import Pool, fresh, main
 
-# They show V1, V4, V5, V3 and V2.
-FIXED_SEEDS = [440, 660, 2772, 8966, 68337]
+# They show V1, V4, V5, V3 and V2. The last has no child, so no kill may stop it.
+FIXED_SEEDS = [440, 660, 2772, 8966, 68337, 861]
 
 
 def faults_for(plan, dice):
