@@ -13,12 +13,12 @@ glibc is that new and lacks the stub stops, and names the version.
 
 That left a wait by the program's own instruction. So the sender now reads `/proc/self/task/*/syscall` just before the signal, which carries the number
 and a digest of the registers. The code is read only for a thread that has lain down since. Failing that, it is taken to be in its last wait if all its registers are as then.
-If the call is still unknown, and is the program's own, the process ends itself and the rank replays, so that the result stays right.
+If the call is still unknown, it fails with `EINTR`. That race of microseconds is **open**, since [replaying the rank instead](i74-checkpoint-kills-rank.md) did more harm.
 
 Waits whose limit the kernel forgets (`sigtimedwait`, `epoll_wait`, `semtimedop`, `io_getevents`) were cut short even through libc, as were `semop`, `msgrcv` and `msgsnd`.
 They are resumed too: the first kind from a stub of ours, with the time that is left.
 
-**Tried.** With one look and no memory of the last wait, a thread that sleeps for 1 µs at a time cost 15 replays for 38 saved checkpoints, and one with sleeps of 1 ms cost 2 for 77.
+**Tried.** While that replayed the rank, with one look and no memory of the last wait, a thread that sleeps for 1 µs at a time cost 15 replays for 38 saved checkpoints, and one with sleeps of 1 ms cost 2 for 77.
 **Rejected, untried.** The frame of the stub's caller has the number too, but its layout differs even between Debian's 2.41 and 2.43. A timer on the thread's processor time would
 never interrupt a call, but adds a scheduler's tick to each snapshot.
 

@@ -49,7 +49,7 @@ fn note_open(path: &CStr, flags: c_int, descriptor: c_int) {
         return;
     }
     if path.to_bytes().starts_with(SEMAPHORES) && flags & libc::O_EXCL == 0 {
-        flock(borrowed(descriptor), FlockOperation::NonBlockingLockShared).ok();
+        rustix::io::retry_on_intr(|| flock(borrowed(descriptor), FlockOperation::LockShared)).ok();
     }
     let names_process = path.to_bytes().strip_prefix(b"/proc/").and_then(<[u8]>::first).is_some_and(u8::is_ascii_digit);
     if names_process && crate::identity::own_proc_path(path.to_bytes()).is_none() {
@@ -70,7 +70,7 @@ pub(crate) fn note_named(descriptor: c_int, is_made: bool) {
 
 fn note_new(path: CString) {
     /// Each removal looks at them all.
-    const NEW_MAX: usize = 16;
+    const NEW_MAX: usize = 1024;
     let Ok(file) = marked::lstat(&*path).map(|status| (status.st_dev, status.st_ino)) else { return };
     match NEW.try_lock() {
         Ok(mut new) if new.len() < NEW_MAX => new.push((file, path, holdfast_rank::heard())),
@@ -80,7 +80,7 @@ fn note_new(path: CString) {
 
 pub(crate) fn before_snapshot() {
     if let Ok(mut new) = NEW.try_lock() {
-        new.drain(..).for_each(|(file, ..)| note_shared(file));
+        new.extract_if(.., |(file, path, _)| !is_own_semaphore(*file, path)).for_each(|(file, ..)| note_shared(file));
     }
 }
 
@@ -89,13 +89,19 @@ pub(crate) fn before_snapshot() {
 unsafe fn before_removing_semaphore(name: *const c_char) {
     // SAFETY: the caller says so.
     let name = unsafe { CStr::from_ptr(name) }.to_bytes().rsplit(|&byte| byte == b'/').next();
-    let is_own = |path: &CStr| {
-        let file = marked::open(path, OFlags::CLOEXEC, Mode::empty());
-        file.and_then(|file| flock(file, FlockOperation::NonBlockingLockExclusive)).is_ok()
-    };
     if let Ok(mut new) = NEW.try_lock() {
-        new.retain(|(_, path, _)| path.to_bytes().strip_prefix(SEMAPHORES) != name || !is_own(path));
+        new.retain(|(file, path, _)| {
+            path.to_bytes().strip_prefix(SEMAPHORES) != name || !is_own_semaphore(*file, path)
+        });
     }
+}
+
+fn is_own_semaphore(id: FileId, path: &CStr) -> bool {
+    path.to_bytes().starts_with(SEMAPHORES)
+        && marked::open(path, OFlags::CLOEXEC, Mode::empty()).is_ok_and(|file| {
+            rustix::fs::fstat(&file).is_ok_and(|status| (status.st_dev, status.st_ino) == id)
+                && flock(&file, FlockOperation::NonBlockingLockExclusive).is_ok()
+        })
 }
 
 fn borrowed(descriptor: c_int) -> BorrowedFd<'static> {

@@ -1,16 +1,16 @@
-//! Sleeps and pauses, which a signal ends in a replay just if it did at first.
+//! Sleeps and pauses, which a signal ends in a replay just if it did at first; and the waits that a pause would end.
 //!
 //! They stay on the program's stack, since a handler runs within them and may never return.
 
 use holdfast_rank::entry_point;
-use holdfast_rank::signals::Sleep;
+use holdfast_rank::signals::{Sleep, handled};
 use holdfast_rank::stack::{self, EntryPoint};
-use libc::{CLOCK_REALTIME, EINTR, c_int, c_uint, clockid_t, sigset_t, timespec};
+use libc::{CLOCK_REALTIME, EINTR, c_int, c_uint, clockid_t, siginfo_t, sigset_t, timespec};
 
-use crate::clocks::{from_timespec, to_timespec};
+use crate::clocks::{from_timespec, to_timespec, unrecorded};
 use crate::interruptions::mask;
-use crate::kernel::hidden;
-use crate::waits;
+use crate::kernel::{hidden, last_error};
+use crate::{from_program, waits};
 
 /// Evaluates `$body` on the second stack, and gives its result as `$result`. It must be used in an `unsafe` block.
 macro_rules! aside {
@@ -140,4 +140,90 @@ extern "C" fn pause() -> c_int {
     let blocked = [mask(libc::SIG_BLOCK, 0); size_of::<sigset_t>() / 8];
     // SAFETY: the kernel reads only the first word of the set.
     unsafe { sigsuspend(blocked.as_ptr().cast()) }
+}
+
+/// The nanoseconds of a clock that goes on across a restore, or -1 unless the caller is the program.
+fn programs_time() -> i64 {
+    // SAFETY: the entry point has the type of its closure.
+    unsafe { aside!(i64, if from_program() { unrecorded(libc::CLOCK_MONOTONIC).unwrap_or(-1) } else { -1 }) }
+}
+
+/// For the waits that Linux fails after `SIGSTOP`, by which a job pauses. `wait` is given what is left of the `limit`, if it is repeated.
+fn through_pauses(limit: Option<i64>, wait: impl Fn(Option<i64>) -> c_int) -> c_int {
+    let (began, before) = (if limit == Some(0) { -1 } else { programs_time() }, handled());
+    let mut result = wait(None);
+    while result < 0 && last_error() == rustix::io::Errno::INTR && began >= 0 && handled() == before {
+        result = wait(limit.map(|limit| (limit - (programs_time() - began).max(0)).max(0)));
+    }
+    result
+}
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigtimedwait(set: *const sigset_t, details: *mut siginfo_t, limit: *const timespec) -> c_int {
+    // SAFETY: the caller keeps the contract, and the function has that type.
+    unsafe {
+        let real =
+            libcs!("sigtimedwait", unsafe extern "C" fn(*const sigset_t, *mut siginfo_t, *const timespec) -> c_int);
+        through_pauses(limit.as_ref().copied().map(from_timespec), |left| {
+            real(set, details, left.map(to_timespec).as_ref().map_or(limit, std::ptr::from_ref))
+        })
+    }
+}
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigwaitinfo(set: *const sigset_t, details: *mut siginfo_t) -> c_int {
+    // SAFETY: the caller says so.
+    unsafe { sigtimedwait(set, details, std::ptr::null()) }
+}
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn epoll_pwait(set: c_int, events: usize, count: c_int, limit: c_int, blocked: usize) -> c_int {
+    const MILLISECOND: i64 = 1_000_000;
+    // SAFETY: the caller keeps the contract, and the function has that type.
+    unsafe {
+        let real = libcs!("epoll_pwait", unsafe extern "C" fn(c_int, usize, c_int, c_int, usize) -> c_int);
+        through_pauses((limit >= 0).then(|| i64::from(limit) * MILLISECOND), |left| {
+            real(
+                set,
+                events,
+                count,
+                left.map_or(limit, |left| ((left + MILLISECOND - 1) / MILLISECOND) as c_int),
+                blocked,
+            )
+        })
+    }
+}
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn epoll_wait(set: c_int, events: usize, count: c_int, limit: c_int) -> c_int {
+    // SAFETY: the caller says so.
+    unsafe { epoll_pwait(set, events, count, limit, 0) }
+}
+
+/// A checkpoint or a pause would end `MSG_WAITALL` with the bytes that have come so far.
+/// `receive` is `recv`, from that offset on.
+pub(crate) fn receive_all(socket: c_int, length: usize, flags: c_int, receive: impl Fn(usize) -> isize) -> isize {
+    use rustix::net::{SocketType, sockopt};
+    let waits_for_all = || {
+        // SAFETY: it has just given bytes.
+        let socket = unsafe { std::os::fd::BorrowedFd::borrow_raw(socket) };
+        flags & !libc::MSG_NOSIGNAL == libc::MSG_WAITALL
+            && from_program()
+            && sockopt::socket_type(socket) == Ok(SocketType::STREAM)
+            && sockopt::socket_timeout(socket, sockopt::Timeout::Recv) == Ok(None)
+    };
+    let (before, mut done) = (handled(), receive(0));
+    while (1..length as isize).contains(&done) && handled() == before && waits_for_all() {
+        let more @ 1.. = receive(done as usize) else { break };
+        done += more;
+    }
+    done
 }

@@ -17,10 +17,13 @@ def test(folder):
     for way, path in ("semaphore", name), ("file", f"{local}{name}"):
         words = ["-n", 2, "--machines", 3, "--checkpoint-every", "1s", program, way, path]
         job = Job(fresh(folder, way), *words)
-        job.until("a checkpoint", lambda job=job: job.events("saved") or job.stderr.count("may share") > 1)
+        job.until("the mappings", (job.cwd / "ready").exists)
+        # Each rank may have one under way.
+        most = len(job.events("saved")) + 2
+        job.until("checkpoints", lambda job=job, most=most: len(job.events("saved")) > most or job.stderr.count("may share") > 1)
         (job.cwd / "end").touch()
-        found[way] = job.wait(), len(job.events("saved")), "may share" in job.stderr
-    return set(found.values()) == {(0, 0, True)}, f"the code, the saves, and whether the memory is named: {found}"
+        found[way] = job.wait(), job.stderr.count("may share")
+    return set(found.values()) == {(0, 2)}, f"the code, and how many ranks were refused: {found}"
 
 
 main(test)

@@ -146,6 +146,6 @@ pub fn find_known_code() {
 }
 
 /// Elsewhere a call has its number in the code, or is made again if it is interrupted.
-pub fn is_programs_code(address: i64) -> bool {
+fn is_programs_code(address: i64) -> bool {
     KNOWN_CODE.get().is_some_and(|known| !known.iter().any(|code| code.contains(&(address as u64))))
 }

@@ -5,10 +5,9 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
-use holdfast_image_format::syscall;
 use libc::{REG_EFL, REG_R8, REG_R10, REG_RAX, REG_RBP, REG_RBX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
-use super::calls::{self, Registers, SYSCALL, Sighting};
+use super::calls::{Registers, SYSCALL, Sighting};
 use super::frame;
 use super::mask::swap_mask;
 use super::time_limit::{self, Limit};
@@ -79,11 +78,7 @@ impl Failed {
             return Some(Failed { number, was_resumed: true });
         }
         // SAFETY: the thread has just left a call.
-        let number = unsafe { seen.number(registers) };
-        if number.is_none() && seen != Sighting::NONE && calls::is_programs_code(next) {
-            end_process();
-        }
-        Some(Failed { number: number?, was_resumed: false })
+        Some(Failed { number: unsafe { seen.number(registers) }?, was_resumed: false })
     }
 
     /// Whether the kernel has resumed it after a `SIGSTOP`, before it was ever seen. It can go on, but not begin again.
@@ -94,6 +89,7 @@ impl Failed {
     fn wait(self, registers: &Registers) -> Option<Wait> {
         let register = |name: i32| registers[name as usize];
         let limited_at = |name| if register(name) == 0 { Wait::Repeatable } else { Wait::Limited(Limit::At(name)) };
+        let on_socket = |option| Limit::of_socket(register(REG_RDI), option).map(Wait::Limited);
         Some(match self.number {
             libc::SYS_clock_nanosleep if register(REG_RSI) as i32 & libc::TIMER_ABSTIME != 0 => Wait::Repeatable,
             libc::SYS_clock_nanosleep | libc::SYS_nanosleep | libc::SYS_poll | libc::SYS_futex => Wait::Remembered,
@@ -106,18 +102,11 @@ impl Failed {
             libc::SYS_rt_sigtimedwait => limited_at(REG_RDX),
             libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => limited_at(REG_R10),
             libc::SYS_io_getevents | SYS_IO_PGETEVENTS => limited_at(REG_R8),
+            libc::SYS_read | libc::SYS_readv | libc::SYS_recvfrom | libc::SYS_recvmsg => on_socket(libc::SO_RCVTIMEO)?,
+            libc::SYS_recvmmsg | libc::SYS_accept | libc::SYS_accept4 => on_socket(libc::SO_RCVTIMEO)?,
+            libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg => on_socket(libc::SO_SNDTIMEO)?,
             _ => return None,
         })
-    }
-}
-
-/// The program would take the failure for the end of its wait. A replay gives the right result instead.
-fn end_process() {
-    let line = b"holdfast: a checkpoint has met a thread just as that began a wait without libc, so its rank replays\n";
-    // SAFETY: the kernel reads that line.
-    unsafe {
-        let _ = syscall!(libc::SYS_write, 2, line.as_ptr(), line.len());
-        let _ = syscall!(libc::SYS_kill, rustix::process::getpid().as_raw_pid(), libc::SIGKILL);
     }
 }
 

@@ -7,6 +7,7 @@
 use std::cell::Cell;
 use std::mem::offset_of;
 
+use holdfast_image_format::syscall;
 use libc::{REG_R8, REG_R10, REG_RAX, REG_RBX, REG_RCX, REG_RDX, REG_RIP};
 
 use super::calls::{Registers, SYSCALL};
@@ -22,6 +23,20 @@ pub enum Limit {
     Milliseconds,
     /// This register points to a `timespec`.
     At(i32),
+    /// A socket has these nanoseconds, which each call gets anew.
+    OfSocket(i64),
+}
+
+impl Limit {
+    pub fn of_socket(descriptor: i64, option: i32) -> Option<Limit> {
+        let (mut time, mut length) = ([0_i64; 2], 16_u32);
+        // SAFETY: the kernel writes one `timeval`.
+        unsafe {
+            syscall!(libc::SYS_getsockopt, descriptor, libc::SOL_SOCKET, option, time.as_mut_ptr(), &raw mut length)
+        }
+        .ok()?;
+        Some(Limit::OfSocket(time[0].saturating_mul(SECOND).saturating_add(time[1] * 1000))).filter(|_| time != [0; 2])
+    }
 }
 
 #[repr(C)]
@@ -43,8 +58,7 @@ thread_local! {
 fn now() -> i64 {
     let mut time = [0_i64; 2];
     // SAFETY: the kernel writes one `timespec`.
-    let _ =
-        unsafe { holdfast_image_format::syscall!(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, time.as_mut_ptr()) };
+    let _ = unsafe { syscall!(libc::SYS_clock_gettime, libc::CLOCK_MONOTONIC, time.as_mut_ptr()) };
     time[0] * SECOND + time[1]
 }
 
@@ -78,12 +92,17 @@ pub unsafe fn resume(registers: &mut Registers, number: i64, limit: Limit, was_r
         let left = match limit {
             _ if was_resumed => detour.left.get(),
             Limit::Milliseconds => i64::from(registers[REG_R10 as usize] as i32) * MILLISECOND,
+            Limit::OfSocket(time) => time,
             Limit::At(name) => {
                 // SAFETY: the kernel has just read it.
                 let [seconds, rest] = unsafe { (registers[name as usize] as *const [i64; 2]).read_unaligned() };
                 seconds.saturating_mul(SECOND).saturating_add(rest)
             }
         };
+        if let (Limit::OfSocket(_), 0) = (limit, left) {
+            registers[REG_RAX as usize] = -i64::from(libc::EAGAIN);
+            return true;
+        }
         detour.borrowed.set(BORROWED.map(|name| registers[name as usize]));
         detour.number.set(number);
         detour.left.set(left);
@@ -91,6 +110,7 @@ pub unsafe fn resume(registers: &mut Registers, number: i64, limit: Limit, was_r
         match limit {
             Limit::Milliseconds => registers[REG_R10 as usize] = (left + MILLISECOND - 1) / MILLISECOND,
             Limit::At(name) => registers[name as usize] = detour.limit.as_ptr() as i64,
+            Limit::OfSocket(_) => {}
         }
         registers[REG_RAX as usize] = number;
         registers[REG_RBX as usize] = std::ptr::from_ref(detour) as i64;

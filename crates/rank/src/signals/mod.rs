@@ -37,6 +37,7 @@ static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
 /// the loader may call `malloc`.
 static DEFERRING: AtomicUsize = AtomicUsize::new(0);
 static HAS_NESTED: AtomicBool = AtomicBool::new(false);
+static HANDLED: AtomicU64 = AtomicU64::new(0);
 static LAST_UNRECORDED: AtomicI32 = AtomicI32::new(0);
 /// The signals for which we, and not the program, have asked the kernel for details.
 static ADDED_DETAILS: AtomicU64 = AtomicU64::new(0);
@@ -149,6 +150,7 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
         LAST_UNRECORDED.store(signal, Relaxed);
     }
     moments::note_handler();
+    HANDLED.fetch_add(1, Relaxed);
     holdfast_image::note_caught_signal(signal);
     if !is_inside() || NESTED.get().is_some() {
         HANDLERS[signal as usize].load(Relaxed)
@@ -158,6 +160,12 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
         defer(signal, details, interrupted);
         nothing as *const () as usize
     }
+}
+
+/// How many signals have come for the program's handlers, on any thread.
+#[inline]
+pub fn handled() -> u64 {
+    HANDLED.load(Relaxed)
 }
 
 /// The last signal that has been handled, of the kinds whose moment is never recorded.

@@ -17,10 +17,11 @@ use crate::runtime::{self, Runtime, this_thread};
 
 /// A send counts as so many points, which puts a replay back in step whose threads have made it poll more or less often.
 const POINTS_A_SEND: u64 = 1 << 24;
-/// The time of computing, or of being blocked, after which a signal is handled without a point.
+/// The processor time after which a signal is handled without a point.
 const PATIENCE: Duration = Duration::from_millis(250);
-/// A thread that was blocked so long may have been waiting for the handler. For this time its signals do not wait again.
-const IMPATIENCE: Duration = Duration::from_millis(2500);
+/// A thread that is blocked for so long may be waiting for the handler. For the second time its signals then do not wait again.
+const BLOCKED_PATIENCE: Duration = Duration::from_secs(1);
+const IMPATIENCE: Duration = Duration::from_secs(10);
 /// A replay that has threads and sends nothing for so long may be waiting for a signal that another thread took at first.
 const REPLAYS_PATIENCE: Duration = Duration::from_secs(20);
 /// How often the thread is interrupted while a signal is due, and while one waits for the end of a replay.
@@ -410,7 +411,7 @@ impl Runtime {
             _ if is_waiting && ASLEEP_AT.load(Relaxed) == position => (ASLEEP, now.saturating_sub(since)),
             Activity::Waiting => (WAITING, 0),
             Activity::Blocked if now < IMPATIENT_UNTIL.load(Relaxed) => (WAITING, 0),
-            Activity::Blocked if WAITED.at(NEXT_KEY.load(Relaxed)) >= PATIENCE => {
+            Activity::Blocked if WAITED.at(NEXT_KEY.load(Relaxed)) >= BLOCKED_PATIENCE => {
                 IMPATIENT_UNTIL.store(now + IMPATIENCE.as_nanos() as u64, Relaxed);
                 (BLOCKED, 0)
             }

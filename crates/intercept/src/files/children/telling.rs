@@ -36,7 +36,7 @@ interpose! {
         real(socket, bytes, length, flags)
     };
     fn recv(socket: c_int, bytes: *mut c_void, length: usize, flags: c_int) -> isize = |real| {
-        let length = real(socket, bytes, length, flags);
+        let length = crate::sleeps::receive_all(socket, length, flags, |at| real(socket, bytes.byte_add(at), length - at, flags));
         (length >= 0).then(|| after_call(libc::SYS_read));
         length
     };
