@@ -140,12 +140,30 @@ fn load_copies(machine: &mut Machine, data: &DataDir, blob_store: &BlobStore) {
     left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
 }
 
+fn start_machine(
+    config: &Config,
+    spec: &MachineSpec,
+    patience: &Patience,
+    data: &DataDir,
+    blob_store: &BlobStore,
+) -> Machine {
+    let mut machine = Machine::new(spec.clone(), patience.get(), 0);
+    config.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
+    load_copies(&mut machine, data, blob_store);
+    machine
+}
+
 /// Gives what [`take_precedence`] does.
 fn prepare_process(listener: &std::net::TcpListener) -> i32 {
     reserve_descriptors(listener);
     let niceness = take_precedence();
     keep_freed_memory();
     niceness
+}
+
+fn make_doorbell(poll: &Poll) -> std::io::Result<std::os::fd::OwnedFd> {
+    let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+    poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE).map(|()| doorbell)
 }
 
 impl Agent {
@@ -160,24 +178,23 @@ impl Agent {
 
         let poll = Poll::new()?;
         let (mailbox, news) = Mailbox::new(mio::Waker::new(poll.registry(), WAKE)?);
-        let doorbell = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(std::io::Error::from)?;
-        poll.registry().register(&mut SourceFd(&doorbell.as_raw_fd()), WAKE, Interest::READABLE)?;
+        let doorbell = make_doorbell(&poll)?;
         let wait_strategy = WaitStrategy::new(&doorbell)?;
         let staging_service = StagingService::start(data.path.join("staged"), &config.secret, mailbox.clone());
         let blob_store = open_blob_store(&config, &data, mailbox.clone())?;
         let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let (patience, for_disk_writer) = (Patience::new(config.patience), mailbox.clone());
-        let mut machine = Machine::new(spec.clone(), patience.get(), 0);
-        config.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
-        load_copies(&mut machine, &data, &blob_store);
+        let mut machine = start_machine(&config, &spec, &patience, &data, &blob_store);
 
         let coordination = Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox);
         let spawner = Spawner::start(installation, staging_service.stock.clone(), &config, niceness, mailbox.clone());
+        let write_barrier = coordination.write_barrier();
         let host = RealHost {
             transport: Transport::new(links.with_routes(blob_store.routes())),
             coordination,
             jobs: BTreeMap::new(),
+            unpublished: Default::default(),
             data_dir: data.path.clone(),
             binding: Binding::new(spec.cores),
             crowding: Crowding::new(Instant::now()),
@@ -193,6 +210,7 @@ impl Agent {
                 doorbell,
                 blob_store,
                 disk_writer: DiskWriter::new(&data.path, move |synced| for_disk_writer.send(News::Synced(synced))),
+                write_barrier,
                 syncing: Default::default(),
                 cleanup_thread: CleanupThread::start(data.path.join("scratch")),
                 spawner,
@@ -262,6 +280,7 @@ impl Agent {
                 .values_mut()
                 .for_each(|job| job.compare_installed(self.machine.pool(), self.machine.spec().id));
             self.pass_on_reports(now);
+            self.host.coordination.note_arrivals(&self.machine);
             let due = self.started + Duration::from_millis(self.machine.poll(now, &mut self.host));
             self.host.transport.links.tick(instant);
             self.host.transport.links.flush();
@@ -342,6 +361,8 @@ impl Agent {
                 self.host.jobs.get_mut(&job).into_iter().for_each(|job| job.terminate(rank, signal));
                 Response::Done
             }
+            Request::TakeOutput(job) if self.host.jobs.contains_key(&job) => Response::Refused("the job runs".into()),
+            Request::TakeOutput(job) => self.host.unpublished.take(job).map_or(Response::Done, Response::Output),
             Request::FileVersion(job, _) => Response::Refused(format!("job {job} does not run here")),
             Request::Staging(_) | Request::Check(_) => unreachable!("answered off the event loop"),
             Request::Propose(log_entry) => {
@@ -414,6 +435,7 @@ impl Agent {
             self.host.transport.set_identity(id);
         }
         self.host.coordination.tend(&mut self.machine, now);
+        self.host.unpublished.tidy();
         self.host.services.tend_left_groups(self.machine.pool());
         self.staging_service.follow(&self.machine, now);
         if self.standing == Standing::Member {
