@@ -29,6 +29,7 @@ use super::capture::Capture;
 use super::disk;
 use super::supervisor::{self, check, close_all_but, close_range};
 use crate::wire::Answer;
+use crate::wire::script::TERMINATING;
 
 /// Among the job's records.
 pub const COMMANDS_FOLDER: &str = "commands";
@@ -50,8 +51,6 @@ const OUTPUT_AT: u64 = STATUS_AT + 16;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// How long the end of a command whose record has been removed is waited for. Its waiter may be stopped.
 const END_TIME: Duration = Duration::from_secs(5);
-/// These may be a shutdown's, which the rank must not hear of as the command's result.
-const STOPPING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
 
 /// Where the end of one command is written down.
 #[derive(Clone)]
@@ -276,14 +275,17 @@ impl Waiter {
         Some((Pid::from_raw(i32::from_ne_bytes(id))?, supervisor::receive(self.0.as_fd(), RecvFlags::empty()).ok()))
     }
 
-    /// Waits for the command, and tells whether the waiter stays for what that has left running. None if it has been killed.
-    pub fn wait(mut self) -> Option<(ExitStatus, bool)> {
-        let mut words = [[0; 4]; 2];
+    /// Waits for the command. If the waiter stays for what that has left running, it keeps the stdout and stderr beyond
+    /// these lengths. None if it has been killed.
+    pub fn wait(mut self) -> Option<End> {
+        let mut words = [[0; 8]; 4];
         self.0.read_exact(words.as_flattened_mut()).ok()?;
-        let [status, stays] = words.map(i32::from_ne_bytes);
-        Some((ExitStatus::from_raw(status), stays != 0))
+        let [status, stays, told @ ..] = words.map(u64::from_ne_bytes);
+        Some((ExitStatus::from_raw(status as i32), (stays != 0).then_some(told)))
     }
 }
+
+pub(super) type End = (ExitStatus, Option<[u64; 2]>);
 
 impl Post {
     /// Returns only in the command's process, or if there is none.
@@ -340,14 +342,18 @@ impl Post {
         if has_left_any && files.is_none() && is_gone(&self.folder, &self.name) {
             return background::end_group(command);
         }
-        if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| STOPPING.contains(&signal)) {
+        // Such a signal may be a shutdown's, which the rank must not hear of as the command's result.
+        if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| TERMINATING.contains(&signal)) {
             self.write_end(status.as_raw()).ok();
         }
         flock(&self.record, FlockOperation::Unlock).ok();
-        self.tell([status.as_raw(), files.is_some().into()].map(i32::to_ne_bytes).as_flattened());
+        let told = self.output.each_ref().map(|file| rustix::fs::fstat(file).map_or(0, |it| it.st_size as u64));
+        self.tell(
+            [status.as_raw() as u64, files.is_some().into(), told[0], told[1]].map(u64::to_ne_bytes).as_flattened(),
+        );
         let has_failed = || self.needs_launcher && is_set(&self.record, UNSERVED_AT);
         if let Some(files) = files {
-            self.watch.keep(files, (command, &self.output, &mut self.capture), &self.folder, has_failed);
+            self.watch.keep(files, (command, &self.output, &mut self.capture), told, &self.folder, has_failed);
         }
     }
 
@@ -378,7 +384,7 @@ fn take_default_signals() {
     // SAFETY: the set is filled before it is read.
     unsafe {
         libc::sigfillset(blocked.as_mut_ptr());
-        for signal in STOPPING {
+        for signal in TERMINATING {
             libc::signal(signal, libc::SIG_DFL);
             libc::sigdelset(blocked.as_mut_ptr(), signal);
         }

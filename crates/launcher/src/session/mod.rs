@@ -2,6 +2,7 @@
 
 mod arrivals;
 mod ending;
+mod held_output;
 mod serving;
 
 use std::collections::BTreeMap;
@@ -127,6 +128,7 @@ pub struct Session {
     tapes: MemoryTapes,
     stdout: Printer,
     stderr: Printer,
+    held_output: held_output::HeldOutput,
     files: FileService,
     rank_command: RankCommand,
     seats: SeatAddresses,
@@ -144,8 +146,9 @@ pub struct Session {
     owns_pool: bool,
     how_to_go_back: Option<String>,
     has_told_of_halt: bool,
-    /// Since when the job's end has waited for a rank, and whether the user has been told.
-    awaits_rank: Option<(Instant, bool)>,
+    /// What the job's end waits for.
+    awaits_rank: ending::Wait,
+    awaits_script: ending::Wait,
     leaving: bool,
     polled_at: Millis,
     /// What it has failed to write. It leaves without another word to the pool.
@@ -205,6 +208,7 @@ impl Session {
             tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
+            held_output: Default::default(),
             remote,
             files,
             rank_command: settings.rank_command,
@@ -221,7 +225,8 @@ impl Session {
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             has_told_of_halt: false,
-            awaits_rank: None,
+            awaits_rank: Default::default(),
+            awaits_script: Default::default(),
             leaving: false,
             polled_at: 0,
             trouble: None,
@@ -243,13 +248,16 @@ impl Session {
             if let Some(parting) = self.parting() {
                 break parting;
             }
+            self.files.relay_signals();
             self.wait(&mut events, due)?;
         };
+        let mut late_output = Default::default();
         if let Parting::Ended(ending) = &parting {
+            self.print_held(self.held_output.chunks.len());
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
+            late_output = self.files.take_late_output();
         }
-        let late_output = self.files.take_late_output();
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
         } else {
@@ -389,7 +397,8 @@ impl Session {
         }
         let others =
             [self.uplink.lock().transport.links.deadline(), self.stdout.lines.deadline(), self.stderr.lines.deadline()];
-        others.into_iter().flatten().fold(self.began + Duration::from_millis(due), Instant::min)
+        let others = others.into_iter().flatten().chain(self.held_output.deadline());
+        others.fold(self.began + Duration::from_millis(due), Instant::min)
     }
 
     fn read_mail(&mut self) {

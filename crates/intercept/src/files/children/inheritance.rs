@@ -105,8 +105,7 @@ pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> 
             .map(|it| (it.flags, it.position))?;
         let (handle, path) = files.handle_of(number).zip(files.path_of(number))?;
         let is_input = flags & libc::O_ACCMODE == libc::O_RDONLY
-            || flags & (libc::O_ACCMODE | libc::O_APPEND) == libc::O_RDWR
-                && position? < files.client.status(handle).ok()?.size;
+            || flags & libc::O_ACCMODE == libc::O_RDWR && position? < files.client.status(handle).ok()?.size;
         let name = is_input.then(|| files.launchers_name(&path))?;
         Some((number, input_of(files, handle, name, if way == Way::Fork { FORKED_COPY_MAX } else { COPY_MAX })))
     };
@@ -234,10 +233,11 @@ impl Inventory {
             output.file = Some(file.as_raw_fd());
             monitors_ends.push(file);
         }
+        let first_start = guard.as_ref().map_or(0, |guard| guard.first_start);
         let guard = guard.zip(sockets.as_ref().map(|(ours, _)| ours.as_raw_fd()));
         let monitor = (guard.is_some() || !outputs.is_empty()).then(|| Monitor::start(outputs, guard)).transpose()?;
         let socket = sockets.map(|(_, childs)| set_aside(childs)).transpose()?;
-        Ok((Setup::Run { replacements, guard: socket.zip(monitor.as_ref().map(|it| it.pid)) }, monitor))
+        Ok((Setup::Run { replacements, guard: socket.zip(monitor.as_ref().map(|it| (it.pid, first_start))) }, monitor))
     }
 }
 
@@ -289,7 +289,7 @@ pub(super) enum Setup {
     Run {
         replacements: Vec<(OwnedFd, Vec<RawFd>)>,
         /// A socket to the monitor, and its id.
-        guard: Option<(OwnedFd, pid_t)>,
+        guard: Option<(OwnedFd, (pid_t, u64))>,
     },
 }
 
@@ -342,7 +342,7 @@ impl Setup {
             }
             monitor::close(new.as_raw_fd());
         }
-        guard.iter().for_each(|(socket, monitor)| guard::submit(socket.as_raw_fd(), *monitor));
+        guard.iter().for_each(|(socket, (monitor, start))| guard::submit(socket.as_raw_fd(), *monitor, *start));
     }
 }
 
