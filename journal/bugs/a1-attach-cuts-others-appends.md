@@ -11,3 +11,7 @@
 - **Not chosen.** A record for each append costs a sync each. Cutting after a check of the bytes still races with the other writer.
 - **Left.** If another program appends after a torn write, `attach` names the file and needs `--force`. If the launcher is lost between the record and the write, and another program then appends
   the very bytes that were to come, those pass for the job's. After a kill that window is [nearly closed](a2-attach-repeats-removal.md); after a power cut it is one sync long.
+
+**Why no record closes that after a power cut.** The write and a record of it cannot be made in one step. In one history the launcher appends, the bytes reach the disk, and the power fails. In another the power fails just before the write,
+and another program appends the same bytes. The successor finds the same records and the same file, which does not say who wrote it. It must append in the second history and must not in the first.
+A name is alike: "never made" leaves what "made, and removed by another" does. Only a refusal is right in both, and every job that shares nothing would then need `--force` whenever a launcher is lost amid an append.
