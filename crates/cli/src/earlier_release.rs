@@ -77,14 +77,15 @@ pub fn restart(
     grants: Grants,
 ) -> Result<std::convert::Infallible> {
     let (recorded, claimed) = read_record(format, folder)?;
+    let difference = if format == FORMAT {
+        format!("its {LIBRARY} is not this Holdfast's")
+    } else {
+        format!("it is in format {format} and this Holdfast has format {FORMAT}")
+    };
     let release = release.with_context(|| {
-        let difference = match format {
-            FORMAT => format!("its {LIBRARY} is not this Holdfast's"),
-            _ => format!("it is in format {format} and this Holdfast has format {FORMAT}"),
-        };
         format!(
-            "{difference}. A job goes on only under the release that launched it, so pass --release FOLDER, where \
-             FOLDER has that release's bin/ and lib/. Nothing has changed"
+            "{difference}. A job goes on only under the release that launched it, so pass --release FOLDER, where FOLDER \
+             has that release's bin/ and lib/. Nothing has changed"
         )
     })?;
     let (library, command) = (resolved(&release.join("lib").join(LIBRARY)), resolved(&release.join("bin/holdfast")));

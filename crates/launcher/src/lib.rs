@@ -31,6 +31,7 @@ mod undo_folder;
 mod uplink;
 
 pub use diary::DiaryPlace;
+pub use exits::has_run_to_its_end;
 pub use lease::leases_last;
 pub use legacy::{Legacy, TakeoverError};
 pub use lines::Chunk;

@@ -63,9 +63,9 @@ interpose!(retry_stream => fopen fopen64);
 interpose!(from_template => mkstemp mkstemp64 mkostemp mkostemp64 mkstemps mkstemps64 mkostemps mkostemps64);
 interpose!(defer_signals => mkdtemp tmpfile tmpfile64);
 interpose!(reopen => freopen freopen64);
-interpose!(control => fcntl fcntl64);
 interpose!(write_to::<0> => writev pwrite pwrite64 pwritev pwritev64 pwritev2 pwritev64v2 sendfile sendfile64);
 interpose!(write_to::<2> => copy_file_range splice);
+interpose!(control => fcntl fcntl64);
 
 /// # Safety
 /// `name` must be a C string, and the arguments valid for that function.
@@ -157,7 +157,7 @@ fn control(real: impl Fn() -> usize, [descriptor, command, flags, ..]: Arguments
         // SAFETY: the path is a C string, and the descriptor is this function's own.
         unsafe {
             let opened =
-                retry(|| libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path.as_ptr(), flags) as usize, [0; _]);
+                retry(|| libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path.as_ptr(), flags) as usize, [0; 6]);
             (opened as c_int >= 0).then(|| libc::syscall(libc::SYS_close, opened));
         }
     }

@@ -85,6 +85,11 @@ pub(super) fn pipe_at(descriptor: RawFd) -> Option<u64> {
     FileType::from_raw_mode(status.st_mode).is_fifo().then_some(status.st_ino)
 }
 
+pub(super) fn descriptors_of(pipes: &BTreeSet<u64>) -> Vec<RawFd> {
+    let open = if pipes.is_empty() { Vec::new() } else { open_descriptors() };
+    open.into_iter().map(|it| it.0).filter(|it| pipe_at(*it).is_some_and(|pipe| pipes.contains(&pipe))).collect()
+}
+
 pub(in crate::files) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
     let copy = |from| rustix::io::fcntl_dupfd_cloexec(&descriptor, from);
     copy(OWN_FROM).or_else(|_| copy(OWN_ELSE_FROM))
@@ -167,18 +172,22 @@ impl Inventory {
             match with_input.get(&first) {
                 _ if numbers[0] != first => {}
                 Some(input) => {
-                    let is_stream = matches!(input, Input::Stream(_));
+                    let is_shared = description.flags & libc::O_ACCMODE == libc::O_RDONLY
+                        && matches!(input, Input::Named(_, Some(_)) | Input::Copied(_) | Input::Stream(Some(_)));
                     let mut file = open_input(input, guard);
-                    if description.flags & libc::O_ACCMODE == libc::O_RDWR || matches!(input, Input::Stream(Some(_))) {
+                    if description.flags & libc::O_ACCMODE == libc::O_RDWR || is_shared {
                         let mut update = Update::new(shared, files.path_of(first).unwrap_or_default());
                         file = file.and_then(|readable| update.open(input, readable));
                         all.updates.push(update);
                     }
+                    let position = match description.position {
+                        _ if is_shared && file.is_ok() || description.is_stream() => SeekFrom::Current(0),
+                        position => SeekFrom::Start(position.unwrap_or(0)),
+                    };
                     let file = file.or_else(|error| {
                         let decoy = decoy_for(input, error).ok_or(error)?;
                         set_aside(&decoy.file).inspect(|_| all.decoys.push(decoy))
                     });
-                    let position = description.position.filter(|_| !is_stream).unwrap_or(0);
                     all.inputs.extend(at_position(file, position).map(|it| (it, numbers)));
                 }
                 None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
@@ -188,6 +197,7 @@ impl Inventory {
                 None => all.outputs.push(Destination::for_file(numbers, files)),
             }
         }
+        all.updates.sort_by_key(Update::key);
         all
     }
 
@@ -270,8 +280,8 @@ fn decoy_for(input: &Input, error: Errno) -> Option<Decoy> {
 }
 
 /// Without a file, the child's reads fail.
-fn at_position(file: Result<OwnedFd>, position: u64) -> Result<OwnedFd> {
-    let file = file.and_then(|file| holdfast_rank::marked::seek(&file, SeekFrom::Start(position)).map(|_| file));
+fn at_position(file: Result<OwnedFd>, position: SeekFrom) -> Result<OwnedFd> {
+    let file = file.and_then(|file| holdfast_rank::marked::seek(&file, position).map(|_| file));
     set_aside(file.or_else(|_| holdfast_rank::open(c"/dev/null", OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty()))?)
 }
 
