@@ -63,3 +63,5 @@ But 15 tests of ordinary jobs then needed `--force`, and `--auto-restart` stoppe
 
 `restart-notices-other-writers.py` and `restart-refuses-unwatched-appends.py`. No NFS was at hand.
 Three ranks' commands appended to one log, read it, and renamed other files that they had appended to. Their launcher was killed at a random moment. All of 21 restarts went on without `--force`, and had each line once.
+
+With the fixes of A50, A51 and A53, `power/rescues.py` passed 100 fresh seeds and failed none, on a heavily loaded host: 1799491399 to 1799491432, 1799492399 to 1799492431, 1799493399 to 1799493431. The run was stopped short of 200.
