@@ -11,7 +11,7 @@ static void model(char **argv) { await("go"); if (!rank) put("result", 1); say("
 
 
 def scenario(desk):
-    archive, other = desk.root / "archive", shutil.copytree(HOLDFAST.parents[1], desk.root / "other", symlinks=True)
+    archive, other = desk.root / "archive", shutil.copytree(HOLDFAST.parents[1], desk.root / "home/other", symlinks=True)
     with open(other / "lib/libmpich.so.12", "ab") as library:
         library.write(b"another build")
     job = desk.start("run", "-n", 2, "--checkpoint-every", "1s", "--archive", archive, desk.build("model", SOURCE),
