@@ -76,6 +76,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md), and [`mpiexec`](mpiexec.md)
 - [Accounting for a job's wall time](accounting.md)
+- [Commits that outlast losses](commits.md)
 - [Confining a job](confinement.md)
 - [A job outlives its launcher's computer](takeover.md)
 - [I/O that grows with the job](direct-writes.md)
@@ -85,6 +86,8 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [How `check` tells what a fault changed](check.md)
 - [The simulator](simulator.md)
 - [The solver and the testbed](testbed.md)
+- [An oracle for the job's files](file-oracle.md)
+- [The fixes of images and signals, on other glibcs and in repeated runs](other-glibcs.md)
 - [The independent check](independent-check.md)
 - [The check of every promise](promise-check.md)
 - [Verdicts on checks that were loosened or replaced](loosened-checks.md)

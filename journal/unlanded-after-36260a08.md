@@ -1,11 +1,11 @@
 # The unlanded work that followed 36260a08
 
-Commit 5ccab066 is in the history, and only some of its fixes are in the tree (O1, O2, S841 to S843, L840 to L842, M420, the grace under strain): it failed CI, and mixes fixes with features and speed work in 589 files.
+Commit 5ccab066 is in the history, and only some of its fixes are in the tree (O1, O2, S841 to S843, L840 to L842, M420, H802, C13, the grace under strain): it failed CI, and mixes fixes with features and speed work in 589 files.
 `git show 5ccab066:PATH` reads a file of it. Its notes describe that commit only.
 
 | It holds | In its `journal/` |
 | --- | --- |
-| Fixes that are still to be taken over: H802, output that waits for a replay's check (W2), a newer `libstdc++` | `commits.md`, `detection.md`, `replay-checksums.md` |
+| A fix that was left out, since by its own note it can stop fit programs with threads: output that waits for a replay's check (W2) | `replay-checksums.md` |
 | [The run of 16,000 ranks on 1,000 machines](largest-run.md), whose bytes after the first loss were not compared | `largest-run.md` |
 | Features | `queue.md`, `releases.md`, `debugging.md`, `fleet-size.md` |
 | Speed work | `followers.md`, `leases.md`, `direct-piggybacks.md`, `collective-buffering.md`, `regrouping.md` |
