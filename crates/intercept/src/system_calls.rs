@@ -12,6 +12,7 @@ use crate::{clocks, files, from_program, hardware, identity, pipes, random, wait
 /// The arguments must be valid for the call.
 #[inline]
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
+    park_if_superseded(number);
     // SAFETY: the caller says so.
     let (number, arguments) = unsafe { as_openat(number, arguments) }.unwrap_or((number, arguments));
     files::children::prepare_if_child();
@@ -25,6 +26,18 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     files::children::note_result(number, arguments, result);
     // SAFETY: the caller says so.
     result.inspect(|&result| unsafe { crate::sharing::note_result(number, arguments, result) })
+}
+
+/// Stops a thread that an `exec` should have ended, before a call that may act without entering the files.
+#[inline]
+fn park_if_superseded(number: c_long) {
+    if matches!(number, libc::SYS_exit_group | libc::SYS_execve | libc::SYS_kill | libc::SYS_write | libc::SYS_writev)
+        && files::children::has_outlived_exec()
+        && from_program()
+        && !files::is_entered()
+    {
+        files::children::park_after_exec(());
+    }
 }
 
 /// The call of `openat` that does the same as one of `openat2`, if there is one.

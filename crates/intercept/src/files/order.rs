@@ -83,7 +83,7 @@ fn enter_to(describe: impl Fn(&Files) -> FileCall) -> Option<Entered> {
 
 /// For what neither asks the launcher nor records anything. Libraries do that as often as timing has it.
 pub(super) fn enter_out_of_turn() -> Option<Entered> {
-    from_program().then(lock).flatten().filter(|entered| entered.files.is_some())
+    from_program().then(lock).flatten().filter(|entered| entered.files.is_some()).map(super::children::park_after_exec)
 }
 
 pub(super) fn enter_for(call: &Call) -> Option<Entered> {

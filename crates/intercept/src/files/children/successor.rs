@@ -6,13 +6,38 @@
 use holdfast_files::wire::Request;
 use libc::c_char;
 use std::ffi::CStr;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::{Way, starts};
-use crate::files::{Files, enter, exec, is_entered};
+use crate::files::{Files, enter, exec, is_entered, this_thread};
+use crate::kernel;
 use crate::system_calls::dispatch;
 
 /// Among the keys of records.
 const KEY: u64 = (12 << 60) + 1;
+
+/// The thread that waits for the program as its child, or zero.
+static WAITER: AtomicUsize = AtomicUsize::new(0);
+
+/// Whether a real `exec` would have ended this thread.
+#[inline]
+pub(crate) fn has_outlived_exec() -> bool {
+    let waiter = WAITER.load(Relaxed);
+    waiter != 0 && waiter != this_thread()
+}
+
+/// Stops such a thread for good, once it has dropped `guard`. A signal could stop it with a lock that the waiter needs.
+#[inline]
+pub(crate) fn park_after_exec<T>(guard: T) -> T {
+    if !has_outlived_exec() {
+        return guard;
+    }
+    drop(guard);
+    loop {
+        // SAFETY: the call takes no pointer.
+        unsafe { kernel::call(libc::SYS_pause, [0; 6]) }.ok();
+    }
+}
 
 /// Returns in the process that is to execute the program at `path`.
 ///
@@ -47,10 +72,27 @@ fn has_run(files: &mut Files) -> bool {
     has_run
 }
 
+/// Sets the kernel's action for `SIGCHLD`, and gives the old one.
+///
+/// # Safety
+/// It must be the default, or one that this has given.
+unsafe fn swap_child_action(new: [usize; 4]) -> rustix::io::Result<[usize; 4]> {
+    let mut old = [0; 4];
+    let arguments = [libc::SIGCHLD as usize, new.as_ptr() as usize, old.as_mut_ptr() as usize, 8, 0, 0];
+    // SAFETY: both have the size of the kernel's structure.
+    unsafe { kernel::call(libc::SYS_rt_sigaction, arguments) }?;
+    Ok(old)
+}
+
 fn go_on_in_child() -> rustix::io::Result<()> {
     // SAFETY: the child only executes a program, and the kernel writes one status.
     unsafe {
-        let (child @ 1.., mut status) = (crate::children::fork_for(Way::Vfork)?, 0) else { return Ok(()) };
+        // Or the kernel or a handler might collect the child.
+        let action = swap_child_action([libc::SIG_DFL, 0, 0, 0])?;
+        let (child @ 1.., mut status) = (crate::children::fork_for(Way::Vfork)?, 0) else {
+            return swap_child_action(action).map(drop);
+        };
+        WAITER.store(this_thread(), Relaxed);
         let arguments = [child, &raw mut status as usize, 0, 0, 0, 0];
         rustix::io::retry_on_intr(|| dispatch(libc::SYS_wait4, arguments))?;
         let code = if libc::WIFEXITED(status) { libc::WEXITSTATUS(status) } else { 128 + libc::WTERMSIG(status) };

@@ -152,7 +152,11 @@ pub(in crate::files) fn after_command(mut files: Entered, answer: &rustix::io::R
     let (Ok(Answer::Ran { taken, .. }), Some(input)) = (answer, files.descriptors.get(&0).cloned()) else { return };
     let advice = "add `< FILE` or `< /dev/null` to the command";
     match *taken {
-        Taken::Bytes(length) => files.skip(&mut input.borrow_mut(), length),
+        Taken::Bytes(0) => {}
+        Taken::Bytes(length) => {
+            input.borrow().leave_children(&Operation::Read { into: Vec::new(), at: None });
+            files.skip(&mut input.borrow_mut(), length);
+        }
         Taken::TooEarly => files.report(format!("has run a command that reads the job's standard input. It gets none from a terminal or a pipe that is still empty; {advice}")),
         Taken::Withheld => {
             drop(files);

@@ -1,0 +1,10 @@
+# E90: a rank's other threads ran on beside the tool that it had executed
+
+- **Found by** independent testing of the fix for [E46](e46-exec-drops-script.md).
+- **How it showed.** One thread overwrote the tool's file, and a watchdog's `_exit` lost its output. The code was 0.
+- **Cause.** The rank ran the tool as its child, and that ends no threads.
+- **Fix.** From then on, each other thread stops for good at its next file call, write, command, `kill`, `exec` or exit.
+- **Test.** `tests/bugs/process/threads-outlive-exec.py`.
+- **Cost.** One atomic load for each of those calls.
+- **Rejected.** A signal would stop the threads at once, but one may have a lock that the rank needs to end.
+- **Still open.** Until such a call a thread still computes, writes to mappings, and can crash or `abort`. A call that is under way is completed.
