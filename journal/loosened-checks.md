@@ -44,3 +44,29 @@ Tests that only gained cases, or followed a renamed function, are not listed.
 | `every_symbol_that_a_program_or_binding_may_need_exists` | **As strict** since 76bcef62, which put `libmpichfort.so.12` back. |
 | `readers_that_start_only_when_the_ranks_have_ended_get_every_line` | A limit was raised, but **the old test was wrong:** it wanted ranks to end with 72.5 MB unread, over the documented budget of 64 MiB. In one run each with a slowed program, they stood still at 36260a08 as they do now, and ended under `--output-budget 128M`. Its assertions are the same. |
 | `power/rescues.py` | **As strict** since 8e60d585. For a while it accepted a refusal that blames another program for a file which only the job has written. |
+
+## Since d2729961
+
+Tests that only gained cases or a new field, or are no longer expected to fail, are not listed. The runs were on a build with the first of these fixes.
+
+| Test | Verdict |
+| --- | --- |
+| `file-oracle.py`, f512f6a5 | **Lost** every kill in a plan where a lasting child calls `flock`, and that hides a failure. With kills put back, seed 134 stopped as "not deterministic" in three runs of three; without them it held. No script is expected to fail for it. |
+| `file_plans.py`, 1be6c3ed | **Lost** the calls that show V64 and the rest of V65. V64 has a script that is expected to fail, but a child that sets times again has none. Seed 440 got 7 other calls of 95, and whether it would still show V1 was not checked. |
+| `file_runs.py`, 9d7c0040 | **Lost** a little: after a drain, a kill that misses passes unseen. The results are compared as before. |
+| `large_ranks_are_archived_between_losses_*`, 4f3d75df | **Lost** three of its four runs, with no reason given: the restarts from the first and second set, and the job that is not cancelled. |
+| `sleep.c` | **Lost** the first checkpoint that meets threads as they lie down, since it waited until each slept. **Restored** for the three old sleeps, but not run. |
+| `command-loses-lines-on-a-full-disk.py` | It has more writers, but **lost** its 2 s of a full disk, so only one had to meet that. **Restored;** three runs passed. |
+| `crash-awaits-script-for-ever.py`, now `crash-cuts-long-script-short.py` | **Justified:** it demanded the kill that was E9. So E31 is back. In one run each, two scripts that await each other after a crash ended at d2729961, but not within 60 s now, nor under MPICH. |
+| `move-splits-nameless-memory.py`, 278b0066 | **Justified:** a save before the memory is mapped is right. Both ranks must now be refused. It **lost** a little, as saves beside the refusals are not judged. |
+| `replay-differs-unseen.py`, `replay-exits-unchecked.py`, `uncommitted-write-unchecked.py` | **As strict.** The code is 69 instead of 1, as `differing-replay-keeps-checkpoints.py` already demanded. The blame and the bytes are checked as before. |
+| The simulator's checkers of progress and liveness | **As strict** for all old scenarios. Only the new `Scenario::large` may be silent for 60 s instead of 30, and only a new test may retry a halted replay. |
+| `child-finds-its-own-removal.py`, `scripts-timeout-misses-program.py`, `differing-replay-keeps-checkpoints.py`, `replay-meets-raw-files.py`, `counts_its_cores.c`, `large_ranks_are_committed_between_losses` | **Stricter.** Each keeps its case, and demands more of it. |
+| `failed-write-seen-by-another.py` | **Stricter:** the other program now syncs the file too. |
+| `maps_input_beside_child.c` | **As strict.** The old test's kill comes before the new wait. |
+| `unsaveable.c` | **Justified:** an `epoll` set is now saved, which `events.c` tests. A `timerfd` meets the same refusal. |
+| `confinement.rs`, `local-pool-open.py`, `sandbox-switched-off.py` | **As strict.** They follow the secret to its new folder. `--allow-unconfined` is justified by G2, and `unconfined-needs-consent.py` covers the default. |
+| `upgrade-keeps-archives.py` | **Justified** by G3. A release in its old place must now be refused. |
+| `notices-without-majority-lose-job.py`, 18ff7496 | **Lost** the job's going on: it now only sees that the copies arrive. The whole old test is `notices-to-newcomers-lose-job.py`, expected to fail. |
+| `paused-rank-loses-both-holders.py` | **Justified.** Its last wait is always 60 s. The 15 s only cut short a run that was sure to fail before K1's fix. It demands the same bytes. |
+| `auto-restart-needs-named-agent.py` | **Justified.** Its line has a fixed width, since a shorter replay shows only at the next output, which the test withheld. Its assertions are the same. |

@@ -20,6 +20,8 @@ def test(folder):
         job = Job(cwd := full_disk(folder, name), "-n", 1, *words)
         job.until("the command", (cwd / "begun").exists)
         wait_for("a pause or the end", lambda job=job: f"{cwd}/" in job.stderr or job.process.poll() is not None)
+        # The other writers must meet the full disk too.
+        time.sleep(2)
         (cwd / "filler").unlink()
         code = job.wait()
         wrong = [it for it in ("stdio", "copy", "cat", "shell") if (cwd / it).read_text() != NUMBERS]

@@ -5,7 +5,7 @@
 #include <sys/syscall.h>
 #include <time.h>
 
-enum { WAYS = 7 };
+enum { PLAIN_WAYS = 3, WAYS = 7 };
 static atomic_int asleep = WAYS;
 
 /* Nothing near the instruction says which call it makes. */
@@ -52,9 +52,10 @@ static int is_asleep(int thread) {
 
 int main(void) {
     pthread_t thread;
-    for (long way = 0; way < WAYS; way++, latest = 0) {
+    /* The plain sleeps come last, so that the first checkpoint may meet them as they lie down. */
+    for (long way = WAYS - 1; way >= 0; way--, latest = 0) {
         pthread_create(&thread, NULL, doze, (void *)way);
-        while (!latest || !is_asleep(latest)) usleep(100);
+        while (way >= PLAIN_WAYS && (!latest || !is_asleep(latest))) usleep(100);
     }
     /* A restore begins a sleep again, so those must stop coming. */
     for (int restores = 0; asleep; usleep(10000))
