@@ -2,6 +2,5 @@
 
 - **Found by** independent testing of the fix of [E9](e9-crash-skips-rest-of-script.md). It was not released.
 - **Cause.** The job's end waited without limit for a script, which waited for another rank's.
-- **Fix.** The script is killed after 20 s, and the launcher says so.
-- **Test.** `tests/bugs/process/crash-awaits-script-for-ever.py`.
-- **Cost.** A longer script does not finish.
+- **Fix, since undone.** The script was killed after 20 s. That cut longer scripts short, which was the rest of E9.
+- **Left.** Such a job waits until it is cancelled, as it does under MPICH. The launcher then wrongly blames a restore or replay.

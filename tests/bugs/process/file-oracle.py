@@ -17,9 +17,10 @@ FIXED_SEEDS = [440, 660, 2772, 8966, 68337, 861]
 
 
 def faults_for(plan, dice):
-    # A child's lock does not outlive its rank, nor a script its launcher.
+    # A child's lock does not outlive its rank (V67), nor a script its launcher.
     has_childs_lock = any(it.party != OUTSIDE and it.actor == "server" and "flock" in it.call for it in plan.steps)
-    return dice.choices(["kill", "attach", "move"], [0 if has_childs_lock else 4, 0 if plan.has_script else 3, 1], k=3)
+    kills = 0 if has_childs_lock and not options.kill_all else 4
+    return dice.choices(["kill", "attach", "move"], [kills, 0 if plan.has_script else 3, 1], k=3)
 
 
 def test(folder):
@@ -44,5 +45,6 @@ parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("first", type=int, nargs="?", help="the first seed [default: a few fixed ones]")
 parser.add_argument("count", type=int, nargs="?", default=1)
 parser.add_argument("--keep", metavar="FOLDER", help="where to leave the plans, files and output of seeds that fail")
+parser.add_argument("--kill-all", action="store_true", help="also kill ranks whose children take locks")
 options = parser.parse_args()
 main(test)

@@ -43,7 +43,7 @@ fn large_ranks_are_committed_between_losses() {
 }
 
 #[test]
-fn large_ranks_are_archived_between_losses_and_restarted() {
+fn large_ranks_are_archived_between_losses_and_restart_from_each_set() {
     const ARCHIVED: &str = "a generation is archived";
     let rates = Rates {
         image_bytes: 10 * GB,
@@ -51,10 +51,15 @@ fn large_ranks_are_archived_between_losses_and_restarted() {
         link_bytes_a_second: 3 * GB,
         disk_bytes_a_second: GB,
     };
-    let third_set = When::After { mark: ARCHIVED, count: 3, delay: 20 };
-    let outcome = run(&Scenario::losing(0, (30, 2), rates, 8, 70_000).with(third_set, Cancel(0)), false);
+    let scenario = Scenario::losing(0, (30, 2), rates, 8, 70_000);
+    let outcome = run(&scenario, false);
     assert_eq!(outcome.violation, None);
-    assert!(outcome.marks.contains_key("a job completes after a restart from its archive"), "{:#?}", outcome.marks);
+    let sets = outcome.marks[ARCHIVED];
+    assert!(sets >= 3, "{:#?}", outcome.marks);
+    let restarted = |count| scenario.clone().with(When::After { mark: ARCHIVED, count, delay: 20 }, Cancel(0));
+    let campaign = run_seeds(1..4, THREADS, restarted);
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(campaign.marks["a job completes after a restart from its archive"], 3);
 }
 
 #[test]
