@@ -310,10 +310,7 @@ impl Job {
     pub(super) fn apply(&mut self, log_entry: &JobLogEntry, members: &Members, view: View) -> bool {
         match *log_entry {
             JobLogEntry::Attach { launcher, epoch } if epoch == self.launcher.0 => {
-                self.no_room.remove(&self.launcher.1);
-                (self.launcher, self.is_unread) = ((Epoch(epoch.0 + 1), launcher), false);
-                self.stall.take_if(|(_, stall)| *stall == Stall::Launcher);
-                (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
+                self.attach(launcher);
                 self.retry_replays();
                 true
             }
@@ -380,6 +377,13 @@ impl Job {
                 false
             }
         }
+    }
+
+    fn attach(&mut self, launcher: MachineId) {
+        self.no_room.remove(&self.launcher.1);
+        (self.launcher, self.is_unread) = ((Epoch(self.launcher.0.0 + 1), launcher), false);
+        self.stall.take_if(|(_, stall)| *stall == Stall::Launcher);
+        (self.launcher_state, self.launcher_changes) = (LauncherState::Heard, self.launcher_changes + 1);
     }
 
     /// Applies a log entry that leaves the layout as it is.
