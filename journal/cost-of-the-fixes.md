@@ -63,3 +63,16 @@ Files were not timed. Bulk writes now pass through the launcher, and each change
 
 **An image is 36 KiB larger,** of 12.3 MiB. That broke the bound on disk in `budget.rs`, a round 384 MiB, of which f0bf633c used 383 with 16 images, plus the eight images of own copies that are now required. It now bounds the parts:
 24 images of at most 12.5 MiB, the logs' 64 MiB, and 126 MiB for etcd and records, where the round figure had left those 124.
+
+## Since 36260a08
+
+36260a08 against 84f9cd24, alternately, on a quiet 32-core EPYC virtual machine, on local pools. Seconds of wall time, in order:
+
+| | 36260a08 | 84f9cd24 | Ratio of medians |
+| --- | --- | --- | --- |
+| `run -n 16 --machines 4 --checkpoint-every 5s ocean --profile small --steps 8000` | 19.06, 15.25, 15.28 | 18.62, 14.95, 16.23 | 1.06 |
+| The same under `chaos --faults destroy --every 5s --seed 1` (and the machines lost) | 28.77 (4), 19.69 (2), 19.90 (2) | 23.55 (3), 18.86 (2), 23.31 (3) | 1.17 |
+| Four ranks each write, rename and `stat` 500 small files, with a barrier after every ten | 1.67, 1.58, 1.57 | 1.65, 1.70, 1.81 | 1.08 |
+
+The solver's differences are within the spread, and all twelve of its runs printed the same bytes. A longer run meets more losses, which widens the second ratio.
+Only the files' median lies outside the old range. Children, commands and archives, where the fixes cost most, were not timed.
