@@ -228,8 +228,7 @@ impl Launch {
             records,
         };
         let session = Session::new(settings)?;
-        let signals = Signals::new(signals_to_heed(owns_pool))?;
-        MAKES_WAY_AT_ONCE.store(false, Relaxed);
+        let signals = take_signals(owns_pool)?;
         let (remote, stop_heeding) = (session.remote(), signals.handle());
         let heeding = std::thread::spawn(move || heed(signals, remote, &ranks, cancelling, owns_pool));
         let progress = std::thread::spawn(move || progress.follow(heard));
@@ -252,6 +251,13 @@ impl Launch {
             parting => Ok((tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw())), None)),
         }
     }
+}
+
+fn take_signals(owns_pool: bool) -> Result<Signals> {
+    let signals = Signals::new(signals_to_heed(owns_pool))?;
+    signal_hook::flag::register(SIGINT, crate::auto_restart::IS_INTERRUPTED.clone())?;
+    MAKES_WAY_AT_ONCE.store(false, Relaxed);
+    Ok(signals)
 }
 
 fn spec<'a>(task: &'a Task, pool: &'a Pool) -> Option<&'a JobSpec> {

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 # Bug A23.
-"""Ctrl-C on `run` must cancel, with 130 (P42, P118), also after an automatic restart. --control loses no machine."""
+"""Ctrl-C on `run` must cancel, with 130 (P42, P118), also after an automatic restart. --control loses no machine.
+With "between", it comes as one launcher becomes the next."""
+import sys
 import time
 
 from desk import CONTROL, PRELUDE, main
@@ -24,8 +26,13 @@ def scenario(desk):
     if not CONTROL:
         time.sleep(0.7)
         desk.crash(max(desk.agents, key=lambda name: len(desk.family([desk.agents[name]]))))
-        job.until("the restart", lambda: "restarting from" in job.said(99), 25)
-        time.sleep(2)
+        if "between" in sys.argv:
+            end = time.time() + 25
+            while "as --auto-restart allows" not in job.said(999) and time.time() < end:
+                pass
+        else:
+            job.until("the restart", lambda: "restarting from" in job.said(99), 25)
+            time.sleep(2)
     job.stop()
     return job.code() == 130, f"code {job.code()}; {len(job.events('archived'))} archived events; {job.said(2)}; {desk.ask('jobs', pool).stdout!r}"
 
