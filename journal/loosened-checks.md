@@ -54,7 +54,7 @@ Tests that only gained cases or a new field, or are no longer expected to fail, 
 | `file-oracle.py`, f512f6a5 | **Lost** every kill in a plan where a lasting child calls `flock`, and that hides a failure. With kills put back, seed 134 stopped as "not deterministic" in three runs of three; without them it held. No script is expected to fail for it. |
 | `file_plans.py`, 1be6c3ed | **Lost** the calls that show V64 and the rest of V65. V64 has a script that is expected to fail, but a child that sets times again has none. Seed 440 got 7 other calls of 95, and whether it would still show V1 was not checked. |
 | `file_runs.py`, 9d7c0040 | **Lost** a little: after a drain, a kill that misses passes unseen. The results are compared as before. |
-| `large_ranks_are_archived_between_losses_*`, 4f3d75df | **Lost** three of its four runs, with no reason given: the restarts from the first and second set, and the job that is not cancelled. |
+| `large_ranks_are_archived_between_losses_*`, 4f3d75df | **Lost** three of its four runs, with no reason given: the restarts from the first and second set, and the job that is not cancelled. **Restored** since, and it passes. |
 | `sleep.c` | **Lost** the first checkpoint that meets threads as they lie down, since it waited until each slept. **Restored** for the three old sleeps, but not run. |
 | `command-loses-lines-on-a-full-disk.py` | It has more writers, but **lost** its 2 s of a full disk, so only one had to meet that. **Restored;** three runs passed. |
 | `crash-awaits-script-for-ever.py`, now `crash-cuts-long-script-short.py` | **Justified:** it demanded the kill that was E9. So E31 is back. In one run each, two scripts that await each other after a crash ended at d2729961, but not within 60 s now, nor under MPICH. |
