@@ -460,9 +460,7 @@ impl Agent {
             self.terminated_at.get_or_insert(now);
         }
         let Some(since) = self.terminated_at else { return false };
-        let me = self.machine.spec().id;
-        let pool = self.machine.pool();
-        let has_successor = || pool.members.live.iter().any(|(id, member)| *id != me && !member.draining);
+        let has_successor = || self.machine.has_successor(now);
         let needed = self.machine.is_needed() || self.host.coordination.is_voting() && has_successor();
         if needed && now < since + if has_successor() { DRAIN_LIMIT } else { HOPELESS_DRAIN_LIMIT } {
             self.needed_at = now;

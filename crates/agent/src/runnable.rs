@@ -15,7 +15,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::mpsc::channel;
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use crate::confinement::Confinement;
@@ -26,6 +27,8 @@ use crate::staging::Stock;
 const SEARCH_PATH: &str = "LD_LIBRARY_PATH";
 /// How often a machine that cannot run the program looks whether that has been put right.
 const CHECK_AGAIN: Duration = Duration::from_secs(5);
+/// A rank that is to be restored goes elsewhere if a look at the user's files takes so many seconds.
+const CHECK_SECONDS: u32 = 30;
 const FETCH_AGAIN: Duration = Duration::from_secs(1);
 
 pub(crate) struct Runnable {
@@ -35,6 +38,8 @@ pub(crate) struct Runnable {
     pub folder: PathBuf,
     /// It has refused to run a rank, and the check still fails.
     pub is_unfit: AtomicBool,
+    /// Each check that has been given up, and has yet to return, has a reference to this.
+    overdue: Arc<()>,
     /// The job's description and staged files are on this machine's disk.
     pub is_stocked: AtomicBool,
     /// A check is waiting for them.
@@ -98,6 +103,7 @@ impl Runnable {
             program,
             folder: stock.folder_of(submitter),
             is_unfit: false.into(),
+            overdue: Arc::default(),
             is_stocked: false.into(),
             is_fetching: false.into(),
             has_ended: false.into(),
@@ -187,6 +193,35 @@ impl Runnable {
             holdfast_net::spawn(c"fitness", move || runnable.check_until_fit());
         }
         prepared
+    }
+
+    /// Fails, with the reason, unless a rank can be restored here. Unlike [`Runnable::prepare`], it returns even if a mount hangs.
+    pub fn check_for_restore(self: &Arc<Self>) -> Result<(), String> {
+        let ((sender, result), runnable) = (channel(), self.clone());
+        let given_up = Arc::new(OnceLock::new());
+        let held = given_up.clone();
+        holdfast_net::spawn(c"fitness", move || {
+            // The start of the process looks at these, on the one thread that all jobs need.
+            let look = |program: Arc<Program>| {
+                runnable.confinement.policy(&runnable.installation, program.all_grants()).ok();
+                program.apps.iter().for_each(|app| _ = program.directory_of(app).metadata());
+            };
+            sender.send(runnable.prepare(true).map(look)).ok();
+            drop(held);
+        });
+        let mut waited = 0;
+        while waited < CHECK_SECONDS {
+            if let Ok(result) = result.recv_timeout(Duration::from_secs(1)) {
+                return result;
+            }
+            waited += u32::from(!self.is_fetching.load(Relaxed));
+        }
+        given_up.get_or_init(|| self.overdue.clone());
+        Err(format!("a look at the job's files has not returned in {CHECK_SECONDS} s; does a mount hang?"))
+    }
+
+    pub fn has_overdue_check(&self) -> bool {
+        Arc::strong_count(&self.overdue) > 1
     }
 
     /// The restorer has found a file changed. If the check finds that too, it will also find when it is put right.

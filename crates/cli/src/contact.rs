@@ -352,6 +352,7 @@ mod tests {
                 has_joined: true,
                 seats: Vec::new(),
                 stored: 0,
+                relayed: Vec::new(),
                 complaint: None,
             }
         };

@@ -48,8 +48,6 @@ impl Scenario {
         };
         let mut scenario = Scenario::losing(seed, (machines, ranks_each), rates, rng.u64(3..8), gap);
         (scenario.sync_determinants, scenario.zones) = (rng.bool(), pick(rng, &[0, 3]));
-        // Each long recovery is reported after 24 s. Between two, ranks may repeat work of which no survivor knows.
-        scenario.silent_seconds = 60;
         (scenario.delays.cluster_log, scenario.flakiness) = (pick(rng, &[10, 100]), pick(rng, &[0, 0, 3]));
         let job = &mut scenario.jobs[0];
         job.checkpoint_every = pick(rng, &[None, Some(2_000), Some(6_000), Some(12_000)]);

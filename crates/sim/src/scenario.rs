@@ -52,9 +52,6 @@ pub struct Scenario {
     pub calm_at: Millis,
     /// By when every job must be over.
     pub deadline: Millis,
-    /// For how many seconds in all a job may be said to be running between two steps forward. Several recoveries may follow
-    /// each other in that time.
-    pub silent_seconds: u32,
     /// The user attaches again whenever a job halts at a replay that may be tried again. Otherwise such a halt fails the run.
     pub retries_replays: bool,
     /// A mistake that is planted, to show that some checker finds it.
@@ -206,6 +203,8 @@ pub enum Fault {
     Corrupt(Target),
     Join,
     Drain(Target),
+    /// Likewise, but a machine that has not joined is destroyed as soon as it says that no job needs it.
+    Notice(Target),
     /// A job's launcher dies, and another attaches.
     ReplaceLauncher(usize, Millis),
     /// A job's launcher is lost with its computer, and a standby takes over when the pool says that it is silent.
@@ -303,7 +302,6 @@ impl Scenario {
             faults: Vec::new(),
             calm_at: 20_000,
             deadline: 400_000,
-            silent_seconds: 30,
             retries_replays: false,
             bug: None,
         }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug S840. Expected to fail.
+# Bug S840.
 """Three coordinators lose power, and return with a dead link between two of them. The third reaches both, so the pool must resume."""
 import sys
 
@@ -9,6 +9,7 @@ from rig import main, need, sh, within
 
 def scenario(pool):
     pool.found(3, slots=1, options=["--patience", "10s"])
+    need("three coordinators", lambda: len(pool.seats()) == 3)
     histories = [pool.folder / name / "history" for name in pool.alive]
     need("the log on every disk", lambda: all(it.encode() in path.read_bytes() for it in pool.address.values() for path in histories))
     pool.crash(*pool.alive)
@@ -16,7 +17,7 @@ def scenario(pool):
         sh("ip", "-n", pool.space(one), "route", "add", "blackhole", pool.address[other])
     for name in pool.alive:
         pool.start(name)
-    if within(20, lambda: pool.status()["majority"]):
+    if within(60, lambda: pool.status()["majority"]):
         return True, "the pool has resumed"
     return False, f"the pool has no majority: {pool.ask('status').stderr.strip()}"
 

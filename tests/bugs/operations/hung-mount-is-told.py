@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 # Bug T14.
-"""A lost rank goes to a spare whose mount of the job's directory hangs. The job must say so, and go on when the mount does."""
+"""A lost rank goes to a spare whose mount of the job's directory hangs. The job must say so, and go on when the mount does.
+
+With the argument `lasting` it hangs for good, and the rank must go elsewhere."""
 import os
 import shutil
 import signal
@@ -24,6 +26,8 @@ def scenario(pool):
     pool.destroy(job.places()[1][0])
     if not within(45, lambda: pool.job()[0] == "paused"):
         return False, f"the job is {pool.job()}, with its ranks on {job.places()}"
+    if "lasting" in sys.argv:
+        return job.moves(90), f"the job is {pool.job()}, with its ranks on {job.places()}"
     os.kill(server, signal.SIGCONT)
     return job.moves(60), "the job said that it was paused"
 

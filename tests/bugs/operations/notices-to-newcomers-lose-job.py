@@ -1,14 +1,16 @@
 #!/usr/bin/env python3
-# Bug K11. Expected to fail.
+# Bug K11.
 """A pool of four loses two machines, and so its majority. The other two get a notice together, and must hand their copies on to
-newcomers. Those get notices in turn, and are taken away as soon as their agents exit. After `rebuild` the job must go on."""
+newcomers. Those get notices in turn, and are taken away as soon as their agents exit. After `rebuild` the job must go on.
+
+With the argument `late` one machine replaces them, after their notices. With `rebuilt` the pool is rebuilt before that."""
 import sys
 import time
 
 sys.dont_write_bytecode = True
 from rig import OFTEN, main, need, within
 
-RANKS = 4
+RANKS, IS_LATE, IS_REBUILT = 4, "late" in sys.argv, "rebuilt" in sys.argv
 
 
 def scenario(pool):
@@ -33,16 +35,28 @@ def scenario(pool):
     time.sleep(5)
     for name in ("m2", "m3"):
         pool.destroy(name)
-    for _ in newcomers:
-        pool.add()
-    time.sleep(15)
+    job.process.kill()
+
+    def rebuild():
+        need("rebuild to succeed", lambda: pool.ask("rebuild", "--destroyed", "m0,m1,m2,m3").returncode == 0)
+
+    if not IS_LATE:
+        for _ in newcomers:
+            pool.add()
+        time.sleep(15)
     for name in newcomers:
         pool.agents[name].terminate()
+    if IS_LATE:
+        if IS_REBUILT:
+            rebuild()
+        if within(8, lambda: all(pool.agents[name].poll() is not None for name in newcomers)):
+            return False, "the agents that had the only copies have exited"
+        pool.add()
     for name in newcomers:
         pool.agents[name].wait(150)
         pool.destroy(name)
-    job.process.kill()
-    need("rebuild to succeed", lambda: pool.ask("rebuild", "--destroyed", "m0,m1,m2,m3").returncode == 0)
+    if not IS_REBUILT:
+        rebuild()
     again = pool.attach("--force", 1)
     return within(90, lambda: again.lines() > 100), f"with the second newcomers, the job is {pool.job()}"
 

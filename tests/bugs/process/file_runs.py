@@ -11,8 +11,8 @@ from file_plans import OUTSIDE, Plan, prepare
 from harness import HERE, CannotRun, Job, Pool, build, fresh, stop, wait_for
 
 # The known issues M12 and A12. What such a job has printed must still be right.
-KNOWN_STOPS = [("kill", "must run a child process again"), ("attach", "is not the file or folder that a rank was using"),
-               ("attach", "has a file open, but cannot open")]
+KNOWN_STOPS = [("kill", "must run a child process again", 69), ("attach", "is not the file or folder that a rank was using", 1),
+               ("attach", "has a file open, but cannot open", 1)]
 
 
 def files_in(top):
@@ -102,7 +102,8 @@ class Run:
         return self.files != right.files and f"the files differ: {sorted(self.files.items() ^ right.files.items(), key=str)}"
 
     def has_rightly_stopped(self):
-        return self.code == 1 and any(fault in " ".join(self.story) and words in self.job.stderr for fault, words in KNOWN_STOPS)
+        story = " ".join(self.story)
+        return any(self.code == code and fault in story and words in self.job.stderr for fault, words, code in KNOWN_STOPS)
 
 
 def build_programs(folder):

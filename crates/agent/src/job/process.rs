@@ -121,6 +121,8 @@ pub(super) struct Process {
     pub finalized: bool,
     pub call_sites: super::call_sites::CallSites,
     pub abort: Option<(i32, String)>,
+    /// How the program has made it fail, once it has exited.
+    pub own_abort: Option<String>,
     /// What it has found wrong with this machine.
     pub unfit: Option<String>,
     /// The last that the program has sent itself.
@@ -290,6 +292,14 @@ impl Process {
             ),
             (false, 0) => exit(1, Some(format!("rank {rank} ended without calling MPI_Finalize"))),
             (false, _) => exit(code, Some(format!("rank {rank} exited with code {code} before MPI_Finalize"))),
+        }
+    }
+
+    /// Whether it was the program that ended the process, and not a wrapper, a script's signal or one of our stops, which have code 1.
+    pub fn has_ended_itself(&self, child: u32) -> bool {
+        match &self.abort {
+            Some((code, message)) => (2..128).contains(code) || message.contains("called MPI_Abort"),
+            None => self.pid == Some(child),
         }
     }
 

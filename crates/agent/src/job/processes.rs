@@ -48,6 +48,10 @@ fn file_of(ticket: &Ticket) -> io::Result<OwnedFd> {
     Ok(file)
 }
 
+/// The words with which the library or a supervisor stops a replay that could do harm, or give a wrong answer.
+const REFUSALS: [&str; 4] =
+    ["again for a replay", "cannot replay", "cannot be replayed, and", "changed size on replay"];
+
 impl Job {
     fn watch(&self, rank: Rank, descriptor: &OwnedFd) -> io::Result<()> {
         let token = ProcessToken { job: self.id, rank }.token();
@@ -118,6 +122,7 @@ impl Job {
             runs_to_snapshot: false,
             finalized: false,
             abort: None,
+            own_abort: None,
             unfit: None,
             own_signal: None,
             call_sites: Default::default(),
@@ -228,6 +233,10 @@ impl Job {
                 process.state = State::Crashed;
                 self.reports.push_back(Report::Crashed(rank, Crash::difference(reason)));
             }
+            Ok(Exit { abort: Some(reason), .. }) if self.protected && REFUSALS.iter().any(|it| reason.contains(it)) => {
+                process.state = State::Crashed;
+                self.reports.push_back(Report::ReplayRefused(rank, reason));
+            }
             Err(crash) => {
                 process.state = State::Crashed;
                 let is_from_outside = crash.is_from_outside || is_shutting_down;
@@ -235,6 +244,7 @@ impl Job {
             }
             Ok(exit) => {
                 process.state = State::Exited(process.tree());
+                process.own_abort = exit.abort.clone().filter(|_| process.has_ended_itself(ended.1));
                 // A replay may print more or less on stderr, and must still end with the same record.
                 let end =
                     |lane| Some((lane, ends.iter().find(|(stream, _)| *stream == Stream::to_launcher(rank, lane))?.1));
@@ -277,7 +287,7 @@ impl Processes for Job {
     }
 
     fn is_unfit(&self) -> bool {
-        self.runnable.as_ref().is_none_or(|runnable| runnable.is_unfit.load(SeqCst))
+        self.runnable.as_ref().is_none_or(|runnable| runnable.is_unfit.load(SeqCst) || runnable.has_overdue_check())
     }
 
     fn is_corrupt(&self) -> bool {
@@ -296,6 +306,10 @@ impl Processes for Job {
         self.graveyard.extend(self.abandoned.extract_if(|_, (reader, _)| *reader == rank).map(|(_, (_, head))| head));
         self.reports
             .retain(|report| !matches!(report, Report::Snapshotted(of, _) | Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) if *of == rank));
+    }
+
+    fn own_abort(&self, rank: Rank) -> Option<String> {
+        self.processes.get(&rank)?.own_abort.clone()
     }
 
     fn kill(&mut self, rank: Rank, difference: String) {

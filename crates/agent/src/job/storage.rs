@@ -241,8 +241,7 @@ impl Job {
                 let _ = rustix::process::nice(10);
             }
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
-            let fit =
-                runnable.map_or(Ok(()), |runnable| runnable.prepare(true).map(drop)).map_err(TransferError::Unfit);
+            let fit = runnable.map_or(Ok(()), |runnable| runnable.check_for_restore()).map_err(TransferError::Unfit);
             let _uncut = (on_disk > 0).then(|| file_lock.read());
             let result = fit.and_then(|()| {
                 let note_read = |bytes: &[u8]| check.iter_mut().for_each(|(checksum, _)| checksum.add(bytes));

@@ -4,7 +4,7 @@
 //! names the one incarnation that may run it.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use etcd_client::{Client, ConnectOptions, GetOptions, MemberAddOptions, TlsOptions};
@@ -129,6 +129,13 @@ impl Cluster {
     pub async fn member_at(&self, at: &Address) -> Option<MemberId> {
         let status = self.ask(at, ALIVE_LIMIT, async |client| Ok(client.status().await?)).await;
         Some(status.ok().filter(|status| status.leader() != 0)?.header()?.member_id())
+    }
+
+    /// Whether the voter at that address names other members than these.
+    pub async fn is_stale(&self, at: &Address, members: &[Member]) -> bool {
+        let list = self.ask(at, ALIVE_LIMIT, async |client| Ok(client.member_list().await?)).await;
+        let current = BTreeSet::from_iter(members.iter().map(|it| it.id));
+        list.is_ok_and(|list| current != list.members().iter().map(|it| it.id()).collect())
     }
 
     pub async fn claim(&self, at: &Address, member: MemberId, machine: u64) -> Result<(), Failure> {

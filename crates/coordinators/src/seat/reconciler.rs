@@ -17,6 +17,9 @@ use crate::failure::Failure;
 const USURP_AFTER: Duration = Duration::from_secs(2);
 /// A member that the roster has dropped is given twice as long to answer as the others took, and this.
 const LAST_CALL: Duration = Duration::from_millis(50);
+/// A voter whose disk hangs still answers. It counts as dead if it has not applied a change of the members in this time: it cannot
+/// vote, and a newcomer's etcd would believe its list, and exit.
+const STALE_AFTER: Duration = Duration::from_secs(3);
 
 /// A value, and since when it has been that.
 struct Aged<T> {
@@ -79,7 +82,7 @@ impl Reconciler {
             return Ok(true);
         }
 
-        let (alive, moved) = find_alive(cluster, members, &roster).await;
+        let (alive, moved) = find_alive(cluster, members, &roster, members_age > STALE_AFTER).await;
         self.invited.retain(|id, _| roster.iter().any(|seat| seat.id == *id));
         roster.sort_by_key(|seat| self.invited.get(&seat.id).copied());
         let situation = Situation {
@@ -110,10 +113,17 @@ impl Reconciler {
 
 /// The members that answer, and those of them that do so at another's address. One that the roster has dropped is most
 /// likely dead, so it is not waited out.
-async fn find_alive(cluster: &Cluster, members: &[Member], roster: &[Seat]) -> (Vec<MemberId>, Vec<MemberId>) {
+async fn find_alive(
+    cluster: &Cluster,
+    members: &[Member],
+    roster: &[Seat],
+    must_be_current: bool,
+) -> (Vec<MemberId>, Vec<MemberId>) {
     let is_listed = |member: &Member| roster.iter().any(|seat| Address::of(seat) == member.address);
     let answers = members.iter().map(|member| async move {
-        (member, if member.started { cluster.member_at(&member.address).await } else { None })
+        let answered = if member.started { cluster.member_at(&member.address).await } else { None };
+        let is_checked = answered.is_some() && member.voter && must_be_current;
+        (member, if is_checked && cluster.is_stale(&member.address, members).await { None } else { answered })
     });
     let mut answers: FuturesUnordered<_> = answers.collect();
     let (began, mut alive, mut moved) = (Instant::now(), Vec::new(), Vec::new());

@@ -55,6 +55,8 @@ pub(crate) struct Quota {
     pub sharers: u64,
     pub is_computing: bool,
     pub is_backlogged: bool,
+    /// The logs are full, and no rank here computes.
+    pub holds_up_ranks: bool,
     pub awaited_transfer: Option<u64>,
     pub stopped: Option<Rank>,
     /// What a rank waits for before it can start.
@@ -149,6 +151,7 @@ impl Quota {
             (context.members.live[&context.me].spec.cores, context.now - *self.began_at.get_or_insert(context.now));
         self.warm = WARM_AT_FIRST + WARMED_A_MILLISECOND * u64::from(cores) * age;
         (self.is_computing, self.stopped) = (space.is_computing, space.stopped);
+        self.holds_up_ranks = space.is_full && !space.is_computing;
         self.start = space.awaits_files.then_some(Stall::Files).or(space.is_spawning.then_some(Stall::Spawn));
         (self.is_backlogged, self.awaited_transfer) = (space.is_backlogged, space.awaited_transfer);
         // In need, the logs take the room of the next checkpoints, and their memory a second time.

@@ -123,7 +123,7 @@ pub(super) fn name_contents(stream: Stream) -> String {
     }
 }
 
-pub(super) fn not_deterministic(rank: Rank, problem: &str) -> ReplayFailure {
+pub(crate) fn not_deterministic(rank: Rank, problem: &str) -> ReplayFailure {
     ReplayFailure::Differs(format!(
         "rank {rank} is not deterministic: on replay, {problem}. Look for uninitialised data, a race between threads, \
          or a source of randomness that Holdfast does not record"

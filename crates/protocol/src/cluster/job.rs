@@ -287,7 +287,7 @@ impl Job {
         self.disk_recovery = None;
         self.no_room.remove(&machine);
         self.disk_limits.set(machine, None);
-        self.stall.take_if(|(by, stall)| *by == machine || stall.blames() == Some(machine));
+        self.end_stall_of(machine);
         self.posts.reindex();
         self.posts.note_departure(machine);
         let hosted = self.posts.hosted_by(machine).to_vec();

@@ -217,6 +217,8 @@ pub enum Stall {
     Spawn,
     /// The launcher only repeats its last ping, since its storage holds it up.
     LaunchersStorage,
+    /// As [`Stall::Recovery`], but not shown yet. It outlasts its reporter, so that further losses do not begin the wait again.
+    SlowRecovery,
 }
 
 /// How many of a job's ranks a machine can run, since its disk has room for copies of no more.

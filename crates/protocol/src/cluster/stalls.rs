@@ -5,20 +5,36 @@ use crate::types::ids::*;
 
 impl Stall {
     /// The other machine that is waited for.
-    pub(super) fn blames(self) -> Option<MachineId> {
+    fn blames(self) -> Option<MachineId> {
         match self {
             Stall::Link(machine) | Stall::Save(machine) | Stall::RollCall(Some(machine)) => Some(machine),
             _ => None,
         }
     }
+
+    pub(crate) fn is_recovery(self) -> bool {
+        matches!(self, Stall::Recovery | Stall::SlowRecovery)
+    }
 }
 
 impl Job {
+    /// That machine has departed.
+    pub(super) fn end_stall_of(&mut self, machine: MachineId) {
+        let ended = self.stall.take_if(|(by, stall)| *by == machine || stall.blames() == Some(machine));
+        if ended.is_some_and(|(_, stall)| stall.is_recovery()) {
+            self.stall = Some((machine, Stall::SlowRecovery));
+        }
+    }
+
     /// A job has one stall at a time, which only its reporter changes, unless it names no cause and another does.
     pub(crate) fn takes_stall(&self, by: MachineId, stall: Option<Stall>) -> bool {
-        let is_vague = |stall| matches!(stall, Stall::RollCall(_) | Stall::Recovery);
-        self.stall
-            .is_none_or(|(reporter, old)| reporter == by || is_vague(old) && stall.is_some_and(|it| !is_vague(it)))
+        let precedence = |stall| match stall {
+            Stall::SlowRecovery => 0,
+            Stall::RollCall(_) | Stall::Recovery => 1,
+            _ => 2,
+        };
+        let gives_way = |old| stall.is_some_and(|it| old == Stall::SlowRecovery || precedence(old) < precedence(it));
+        self.stall.is_none_or(|(reporter, old)| reporter == by || gives_way(old))
     }
 
     /// Why the job makes no progress: because it must [`Job::pause`], or because one of its machines is kept waiting.
@@ -47,7 +63,7 @@ impl Job {
             (_, Stall::LaunchersStorage) => {
                 "the launcher waits for its storage, which is busy or does not answer".into()
             }
-            (_, Stall::Recovery) => {
+            (_, Stall::Recovery | Stall::SlowRecovery) => {
                 "no rank computes or sends anything new, and a restore or replay has yet to end".into()
             }
             (by, Stall::Spawn) => {
@@ -68,6 +84,7 @@ impl Job {
         // A job runs on without a launcher, and pauses when it no longer can.
         let stall =
             self.stall.filter(|(_, stall)| *stall != Stall::Launcher || self.launcher_state == LauncherState::Heard);
+        let stall = stall.filter(|(_, stall)| *stall != Stall::SlowRecovery);
         self.pause(members).filter(|_| !self.disk_recovery_waits_for_disk()).or_else(|| stall.map(describe))
     }
 }

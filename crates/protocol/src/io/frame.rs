@@ -468,9 +468,11 @@ pub struct Stock {
     pub ranks: Vec<(Rank, Stamp, Stamp)>,
     /// Unset if it is leaving or cannot write its records. Its copies can then be fetched, but do not count.
     pub is_lasting: bool,
-    /// Some of its hints have yet to arrive.
+    /// Some of its hints are not durable yet.
     pub is_fetching: bool,
+    /// How many more fit on its disk, and how many of those in its quota.
     pub room: u32,
+    pub quota: u32,
     /// Machines that wait to join: the sender, if it does, and some that it hears from.
     pub unjoined: Vec<Arc<MachineSpec>>,
 }
@@ -485,4 +487,6 @@ pub struct Hint {
     pub settled: Stamp,
     pub relied_on: Stamp,
     pub provenance: Provenance,
+    /// The rank would otherwise have no copy that lasts.
+    pub may_exceed_quota: bool,
 }

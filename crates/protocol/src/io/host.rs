@@ -127,6 +127,8 @@ pub trait Processes {
     fn stop(&mut self, rank: Rank);
     /// Ends a process whose replay has differed so, even if it has exited, and reports that once as a [`Crash::difference`].
     fn kill(&mut self, rank: Rank, difference: String);
+    /// How the program has made this process fail, by `MPI_Abort`, an MPI error or an early exit.
+    fn own_abort(&self, rank: Rank) -> Option<String>;
     /// Asks for [`Report::Snapshotted`], after which the rank stands still. This overwrites its last snapshot.
     fn snapshot(&mut self, rank: Rank);
     /// A hint that the rank will stand still for a while after its next snapshot, so it should choose the moment.
@@ -382,6 +384,8 @@ pub enum Report {
     Exited { rank: Rank, aborted: bool },
     /// The process has died without an exit.
     Crashed(Rank, Crash),
+    /// It has been ended for this reason, since its replay could not safely go on.
+    ReplayRefused(Rank, String),
     /// The process could not be started after all, because this machine is unfit.
     CannotRun(Rank, String),
     /// Answers [`Storage::store`].

@@ -95,8 +95,8 @@ impl Copies {
         self.copies.values_mut().for_each(|copy| (copy.seal, copy.failures, copy.retry_at) = (None, 0, 0));
     }
 
-    pub fn failing(&self) -> impl Iterator<Item = MachineId> + '_ {
-        self.copies.iter().filter(|(_, copy)| copy.failures_in_a_row > 1).map(|(holder, _)| *holder)
+    pub fn failing(&self, times: u32) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.iter().filter(move |(_, copy)| copy.failures_in_a_row >= times).map(|(holder, _)| *holder)
     }
 
     pub fn most_failures(&self) -> u32 {

@@ -4,6 +4,7 @@
 //! counts as a crash of the program's own (`cluster/recovery/crashes.rs`), and only the last one halts the job.
 
 use super::{Life, LocalRank, ShardContext};
+use crate::channel::replay_check::not_deterministic;
 use crate::cluster::{Crash, JobLogEntry, Origin, Protect, ReplayFailure};
 use crate::io::event::RankEvent;
 use crate::membership::context::Context;
@@ -24,6 +25,22 @@ impl LocalRank {
         self.life = Life::Crashed(log_entry, around.gate.barrier(), depends);
     }
 
+    /// Another try would meet the same files, so the job halts at once, and its user may put those right.
+    pub fn handle_refused_replay(&mut self, context: &mut Context, around: &mut ShardContext, reason: String) {
+        self.is_refused = true;
+        self.handle_crashed(context, around, Crash::difference(reason));
+    }
+
+    /// An abort before the end of what an earlier process has written is a difference.
+    pub(super) fn check_abort(&self, around: &mut ShardContext) {
+        if let Some(how) = around.host.own_abort(self.rank)
+            && around.streams.short_stream(around.host, self.rank).is_some()
+        {
+            let problem = format!("it failed at a point that the original had passed ({})", how.trim_end());
+            around.streams.fail(self.rank, not_deterministic(self.rank, &problem));
+        }
+    }
+
     /// The crash that its replay counts as, if that has differed and may be tried again.
     fn retry(&self, context: &Context, around: &ShardContext) -> Option<Crash> {
         let (job, reason) = (context.job, around.streams.differing.get(&self.rank)?);
@@ -32,7 +49,7 @@ impl LocalRank {
         let progress = sent.chain(self.base.received.iter().map(|(_, end)| *end)).sum();
         let crash = Crash { progress, ..Crash::difference(reason.clone()) };
         let has_tries = job.ending_by(self.rank, &crash).is_none() && job.why_unrepeatable().is_none();
-        (self.may_retry(context) && has_tries).then_some(crash)
+        (self.may_retry(context) && has_tries && !self.is_refused).then_some(crash)
     }
 
     fn may_retry(&self, context: &Context) -> bool {
@@ -44,12 +61,17 @@ impl LocalRank {
     /// Ends the process, or else halts the job, if the replay has differed. True if it is the job.
     pub(super) fn review_replay(&mut self, context: &mut Context, around: &mut ShardContext) -> bool {
         let Some(reason) = around.streams.differing.get(&self.rank).cloned() else { return false };
+        self.is_refused &= context.job.why_unrepeatable().is_none();
         let Some(retry) = self.retry(context, around) else {
             let failure = match context.job.is_unverified() {
                 true => ReplayFailure::Differs(reason),
                 false => ReplayFailure::Unrepeatable { reason, may_retry: self.may_retry(context) },
             };
             context.job.report(&failure).into_iter().for_each(|it| context.propose(it));
+            // The halt may last for days.
+            if context.job.why_unrepeatable().is_some() {
+                self.advance_repair(context, around);
+            }
             return true;
         };
         match &mut self.life {

@@ -132,6 +132,8 @@ pub(crate) struct LocalRank {
     image_bytes: u64,
     /// Until then that size is the one of the last commit.
     has_snapshotted: bool,
+    /// Its replay has been refused, and the job has yet to halt for that.
+    is_refused: bool,
     warned: Option<String>,
     /// What it had sent at the last roll call, if others were recovering then and it was not.
     sent_at_call: Option<u64>,
@@ -171,6 +173,7 @@ impl LocalRank {
             parcels: 0,
             image_bytes: context.job.images.of(rank),
             has_snapshotted: false,
+            is_refused: false,
             warned: None,
             sent_at_call: None,
         };
@@ -211,8 +214,8 @@ impl LocalRank {
         self.copies.holders()
     }
 
-    pub fn failing_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
-        self.copies.failing()
+    pub fn failing_holders(&self, times: u32) -> impl Iterator<Item = MachineId> + '_ {
+        self.copies.failing(times)
     }
 
     /// Whether this process has done all that any survivor has seen the rank do.
@@ -410,6 +413,7 @@ impl LocalRank {
             Life::Exited { aborted: true } if context.job.is_unverified() && self.keeps_to_turn => {
                 around.streams.fail(rank, ReplayFailure::Differs(format!("rank {rank} aborted on replay")));
             }
+            Life::Exited { aborted: true } => self.check_abort(around),
             _ => {}
         }
         // A rank whose peers were all lost with it cannot tell by itself how far it had come.

@@ -116,7 +116,7 @@ impl LocalRank {
     }
 
     /// Says whether only a fresh checkpoint can give the rank holders again, and whether its process is all that there is of it.
-    fn advance_repair(&mut self, context: &mut Context, around: &mut ShardContext) -> (bool, bool) {
+    pub(super) fn advance_repair(&mut self, context: &mut Context, around: &mut ShardContext) -> (bool, bool) {
         let post = context.post(self.rank);
         let unrepaired = !post.is_secure() && !self.is_sealing_alone() && !self.needs_generation(context, around);
         let exposed = unrepaired && !self.can_repair(context, around);

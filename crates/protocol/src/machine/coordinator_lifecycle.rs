@@ -239,6 +239,7 @@ impl CoordinatorLifecycle {
         let (from, log_entries) = machine.excerpt(known);
         Survey {
             respondent: self.respondent(machine),
+            relayed: self.resumption.answers_to_relay(&machine.pool().members, now),
             spec: machine.spec().clone().into(),
             cluster_history: machine.applied_cluster_history(),
             from,
@@ -265,7 +266,8 @@ impl CoordinatorLifecycle {
     }
 
     /// Gives `machine` the log entries in an answer, if they continue its own.
-    pub fn handle_survey(&mut self, machine: &mut Machine, survey: Survey, now: Millis) -> Finding {
+    pub fn handle_survey(&mut self, machine: &mut Machine, mut survey: Survey, now: Millis) -> Finding {
+        let relayed = std::mem::take(&mut survey.relayed);
         let (era, respondent) = (survey.cluster_history.era(), survey.respondent.clone());
         let (length, in_touch) = (survey.cluster_history.length(), survey.in_touch);
         let finding = self.compare(machine, survey, now);
@@ -277,6 +279,13 @@ impl CoordinatorLifecycle {
         } else if length <= machine.pool().view && (!in_touch || finding == Finding::KnowsLess) {
             // Otherwise it has log entries that may name other seats, or its log is still growing.
             self.resumption.hear(respondent, now);
+            // An answer from before this agent's start, or its last news of a majority, may lack what that has entered.
+            let is_recent = |age| age < now.saturating_sub(self.pool_seen_at);
+            for (other, age) in
+                relayed.into_iter().filter(|(it, age)| it.disk != machine.spec().disk && is_recent(*age))
+            {
+                self.resumption.hear_relayed(other, age, now);
+            }
         }
         if is_missed { Finding::KnowsLess } else { finding }
     }

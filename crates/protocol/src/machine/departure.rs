@@ -8,8 +8,19 @@ use crate::types::ids::*;
 impl Machine {
     /// Whether a job would be short of a rank or a copy if this draining machine stopped now.
     pub fn is_needed(&self) -> bool {
-        let hands_on = self.adrift.is_some() && self.shares.values().any(|share| share.keep.has_copies_to_hand_on());
-        hands_on || self.has_unreplaced_copy || self.node.pool.counts_on(self.spec.disk)
+        self.has_copies_to_hand_on() || self.has_unreplaced_copy || self.node.pool.counts_on(self.spec.disk)
+    }
+
+    /// Until a majority vouches for the cluster log, that may count copies on machines which are long gone.
+    pub(super) fn has_copies_to_hand_on(&self) -> bool {
+        let lacks_news = self.adrift.is_some() || self.node.majority_at.is_none();
+        lacks_news && self.standing != Standing::Left && self.shares.values().any(|it| it.keep.has_copies_to_hand_on())
+    }
+
+    /// Whether another machine is staying, be it one that cannot join.
+    pub fn has_successor(&self, now: Millis) -> bool {
+        self.node.pool.members.live.iter().any(|(id, member)| *id != self.spec.id && !member.draining)
+            || self.shares.values().any(|share| share.keep.hears_of_lasting_machine(now))
     }
 
     pub(super) fn depart(&mut self, lost: bool, now: Millis, host: &mut dyn Host) {

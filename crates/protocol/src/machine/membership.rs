@@ -51,9 +51,10 @@ impl Machine {
         for (id, share) in &self.shares {
             let Some(context) = Context::new(&mut self.node, *id, now) else { continue };
             share.needs(&context, &mut needed);
-            self.has_unreplaced_copy |= (self.draining || member.draining) && share.keep.has_unreplaced_copy(&context);
+            self.has_unreplaced_copy |= (self.draining || member.draining)
+                && (share.keep.has_unreplaced_copy(&context) || share.keep.has_needed_hint(&context));
         }
-        let may_leave = member.draining && !self.voting && !self.has_unreplaced_copy;
+        let may_leave = member.draining && !self.voting && !self.has_unreplaced_copy && !self.has_copies_to_hand_on();
         needed.retain(|peer| *peer != me && self.node.pool.members.is_live(*peer));
         self.detector.watch(&self.node, &self.overlay, &needed);
         self.detector.tick(&mut self.node, network, now);

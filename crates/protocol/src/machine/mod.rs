@@ -5,6 +5,7 @@ pub(crate) mod corruption;
 pub(crate) mod departure;
 pub(crate) mod handoff;
 pub(crate) mod membership;
+mod recovery_timer;
 mod rehoming;
 pub(crate) mod retention;
 pub(crate) mod stalls;

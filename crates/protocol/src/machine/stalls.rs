@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::Machine;
+use super::recovery_timer::RecoveryTimer;
 use crate::cluster::{Job, JobLogEntry, LauncherState, LogEntry, Members, Protect, Stall};
 use crate::io::event::Event;
 use crate::io::frame::{Frame, JobFrame};
@@ -11,11 +12,9 @@ use crate::shard::JobShard;
 use crate::types::ids::*;
 
 /// A wait is reported once it has lasted this long. A failed machine is given up sooner, and a dead link is relayed.
-const STALLED_AFTER: Millis = 8_000;
+pub(super) const STALLED_AFTER: Millis = 8_000;
 /// A roll call that does not end is reported this much later, so that a machine which knows the cause comes first.
 const CAUSE_WITHIN: Millis = 4_000;
-/// A job that only recovers is reported this much later, since a short replay is no reason to pause.
-const RECOVERY_WITHIN: Millis = 16_000;
 /// A launcher pings once a second. After this long without, a standby may take over.
 const SILENT_AFTER: Millis = 5_000;
 /// No more than this counts of the time between two ticks, since this machine may have stood still itself.
@@ -43,12 +42,14 @@ struct Waits {
     /// Likewise a rank whose restore has failed, and a holder at which saving has.
     restore: (Option<Rank>, Millis),
     save: (Option<MachineId>, Millis),
+    /// Whether ranks here wait for room in their logs, and a holder at which saving has failed meanwhile.
+    full_logs: (bool, Millis),
+    failed_holder: Option<MachineId>,
     /// Whether ranks here wait for somebody to read their output.
     reader: (bool, Millis),
     /// At the root: the last roll call, while the job has no reason to pause.
     roll_call: (Option<Stamp>, Millis),
-    /// Whether the job does nothing but recover, however many losses follow each other.
-    recovery: (bool, Millis),
+    recovery: RecoveryTimer,
 }
 
 #[derive(Default)]
@@ -81,26 +82,28 @@ impl Waits {
         job: &Job,
         (me, members): (MachineId, &Members),
         elapsed: Millis,
-    ) -> [Option<(Millis, Stall)>; 8] {
+    ) -> [Option<(Millis, Stall)>; 9] {
         let (reads, stopped, restore) = (share.reads_archive(job), share.quota.stopped, share.failing_restore());
-        let save = share.failing_holders().find(|holder| !members.has_full_disk(*holder, &job.spec));
+        let failing = |times| share.failing_holders(times).find(|holder| !members.has_full_disk(*holder, &job.spec));
+        // After one failure the next try may take minutes and succeed, which matters only to ranks that wait for it.
+        let (save, is_full) = (failing(2), share.quota.holds_up_ranks);
+        self.failed_holder = failing(1).or(self.failed_holder).filter(|it| is_full && members.is_live(*it));
         let is_tree_root = job.roster.first() == Some(&me) && job.spec.protect != Protect::None;
         let (call, awaited) = share.last_call();
         let call = (is_tree_root && job.pause(members).is_none()).then_some(call);
         let unanswered = prolong(&mut self.roll_call, call, elapsed).saturating_sub(CAUSE_WITHIN);
-        let recovers = share.awaits_recovery();
-        let unpaused = if recovers && job.pause(members).is_none() { elapsed } else { 0 };
-        let recovering = prolong(&mut self.recovery, recovers, unpaused).saturating_sub(RECOVERY_WITHIN);
+        let unpaused = if job.pause(members).is_none() { elapsed } else { 0 };
         [
             Some(prolong(&mut self.start, share.quota.start, elapsed)).zip(share.quota.start),
             Some((prolong(&mut self.archive, reads, elapsed), Stall::Archive)).filter(|_| reads),
             Some(prolong(&mut self.stopped, stopped, elapsed)).zip(stopped.map(Stall::Stopped)),
             Some(prolong(&mut self.restore, restore, elapsed)).zip(restore.map(Stall::Restore)),
             Some(prolong(&mut self.save, save, elapsed)).zip(save.map(Stall::Save)),
+            Some(prolong(&mut self.full_logs, is_full, elapsed)).zip(self.failed_holder.map(Stall::Save)),
             Some((prolong(&mut self.reader, share.awaits_reader, elapsed), Stall::Reader))
                 .filter(|_| share.awaits_reader),
             call.and(Some((unanswered, Stall::RollCall(awaited)))),
-            (recovers && is_tree_root).then_some((recovering, Stall::Recovery)),
+            self.recovery.advance(job, share.awaits_recovery(), is_tree_root, unpaused),
         ]
     }
 }

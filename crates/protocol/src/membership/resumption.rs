@@ -5,7 +5,7 @@
 //! themselves. `journal/no-old-disk-votes.md` shows that waiting for fewer cannot be safe.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,8 @@ use crate::types::ids::{DiskId, MachineId, Millis};
 const TURN: Millis = 2_000;
 /// A seat that has not answered again for this long may have gone on, or gone.
 const ANSWER_LASTS: Millis = 10_000;
+/// An answer is passed on for so long, to seats that cannot reach its sender.
+const RELAYED_FOR: Millis = 2_000;
 /// Two machines at new addresses would otherwise answer each other's introductions without a pause.
 const INTRODUCE_EVERY: Millis = 400;
 
@@ -113,6 +115,8 @@ pub fn declaration(members: &Members, machines: &[MachineId]) -> String {
 #[derive(Default)]
 pub(crate) struct Resumption {
     heard: BTreeMap<DiskId, (Respondent, Millis)>,
+    /// Those of them that others have passed on. They go no further, so that none can be kept fresh in a circle.
+    relayed: BTreeSet<DiskId>,
     introduced_at: BTreeMap<DiskId, Millis>,
     /// On the user's word.
     pub destroyed: Vec<MachineId>,
@@ -124,7 +128,25 @@ pub(crate) struct Resumption {
 impl Resumption {
     pub fn hear(&mut self, respondent: Respondent, now: Millis) {
         self.heard.retain(|_, (_, at)| now < *at + ANSWER_LASTS);
+        self.relayed.retain(|disk| *disk != respondent.disk && self.heard.contains_key(disk));
         self.heard.insert(respondent.disk, (respondent, now));
+    }
+
+    /// What the seats have told this agent itself, and how long ago.
+    pub fn answers_to_relay(&self, members: &Members, now: Millis) -> Vec<(Respondent, Millis)> {
+        let is_seat = |it: &Respondent| members.judges().any(|id| it.answers_for(&members.live[&id].spec));
+        let direct = self.heard.values().filter(|(it, _)| !self.relayed.contains(&it.disk) && is_seat(it));
+        direct.map(|(it, at)| (it.clone(), now.saturating_sub(*at))).filter(|(_, age)| *age < RELAYED_FOR).collect()
+    }
+
+    /// Takes another agent's word for a seat that has not answered this one lately.
+    pub fn hear_relayed(&mut self, respondent: Respondent, age: Millis, now: Millis) {
+        let (disk, at) = (respondent.disk, now.saturating_sub(age));
+        let margin = if self.relayed.contains(&disk) { 0 } else { RELAYED_FOR };
+        if self.heard.get(&disk).is_none_or(|(_, last)| last + margin < at) {
+            self.hear(respondent, at);
+            self.relayed.insert(disk);
+        }
     }
 
     /// Whether it is time to tell the machine with this disk of this one's new address again.

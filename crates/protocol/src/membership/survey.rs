@@ -7,13 +7,15 @@ use crate::cluster::history::ClusterHistory;
 use crate::cluster::log_snapshot::LogSnapshot;
 use crate::cluster::{LogEntry, MachineSpec, Pool};
 use crate::membership::resumption::Respondent;
-use crate::types::ids::{DiskId, View};
+use crate::types::ids::{DiskId, Millis, View};
 
 /// One agent's knowledge.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Survey {
     /// The machine, and its seat.
     pub respondent: Respondent,
+    /// The answers that it has had from seats while there is no majority, with their ages.
+    pub relayed: Vec<(Respondent, Millis)>,
     /// By which machines that cannot join find each other.
     pub spec: Arc<MachineSpec>,
     /// Which cluster log it follows, up to the end of `log_entries`.
@@ -89,6 +91,7 @@ mod tests {
                 has_joined: true,
                 seats: Vec::new(),
                 stored: 0,
+                relayed: Vec::new(),
                 complaint: None,
             },
         )

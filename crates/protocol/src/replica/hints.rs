@@ -6,7 +6,8 @@
 //! (`own_copies.rs`): the pool counts it only once the rank is unavailable. It is deleted when a later checkpoint is saved, or
 //! when another machine has outcomes of the rank that were relied on and that it lacks.
 //!
-//! The copies of a machine that is leaving, or cannot write, do not count. It hands them on like any other.
+//! The copies of a machine that is leaving, or cannot write, do not count. It hands them on like any other, and
+//! leaves only once it has heard that they are durable elsewhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -34,11 +35,11 @@ pub(super) struct Handoff {
     tell_at: Millis,
     /// How often each rank has been handed off.
     tries: BTreeMap<Rank, usize>,
-    /// Until then a machine that has yet to join writes nothing.
-    has_taken_hint: bool,
     leaving_since: Option<Millis>,
-    /// If it left, a rank might be short of a copy that another machine could take, or is fetching.
-    is_needed: bool,
+    /// Whether a rank might be short of a copy if it left. None until it has listened to the others.
+    is_needed: Option<bool>,
+    /// The write that has its last hint.
+    ticket: u64,
 }
 
 impl Stock {
@@ -46,19 +47,20 @@ impl Stock {
         self.ranks.iter().any(|(of, settled, _)| *of == rank && *settled >= least_settled)
     }
 
-    fn could_take(&self, rank: Rank) -> bool {
-        self.room > 0 && !self.has(rank, 0)
+    fn could_take(&self, rank: Rank, may_exceed_quota: bool) -> bool {
+        self.room > 0 && (self.quota > 0 || may_exceed_quota) && !self.has(rank, 0)
     }
 }
 
 impl Handoff {
     /// Members come first, since the others can find those. Each try goes to another machine, as the last may have declined.
-    fn next_taker(&mut self, context: &Context, rank: Rank) -> Option<MachineId> {
-        let mut takers = Vec::from_iter(self.stocks.iter_mut().filter(|(_, (stock, _))| stock.could_take(rank)));
+    fn next_taker(&mut self, context: &Context, &Hint { rank, may_exceed_quota, .. }: &Hint) -> Option<MachineId> {
+        let mut takers =
+            Vec::from_iter(self.stocks.iter_mut().filter(|(_, (stock, _))| stock.could_take(rank, may_exceed_quota)));
         takers.sort_by_key(|(id, _)| !context.members.is_live(**id));
         let tries = self.tries.entry(rank).or_default();
         let (taker, (stock, _)) = takers.swap_remove(tries.checked_rem(takers.len())?);
-        (stock.room, *tries) = (stock.room - 1, *tries + 1);
+        (stock.room, stock.quota, *tries) = (stock.room - 1, stock.quota.saturating_sub(1), *tries + 1);
         Some(*taker)
     }
 }
@@ -73,7 +75,8 @@ impl ReplicaStore {
         is_leaving: bool,
     ) {
         self.advance_handoff(context, host, has_paused, is_leaving);
-        if self.handoff.has_taken_hint {
+        // It writes nothing until it has taken a hint.
+        if self.handoff.ticket > 0 {
             self.write_changes(context.now, host);
             self.tidy_parcels(context, host);
         }
@@ -91,7 +94,7 @@ impl ReplicaStore {
         if !self.tell_stock(context, host) {
             return;
         }
-        self.handoff.is_needed = false;
+        let mut is_needed = false;
         // Notices come together, so what the others said before this machine got its own may no longer hold.
         let has_news = self.handoff.leaving_since.is_some_and(|since| context.now > since + SILENCE);
         for (rank, _, relied_on) in self.ranks_in_stock(context) {
@@ -100,20 +103,38 @@ impl ReplicaStore {
                 let least = if context.members.is_live(**id) { 0 } else { relied_on };
                 stock.is_lasting && stock.has(rank, least)
             };
-            let others = self.handoff.stocks.iter().filter(has_copy).count();
-            let may_be_short = others < COPIES || !has_news;
-            let needs_it = |it: &Stock| may_be_short && it.could_take(rank) || it.is_fetching && it.has(rank, 0);
-            self.handoff.is_needed |= self.handoff.stocks.values().any(|(stock, _)| needs_it(stock));
+            let stocks = &self.handoff.stocks;
+            let others = stocks.iter().filter(has_copy).count();
+            let is_safe = has_news && stocks.iter().filter(has_copy).any(|(_, (it, _))| !it.is_fetching);
+            let is_fetched = stocks.values().any(|(it, _)| it.is_fetching && it.has(rank, 0));
+            let has_taker = stocks.values().any(|(it, _)| it.could_take(rank, false));
+            is_needed |= !is_safe || is_fetched || others < COPIES && has_taker;
             let is_due = has_paused && others + usize::from(self.is_lasting()) < COPIES;
             let Some(hint) = is_due.then(|| self.hint_of(context, rank)).flatten() else { continue };
-            let Some(taker) = self.handoff.next_taker(context, rank) else { continue };
+            let hint = Hint { may_exceed_quota: others == 0 && !self.is_lasting() && !has_taker, ..hint };
+            let Some(taker) = self.handoff.next_taker(context, &hint) else { continue };
             context.send(taker, JobFrame::Hint(Box::new(hint)));
         }
+        self.handoff.is_needed = Some(is_needed);
     }
 
     /// Whether this machine, if it is to leave, has copies to hand on first.
     pub fn has_copies_to_hand_on(&self) -> bool {
-        self.handoff.is_needed
+        self.handoff.is_needed.unwrap_or_else(|| self.own_copies.values().any(|it| it.is_hint))
+    }
+
+    /// Whether a rank may have to be restored from a hint here, now that there is a majority.
+    pub fn has_needed_hint(&self, context: &Context) -> bool {
+        self.own_copies.iter().any(|(&rank, copy)| {
+            copy.is_hint
+                && context.job.post(rank).is_some_and(|post| post.is_in_doubt(context.members))
+                && self.has_own_copy(context, rank)
+        })
+    }
+
+    /// Whether another machine has lately said that it stays.
+    pub fn hears_of_lasting_machine(&self, now: Millis) -> bool {
+        self.handoff.stocks.values().any(|(stock, at)| stock.is_lasting && now < *at + SILENCE)
     }
 
     fn is_lasting(&self) -> bool {
@@ -126,11 +147,9 @@ impl ReplicaStore {
         stocks.filter(move |(_, (stock, at))| !stock.ranks.is_empty() && now < *at + SILENCE).map(|(id, _)| *id)
     }
 
-    /// Whether there are hints and nothing else.
+    /// Whether there is no copy but hints.
     pub fn has_only_hints(&self) -> bool {
-        self.stored_replicas.is_empty()
-            && self.own_logs.is_empty()
-            && self.own_copies.values().map(|it| it.is_hint).min() == Some(true)
+        self.stored_replicas.is_empty() && self.own_logs.is_empty() && self.own_copies.values().all(|it| it.is_hint)
     }
 
     /// True if that was due.
@@ -149,9 +168,10 @@ impl ReplicaStore {
         let is_heard = |id| id == context.me || self.handoff.stocks.contains_key(&id);
         let unjoined =
             context.unjoined().from(context.me).filter(|it| is_heard(it.id)).take(NEIGHBOURS).cloned().collect();
-        let is_fetching = self.own_copies.values().any(|it| it.is_hint && it.parcels().any(|it| self.is_coming(it)));
+        let is_fetching = self.hints_coming() > 0 || self.answered < self.handoff.ticket;
         let (ranks, room) = (self.ranks_in_stock(context), self.room_for_hints(context, host));
-        let stock = Stock { ranks, is_lasting: self.is_lasting(), is_fetching, room, unjoined };
+        let quota = self.quota_left(context).min(room);
+        let stock = Stock { ranks, is_lasting: self.is_lasting(), is_fetching, room, quota, unjoined };
         for peer in self.peers(context, &stock) {
             context.send(peer, JobFrame::Stock(Box::new(stock.clone())));
         }
@@ -214,12 +234,21 @@ impl ReplicaStore {
         is_counted && context.job.has_saved_checkpoint(&claim)
     }
 
-    /// One of the job's machines takes a third machine's copies, as in any repair. A spare or a newcomer has none yet, and
-    /// takes as many as such a machine has with its own.
+    fn hints_coming(&self) -> usize {
+        self.own_copies.values().filter(|it| it.is_hint && it.parcels().any(|it| self.is_coming(it))).count()
+    }
+
     fn room_for_hints(&self, context: &Context, host: &dyn JobHost) -> u32 {
         if context.now < self.own_room_at || !self.is_lasting() || context.has_full_disk(context.me) {
             return 0;
         }
+        let fit = host.space().free.saturating_sub(RESERVE) / (GENERATIONS * context.job.mean_image()).max(1);
+        fit.saturating_sub(self.hints_coming() as u64).min(context.job.spec.size.into()) as u32
+    }
+
+    /// One of the job's machines takes a third machine's copies, as in any repair. A spare or a newcomer has none yet, and
+    /// takes as many as such a machine has with its own.
+    fn quota_left(&self, context: &Context) -> u32 {
         let job = context.job;
         let each = u64::from(job.spec.size).div_ceil(job.roster.len().max(1) as u64);
         let most = if job.roster.contains(&context.me) || !self.stored_replicas.is_empty() {
@@ -228,8 +257,7 @@ impl ReplicaStore {
             (COPIES as u64 + 1) * each
         };
         let taken = self.own_copies.values().filter(|copy| copy.is_hint).count() as u64;
-        let fit = host.space().free.saturating_sub(RESERVE) / (GENERATIONS * job.mean_image()).max(1);
-        most.saturating_sub(taken).min(fit) as u32
+        most.saturating_sub(taken) as u32
     }
 
     fn hint_of(&self, context: &Context, rank: Rank) -> Option<Hint> {
@@ -248,7 +276,8 @@ impl ReplicaStore {
             stored_replica.checkpoints.provisional.clone().filter(|(_, it)| it != manifest && self.has_parcels(it));
         let (checkpoints, provenance) =
             (Checkpoints { usable: manifest.clone(), provisional }, Provenance::of(context.job)?);
-        journal.covers(manifest.journal).then_some(Hint { rank, checkpoints, journal, settled, relied_on, provenance })
+        let hint = Hint { rank, checkpoints, journal, settled, relied_on, provenance, may_exceed_quota: false };
+        hint.journal.covers(manifest.journal).then_some(hint)
     }
 
     pub fn handle_stock(&mut self, now: Millis, from: MachineId, stock: Stock) {
@@ -263,12 +292,13 @@ impl ReplicaStore {
     }
 
     pub fn handle_hint(&mut self, context: &Context, host: &mut dyn JobHost, from: MachineId, hint: Hint) {
-        let Hint { rank, checkpoints, journal, settled, relied_on, provenance } = hint;
+        let Hint { rank, checkpoints, journal, settled, relied_on, provenance, may_exceed_quota } = hint;
         if Provenance::of(context.job) != Some(provenance)
             || context.post(rank).names(context.me)
             || self.holds(rank)
             || self.own_copies.contains_key(&rank)
             || self.room_for_hints(context, host) == 0
+            || self.quota_left(context) == 0 && !may_exceed_quota
         {
             return;
         }
@@ -276,7 +306,7 @@ impl ReplicaStore {
         if !context.members.is_live(from) {
             mark("a machine that cannot join hands a copy on");
         }
-        self.handoff.has_taken_hint = true;
+        self.handoff.ticket = self.issued + 1;
         let stored_replica = StoredReplica { checkpoints, journal, settled, relied_on, ..StoredReplica::default() };
         let parcels = Vec::from_iter(stored_replica.parcels());
         self.own_copies.insert(rank, OwnCopy::hint(stored_replica, from));

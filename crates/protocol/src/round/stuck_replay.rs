@@ -3,7 +3,7 @@
 //! Whatever a replay from whole logs waits for is in a sender's log or is about to be written again, and a poll that is
 //! replayed does not count as waiting. So until it is over, some rank computes or some bytes are on their way.
 
-use crate::cluster::{LauncherState, ReplayFailure, Stall};
+use crate::cluster::{LauncherState, ReplayFailure};
 use crate::io::frame::RoundReply;
 use crate::membership::context::Context;
 use crate::types::ids::*;
@@ -29,7 +29,7 @@ impl Standstill {
             && !reply.unsettled
             && job.launcher_state == LauncherState::Heard
             && job.pause(context.members).is_none()
-            && job.stall.is_none_or(|(_, stall)| stall == Stall::Recovery);
+            && job.stall.is_none_or(|(_, stall)| stall.is_recovery());
         let elapsed = (context.now - std::mem::replace(&mut self.seen_at, context.now)).min(CALL_MAX);
         self.lasted = if is_still { self.lasted + elapsed } else { 0 };
         if self.lasted >= STANDSTILL_MAX {

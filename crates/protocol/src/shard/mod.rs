@@ -343,7 +343,7 @@ impl JobShard {
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
         self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..));
-        if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
+        if matches!(report, Report::Snapshotted(..) | Report::Crashed(..) | Report::ReplayRefused(..)) {
             self.collect_outcomes(host);
         }
         match report {
@@ -384,6 +384,9 @@ impl JobShard {
             }
             Report::Crashed(rank, crash) => self.with_local_rank(context, host, rank, |local_rank, context, around| {
                 local_rank.handle_crashed(context, around, crash)
+            }),
+            Report::ReplayRefused(rank, reason) => self.with_local_rank(context, host, rank, |it, context, around| {
+                it.handle_refused_replay(context, around, reason)
             }),
             Report::CannotRun(rank, reason) => {
                 self.with_local_rank(context, host, rank, |local_rank, context, around| {

@@ -5,7 +5,6 @@ use crate::cluster::{Account, JobLogEntry, Protect};
 use crate::io::event::{Activity, Progress};
 use crate::io::frame::RoundReply;
 use crate::io::host::JobHost;
-use crate::local_rank::LocalRank;
 use crate::membership::context::Context;
 use crate::round::schedule;
 use crate::types::ids::*;
@@ -88,9 +87,9 @@ impl JobShard {
         self.restores.iter().find(|(_, restore)| restore.has_failed()).map(|(rank, _)| *rank)
     }
 
-    /// The holders that keep failing to take a checkpoint.
-    pub fn failing_holders(&self) -> impl Iterator<Item = MachineId> + '_ {
-        self.local_ranks.values().flat_map(LocalRank::failing_holders)
+    /// The holders that have failed to take a checkpoint so many `times` in a row.
+    pub fn failing_holders(&self, times: u32) -> impl Iterator<Item = MachineId> + '_ {
+        self.local_ranks.values().flat_map(move |it| it.failing_holders(times))
     }
 
     /// Whether the job is unverified, and messages have been written or have arrived since this was last asked (`round/stuck_replay.rs`).

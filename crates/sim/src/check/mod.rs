@@ -206,7 +206,6 @@ pub(crate) enum Sight<'a> {
         job: JobId,
         status_says_running: bool,
         launcher_says_running: bool,
-        silent_seconds: u32,
     },
     Survey {
         overdue: bool,

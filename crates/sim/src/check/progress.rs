@@ -8,6 +8,9 @@ use rustc_hash::FxHashMap;
 
 use super::{Sight, Verdict};
 
+/// For so long in all a job may be said to be running between two steps forward. Several recoveries may follow each other in that time.
+const SILENT_SECONDS: u32 = 30;
+
 #[derive(Default)]
 pub(super) struct Progress {
     furthest: FxHashMap<(JobId, Rank), u64>,
@@ -28,12 +31,12 @@ impl Progress {
                 }
             }
             Sight::Published { job, bytes: [_, ..], .. } => _ = self.said_running.remove(&job),
-            Sight::Asked { job, status_says_running, launcher_says_running, silent_seconds } => {
+            Sight::Asked { job, status_says_running, launcher_says_running } => {
                 let answers = [("status", status_says_running), ("its launcher", launcher_says_running)];
                 for (seconds, (who, says_running)) in self.said_running.entry(job).or_default().iter_mut().zip(answers)
                 {
                     *seconds += u32::from(says_running);
-                    if *seconds > silent_seconds {
+                    if *seconds > SILENT_SECONDS {
                         return Err(format!(
                             "job {job} makes no progress, and {who} has said for {seconds} s that it runs"
                         ));

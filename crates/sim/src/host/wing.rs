@@ -237,8 +237,13 @@ impl Processes for Wing {
             Report::Running { rank: of, .. } | Report::Exited { rank: of, .. } => of == rank,
             Report::Snapshotted(of, _) | Report::CannotSnapshot(of, _) | Report::Crashed(of, _) => of == rank,
             Report::AwaitsReply(of, _) | Report::ChildAsks(of, _) | Report::CannotRun(of, _) => of == rank,
+            Report::ReplayRefused(of, _) => of == rank,
             Report::LogsGrew | Report::Stored(..) | Report::Fetched(..) | Report::Persisted { .. } => false,
         });
+    }
+
+    fn own_abort(&self, _: Rank) -> Option<String> {
+        None
     }
 
     fn kill(&mut self, rank: Rank, difference: String) {

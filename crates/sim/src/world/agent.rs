@@ -143,14 +143,19 @@ impl World<'_> {
         }
         match standing {
             Some(Standing::Evicted) => self.rejoin(site),
-            Some(Standing::Left) if !self.cluster_log.voters.contains(&site) => {
-                self.trace(site, || "LEAVES".into());
-                (self.sites[site].harmed, self.sites[site].harmed_at) = (true, self.now);
-                self.halt(site);
+            Some(Standing::Left) if !self.cluster_log.voters.contains(&site) => self.leave(site),
+            Some(Standing::Joining) if self.sites[site].has_notice && !self.machine(site).is_needed() => {
+                self.leave(site)
             }
             Some(_) => {}
             None => self.tend_launcher(site),
         }
+    }
+
+    fn leave(&mut self, site: SiteId) {
+        self.trace(site, || "LEAVES".into());
+        (self.sites[site].harmed, self.sites[site].harmed_at) = (true, self.now);
+        self.halt(site);
     }
 
     pub(super) fn scout(&mut self, site: SiteId) {

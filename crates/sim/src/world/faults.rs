@@ -124,6 +124,10 @@ impl World<'_> {
             }
             Fault::Drain(_) if !self.is_paused(site) => self.tell_agent(site, |machine, _| machine.drain()),
             Fault::Drain(_) => {}
+            Fault::Notice(target) => {
+                self.sites[site].has_notice = true;
+                self.inflict(Fault::Drain(target), sites);
+            }
             Fault::Attach { go_back } => self.attach(0, go_back),
             Fault::ReplaceLauncher(job, after) => self.replace_launcher(job % self.scenario.jobs.len(), after),
             Fault::LoseLauncher(job) => self.lose_launcher(job % self.scenario.jobs.len()),
@@ -291,7 +295,7 @@ impl World<'_> {
 
 fn targets(fault: &Fault) -> Vec<Target> {
     match fault {
-        Fault::Destroy(target) | Fault::Corrupt(target) | Fault::Drain(target) => vec![*target],
+        Fault::Destroy(target) | Fault::Corrupt(target) | Fault::Drain(target) | Fault::Notice(target) => vec![*target],
         Fault::Fade(target, _) | Fault::StallDisk(target, _) | Fault::Lossy(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],

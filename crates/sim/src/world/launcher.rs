@@ -256,7 +256,6 @@ impl World<'_> {
         let pool = &self.cluster_log.pool;
         let ask = |(id, job): (JobId, &Job)| Sight::Asked {
             job: id,
-            silent_seconds: self.scenario.silent_seconds,
             status_says_running: !self.cluster_log.in_touch.is_empty() && job.why_waiting(&pool.members).is_none(),
             launcher_says_running: matches!(
                 &self.sites[job.spec.program[0] as usize].node,

@@ -96,6 +96,7 @@ struct Site {
     /// When it was last switched on, or is next to be.
     boots_at: Millis,
     clock_has_jumped: bool,
+    has_notice: bool,
     /// When its disk last came to harm.
     harmed_at: Millis,
     full_until: Millis,

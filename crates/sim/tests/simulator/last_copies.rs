@@ -16,6 +16,39 @@ fn machines_that_get_notices_together_hand_their_copies_on_without_a_majority() 
     });
 }
 
+/// Bug K11. Four members hand their copies on to three newcomers, and are destroyed. Those get notices together after 40 s.
+fn newcomers_get_notices(replacements: usize, replaced_at: u64) {
+    completes(|seed| {
+        without_majority(seed, 4)
+            .with(At(6_000), Burst(vec![Join; 3]))
+            .with(At(15_000), Burst((0..4).map(|it| Drain(Any(it))).collect()))
+            .with(At(30_000), Burst((0..4).map(|it| Destroy(Any(it))).collect()))
+            .with(At(replaced_at), Burst(vec![Join; replacements]))
+            .with(At(40_000), Burst((0..3).map(|it| Notice(Any(it))).collect()))
+    });
+}
+
+#[test]
+fn newcomers_that_get_notices_together_hand_their_hints_on() {
+    newcomers_get_notices(3, 31_000);
+    newcomers_get_notices(2, 31_000);
+}
+
+#[test]
+fn one_newcomer_takes_all_the_hints_that_would_be_lost() {
+    newcomers_get_notices(1, 31_000);
+}
+
+#[test]
+fn newcomers_with_the_only_hints_wait_for_replacements() {
+    newcomers_get_notices(3, 50_000);
+}
+
+#[test]
+fn newcomers_with_the_only_hints_stay_when_the_majority_returns() {
+    newcomers_get_notices(3, 119_000);
+}
+
 /// Bug K14.
 #[test]
 fn a_full_disk_hands_its_copies_on_without_a_majority() {

@@ -1,0 +1,4 @@
+#!/bin/bash
+# Bug T14.
+# The same as hung-mount-is-told.py, but the mount hangs for good.
+exec "$(dirname "$(readlink -f "$0")")/hung-mount-is-told.py" lasting
