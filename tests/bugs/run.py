@@ -80,6 +80,8 @@ def main():
     for start in range(0, max(1, len(cores) - LANE_WIDTH + 1), LANE_WIDTH - 1):
         lanes.put(",".join(map(str, cores[start:start + LANE_WIDTH])))
 
+    failures = []
+
     def judge(script):
         lane, began = lanes.get(), time.monotonic()
         try:
@@ -88,11 +90,16 @@ def main():
             lanes.put(lane)
         result, lines = verdict(script, code), text.strip().splitlines() or [""]
         detail = "\n    ".join(["", *lines[-40:]]) if result == "FAILED" else " " + lines[-1][:200]
-        print(f"{result}: {script} ({time.monotonic() - began:.0f} s):{detail}", flush=True)
+        report = f"{result}: {script} ({time.monotonic() - began:.0f} s):{detail}"
+        print(report, flush=True)
+        if result == "FAILED":
+            failures.append(report)
         return result
 
     with ThreadPoolExecutor(lanes.qsize()) as workers:
         count = Counter(workers.map(judge, chosen))
+    for report in failures:
+        print(report)
     print(f"of the open bugs' scripts, {count['failed as expected']} failed as expected, {count['did not show']} did not show "
           f"their bug, and {count['could not tell']} could not tell")
     print(f"bugs: {count['passed']} passed, {count['FAILED']} failed, {count['skipped']} skipped")
