@@ -14,7 +14,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Once, OnceLock};
 use std::time::{Duration, Instant};
 
 use crate::data_dir::{pack_records, unpack_records};
@@ -222,20 +222,16 @@ impl Stock {
         })
     }
 
-    /// Asks the peers first, since the user's folder may be on a mount that hangs here.
+    /// Does not wait for the user's folder, which may be on a mount that hangs here.
     pub fn fetch_missing(&self, file: &StagedFile, turns: &Mutex<()>, has_ended: &AtomicBool) -> io::Result<()> {
-        match self.fetch_file(file, false, turns, has_ended) {
-            Err(error) if error.kind() == ErrorKind::NotFound && file.origin.exists() => {
-                self.fetch_file(file, true, turns, has_ended)
-            }
-            result => result,
-        }
+        self.fetch_file(file, false, turns, has_ended)
     }
 
+    /// Takes the user's file or a peer's copy, whichever comes first.
     fn fetch_file(
         &self,
         file: &StagedFile,
-        reads_origin: bool,
+        awaits_origin: bool,
         turns: &Mutex<()>,
         has_ended: &AtomicBool,
     ) -> io::Result<()> {
@@ -245,14 +241,24 @@ impl Stock {
         if remove_if_damaged(&path, file) {
             let _ = fs::remove_file(&link);
         }
-        let own = || fs::read(&file.origin).ok().filter(|own| holdfast_platform::hash(own) == file.hash);
-        let own = (reads_origin && !path.exists()).then(own).flatten();
+        let (own, reading) = (Arc::new(OnceLock::new()), Once::new());
+        let reader = || {
+            let (own, origin, hash) = (own.clone(), file.origin.clone(), file.hash);
+            move || _ = own.set(fs::read(origin).ok().filter(|own| holdfast_platform::hash(own) == hash))
+        };
+        if awaits_origin && !path.exists() {
+            reading.call_once(reader());
+        }
         self.search(has_ended, |peer| {
             let _turn = turns.lock().expect("a panic aborts");
-            match &own {
-                Some(contents) if !path.exists() => put(&path, &writer, 0, contents, true),
+            let result = match own.get() {
+                Some(Some(contents)) if !path.exists() => put(&path, &writer, 0, contents, true),
                 _ => self.fetch_from(peer, file, &writer),
+            };
+            if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::NotFound) {
+                reading.call_once(|| holdfast_net::spawn(c"staging", reader()));
             }
+            result
         })?;
         let _ = fs::hard_link(&path, link);
         Ok(())
@@ -370,5 +376,17 @@ mod tests {
         };
         assert_eq!(path("model"), Some("/data/7/model".into()));
         assert_eq!(["", "..", "../x", "/etc/passwd", "a/../../b"].map(path), [const { None }; 5]);
+    }
+
+    #[test]
+    fn a_file_that_no_peer_has_is_taken_from_the_users_folder_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let (origin, hash) = (folder.path().join("model"), holdfast_platform::hash(b"code"));
+        fs::write(&origin, b"code").unwrap();
+        let stock = Stock { folder: folder.path().join("staged"), ..Stock::default() };
+        let (file, began) = (StagedFile { job: MachineId(7), name: "model".into(), origin, hash }, Instant::now());
+        stock.fetch_missing(&file, &Mutex::default(), &AtomicBool::default()).unwrap();
+        assert!(began.elapsed() < SEARCHING_TIME / 2);
+        assert_eq!(fs::read(stock.path(&file).unwrap()).unwrap(), b"code");
     }
 }
