@@ -24,4 +24,4 @@ A signal is lost only if the launcher is lost too before the rank's record is sa
 
 **Wrong guess:** that a pending signal in an image needs no care. The restored process sent it to itself, so it passed for the program's own and ran beside the recorded one. `alarm-comes-twice.py` caught that.
 
-**Tests.** `tests/bugs/process/signals-replay.py`. [The manual](../docs/files.md#signals) lists what is not recorded.
+**Tests.** `tests/bugs/process/signals-replay.py`. [The manual](../docs/clocks-and-signals.md#signals) lists what is not recorded.

@@ -18,7 +18,7 @@ That becomes one record of the determinant log, which a replay looks up at the s
 Recording each call as it is made would be simpler. But a log could then end half way through a child, which a new run would have to match byte for byte.
 
 **The guard.** A record of each start is stable before the child runs. A replay that finds it, and no transcript, runs the child under a seccomp filter, and a monitor judges each call that opens or changes a name.
-[The rules](../../docs/files.md#child-processes) let harmless children go on, and most that write their output anew. Anything else stops the job before the change is made.
+[The rules](../../docs/children.md#child-processes) let harmless children go on, and most that write their output anew. Anything else stops the job before the change is made.
 
 **Cost.** Each start waits for the replicas' disks: about 35 ms on a local pool. Up to 1 MiB of log for each transcript, and a new kind of record. A child's stdout appears when it is collected, so after what the rank has printed meanwhile.
 A daemon delays the job's end by 2 s, and stays on the pool's machine, as it does under `mpiexec`. Where it cannot stay, the code is 1 ([M52](m52-child-awaits-its-rank.md)).

@@ -12,7 +12,7 @@ What it asks of the module `time` is recorded as before.
 
 **Cost.** None.
 
-**What remains.** The same count may vary with children that run again for [other reasons](../../docs/files.md#child-processes). No program has shown that.
+**What remains.** The same count may vary with children that run again for [other reasons](../../docs/children.md#child-processes). No program has shown that.
 
 **Attacked** with four programs that print and send times, each through two kills, with and without checkpoints. `subprocess.run` with timeouts beside `asyncio` and timed waits, a child under `epoll`, and `epoll` before the first child all held.
 With `asyncio`'s subprocesses, `time.time()` held too. But a replay stopped the job with code 1 if `time.monotonic()` and the like were sent, as it did before this fix: the event loop reads that clock a varying number of times ([M79](m79-shared-timer.md)).

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug H8.
-"""docs/promises.md sizes a disk for two images of each rank that it holds or runs. This counts the images on each disk while
+"""docs/faults.md sizes a disk for two images of each rank that it holds or runs. This counts the images on each disk while
 ranks are killed between their seal and their generation's commit. With `--control` nothing is killed.
 
 However small the agents' logs are, each disk has its own rank too."""

@@ -66,7 +66,7 @@ fn setting(document: &str) -> &'static str {
         "docs/coordinators.md" => {
             "pool; kill -KILL ${agent[2]} ${agent[3]}; await sh -c \"holdfast status --json --pool $POOL | grep 'majority.: *false'\"\n> holdfast rebuild\nawait machines 1"
         }
-        "docs/files.md" => {
+        "docs/children.md" => {
             "cp empty model; touch namelist; { echo '#!/bin/sh'; cat; } > job <<'END'\n> mkdir\n>\nEND
             chmod +x job; holdfast run -n 2 ./job; test -e log.1"
         }

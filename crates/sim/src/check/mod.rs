@@ -31,7 +31,7 @@ pub(crate) const GIVEN_UP: &str = "the user has given up waiting for copies";
 
 /// Part of the reason, when a replay has differed from the original.
 pub(crate) const NOT_DETERMINISTIC: &str = "not deterministic";
-/// Marks such a run. It passes only in the one case that docs/promises.md allows, and campaigns count those.
+/// Marks such a run. It passes only in the one case that docs/faults.md allows, and campaigns count those.
 pub const DIVERGED: &str = "a job stops as not deterministic";
 
 /// What a run must keep to. The first seven are those of docs/promises.md, in its order.

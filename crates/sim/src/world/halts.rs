@@ -1,5 +1,5 @@
 //! A job may not halt, or take survivors back, if the lost ranks' machines and holders have come back with their disks.
-//! The exceptions are those of docs/promises.md, and no others.
+//! The exceptions are those of docs/faults.md, and no others.
 
 use holdfast_protocol::cluster::{Job, JobLogEntry, LogEntry, Place, Pool, Post, Protect};
 use holdfast_protocol::{Epoch, Generation, JobId, MachineId, Millis, Rank, Stamp, View};
