@@ -85,7 +85,7 @@ Otherwise every agent that answered wipes its seat before the new era is founded
 
 ## Cost
 
-A blackout, or a restart of most seats, in which one seat is destroyed now waits for the user. So does one with a dead link between two of three seats, since surveys are not relayed.
+A blackout, or a restart of most seats, in which one seat is destroyed now waits for the user.
 A running pool pays nothing. Without a majority each seat asks the others twice a second.
 
 ## Tests
@@ -102,7 +102,9 @@ and it founds on a machine that has never joined only if that one knows more. As
 
 That leaves a third limit. If all the old machines that followed the first rebuilding are destroyed, and newcomers carry it on behind a cut, the rest hear exactly what they would if it had died with those machines.
 
-**S840 is open:** the dead link that is named under the costs (`dead-link-after-blackout.py`). Before this rule such a pool resumed. Seats would have to pass on the answers that they have heard, with their ages.
+**S840:** a dead link between two seats kept both from voting (`dead-link-after-blackout.py`). Agents now pass on the answers that they have had from seats themselves, with their ages.
+Such an answer counts under the same conditions as its bearer's, and only if it is later than the hearer's start and last news of a majority.
+Still open, by reading: the shorter logs that may start are chosen without regard to links, so the longest may be unable to reach one. All seats must choose alike, and they do not see links alike.
 
 The argument above holds. `docs/promises.md` said that the wait begins once *most* seats have restarted, but one is enough if two of five have just been destroyed. It also lacked the return to an earlier roster.
 The launcher now repeats whom the seats await.

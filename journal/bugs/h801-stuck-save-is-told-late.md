@@ -5,8 +5,10 @@ for 10 to 12 s. In one run of three it then said `running` for another 10 s befo
 
 **Cause.** Checkpoints have connections of their own, so pings pass. A holder counts as failing only after two fetches in a row have failed (`protocol/src/tenant/copies.rs`), and the 8 s begin then.
 
-**Test.** `tests/bugs/operations/stuck-save-is-told-late.py` is expected to fail.
+**Fix.** While a machine's logs are full and none of its ranks computes, the 8 s count from the start of that wait, and one failed fetch names the holder until the wait ends (`machine/stalls.rs`).
 
-**What holds.** Under the same fault, a job whose output waited for the holder said `paused` after 8 s, and one with a drain stood still for 7 s.
+**Test.** `tests/bugs/operations/stuck-save-is-told-late.py`.
 
-**Not chosen.** Counting from the first failed fetch. The next may take minutes and succeed, and a job that goes on would say `paused` meanwhile. A fix must know whether the bytes of a fetch advance.
+**Not chosen.** Counting from the first failed fetch in any case. The next may take minutes and succeed, and a job that goes on would say `paused` meanwhile.
+
+**Left.** By reading, the old delay remains if the failing holder serves none of the machines whose logs are full.

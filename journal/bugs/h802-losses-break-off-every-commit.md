@@ -6,6 +6,7 @@
 - **Cause.** A commit needed every rank at rest with both holders, in one layout from order to commit. The count towards `paused` began again at each loss, and at each byte that a replay wrote.
 - **Fix.** A late generation [leaves out the ranks that are struck](../commits.md). And `paused` comes once ranks have been recovering for 24 s while none that had caught up has sent or computed (`machine/stalls.rs`).
 - **Tests.** `tests/bugs/operations/losses-break-off-every-commit.py`; the simulator's `large_ranks`, and `--large`, which draws sizes and rates.
-- **Cost.** As in that note. A replay of over 24 s that everybody waits for shows as a pause.
-- **What is left.** Between two long recoveries, ranks may repeat work of which no survivor knows, and that passes for progress. 4 of 400 seeds of `--large` so said `running` for over 30 s in all.
-  That mode's checker allows 60 s, and all others keep 30. Of 2,500 further seeds only 1722 fails, at that limit; it has not been traced.
+- **Cost.** As in that note. A long replay that everybody waits for shows as a pause.
+- **Later.** 4 of 400 seeds of `--large` still said `running` for over 30 s, and seed 1722 for 61 s. There the root of the tree was lost after 21 s, and the power failed 18 s later. Each began the count again.
+  A recovery of 8 s is now noted in the cluster log, and only 10 s of progress end the count (`machine/recovery_timer.rs`). `paused` comes after 20 s, since a launcher may need 8 more to miss the majority.
+  That costs two log entries for such a recovery. Those seeds pass, and every mode's checker allows 30 s again.

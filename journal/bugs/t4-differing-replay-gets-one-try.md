@@ -14,5 +14,7 @@
 - **The halt.** At first the third difference still ended the job, and deleted its checkpoints. Now the job halts, and its launcher decides. On a local pool, in `check`
   and under `--auto-restart` it ends the job with 1. Otherwise it leaves with 69, and each `attach` gives two more tries where those are safe
   (`differing-replay-keeps-checkpoints.py`). A halted job keeps its machines' memory and disk until it is cancelled.
+- **Refused replays.** A guard's stop was an abort, which deleted the checkpoints. It now halts the job too, and each `attach` gives one try
+  (`refused-replay-keeps-checkpoints.py`). That is as safe as a second loss, since the rank is killed before it learns of the refusal.
 - **Rejected.** `--go-back` as the way on, since a receiver's checkpoint may hold bytes that its sender must still repeat.
-- **Open.** Ranks that were lost together do not try again together. A guard that refuses to run a child again still ends the job.
+- **Open.** Ranks that were lost together do not try again together.

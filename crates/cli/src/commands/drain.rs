@@ -16,7 +16,7 @@ pub struct Drain {
     /// How long to wait; the machines go on draining afterwards
     #[arg(long, value_name = "TIME", value_parser = parse_duration, default_value = "10min")]
     timeout: Duration,
-    /// Their names, as in `holdfast status`
+    /// Their names, as in `holdfast status`; all machines of such a name are drained
     #[arg(required = true)]
     machines: Vec<String>,
 }
@@ -25,12 +25,12 @@ impl Drain {
     pub fn run(self) -> Result<()> {
         let mut sight = self.pool.contact()?.look()?;
         let find = |name: &String| {
-            let member = sight.pool.members.live.values().find(|member| member.spec.name == *name);
-            member
-                .map(|member| member.spec.id)
+            let named = sight.pool.members.live.values().filter(|member| member.spec.name == *name);
+            Some(Vec::from_iter(named.map(|member| member.spec.id)))
+                .filter(|ids| !ids.is_empty())
                 .with_context(|| format!("the pool has no machine {name}; see `holdfast status`"))
         };
-        let machines = self.machines.iter().map(find).collect::<Result<Vec<_>>>()?;
+        let machines = self.machines.iter().map(find).collect::<Result<Vec<_>>>()?.concat();
         let stays = sight.pool.members.live.iter().any(|(id, member)| !member.draining && !machines.contains(id));
         ensure!(stays, "no machine would be left to drain to; to end a pool, kill its agents");
         start_draining(&mut sight, &machines)?;

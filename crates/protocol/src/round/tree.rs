@@ -279,8 +279,7 @@ impl RollCall {
         let all_replayed = std::mem::replace(&mut root.none_unreplayed, !reply.unreplayed) && !reply.unreplayed;
         root.is_verified |= all_caught_up && all_replayed && !reply.unsettled;
         // Nothing may come to rely on a log that one disk has. Its second replica writes it during the next call.
-        reply.unreplicated |=
-            job.posts.unplaced().any(|(_, post)| post.awaits_second_replica(context.members, &job.spec));
+        reply.unreplicated |= job.posts.unplaced().any(|(_, post)| post.awaits_second_replica(context.members, job));
         let was_replicated = std::mem::replace(&mut root.none_unreplicated, !reply.unreplicated);
         // Nor on a call that may have settled the own copy of a moving rank on neither of its machines.
         let is_stable = was_replicated && !reply.unreplicated && !job.is_unverified() && !root.may_have_missed;

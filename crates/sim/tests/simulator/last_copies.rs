@@ -90,3 +90,29 @@ fn a_copy_that_is_found_damaged_is_fetched_again() {
         assert!(campaign.marks.contains_key("a damaged parcel is fetched again"));
     }
 }
+
+/// Bug K103.
+#[test]
+fn a_rank_that_waits_for_a_machine_outlives_both_of_its_holders() {
+    completes(|seed| {
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 6, 6) };
+        scenario.jobs[0].min_machines = 6;
+        scenario
+            .with(At(4_000 + 37 * seed), Destroy(HostOf(0)))
+            .with(At(30_000), Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]))
+            .with(At(40_000), Burst(vec![Join; 3]))
+    });
+}
+
+/// Bug K104.
+#[test]
+fn a_hung_disk_holds_up_no_repair_of_a_rank_that_cannot_start() {
+    completes(|seed| {
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 5, 4) };
+        scenario = scenario.with(At(4_000), StallDisk(Any(seed as usize), 110_000));
+        for (victim, at) in [(HostOf(0), 20_000), (HolderOf(0, 0), 45_000), (HolderOf(0, 1), 70_000)] {
+            scenario = scenario.with(At(at - 5_000), Join).with(At(at), Destroy(victim));
+        }
+        scenario
+    });
+}

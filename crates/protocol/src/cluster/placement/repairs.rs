@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::cluster::placement::copysets::{can_hold, want};
-use crate::cluster::{COPIES, Holder, Job, JobSpec, Members, Origin, Place, Post, Protect};
+use crate::cluster::{COPIES, Holder, Job, JobSpec, Member, Members, Origin, Place, Post, Protect, Stall};
 use crate::marks::mark;
 use crate::types::ids::*;
 
@@ -24,6 +24,26 @@ const SHORTLIST: usize = 64;
 pub(in crate::cluster) struct Repair {
     holder: MachineId,
     is_done: bool,
+}
+
+/// Which machines a repair may count on, and how many.
+#[derive(Clone, Copy)]
+struct Policy<'a> {
+    job: &'a JobSpec,
+    /// Its disk completes no write.
+    hung: Option<MachineId>,
+    /// A rank that waits for a machine has no own copy, so a third holder stands in for that.
+    replaces_own_copy: bool,
+}
+
+impl Policy<'_> {
+    fn new(job: &JobSpec, stall: Option<(MachineId, Stall)>) -> Policy<'_> {
+        Policy { job, hung: stall.filter(|(_, it)| *it == Stall::Disk).map(|(by, _)| by), replaces_own_copy: true }
+    }
+
+    fn can_hold(self, member: &Member) -> bool {
+        can_hold(member, self.job) && self.hung != Some(member.spec.id)
+    }
 }
 
 impl Post {
@@ -81,33 +101,34 @@ impl Post {
     }
 
     /// The machines that have or are getting a copy, and can keep it. None unless more are needed, and can be made.
-    fn too_few_keepers(&self, members: &Members, job: &JobSpec) -> Option<BTreeSet<MachineId>> {
+    fn too_few_keepers(&self, members: &Members, policy: Policy) -> Option<BTreeSet<MachineId>> {
         let mut keepers = (!self.disks_to_copy(members).is_empty()).then(|| self.disks_with_copy(members))?;
         if self.is_ready_to_start(members) {
             // Roll calls go on, and a disk that has returned takes no part in them. Its log would soon be too old.
             keepers = self.sources(members).collect();
         }
         keepers.extend(self.repairs.iter().map(|repair| repair.holder));
-        keepers.retain(|machine| members.live.get(machine).is_some_and(|member| can_hold(member, job)));
+        keepers.retain(|machine| members.live.get(machine).is_some_and(|member| policy.can_hold(member)));
+        let wanted = COPIES + usize::from(policy.replaces_own_copy && self.is_ready_to_start(members));
         let has_run = (self.place, self.origin) != (Place::Waiting, Origin::Launch);
-        Some(keepers).filter(|keepers| keepers.len() < COPIES && has_run)
+        Some(keepers).filter(|keepers| keepers.len() < wanted && has_run)
     }
 
-    fn is_due_for_repair(&self, members: &Members, job: &JobSpec) -> bool {
+    fn is_due_for_repair(&self, members: &Members, policy: Policy) -> bool {
         let others =
-            members.live.values().filter(|member| can_hold(member, job) && self.host() != Some(member.spec.id));
-        self.too_few_keepers(members, job)
-            .is_some_and(|keepers| others.take(COPIES).any(|it| !keepers.contains(&it.spec.id)))
+            members.live.values().filter(|member| policy.can_hold(member) && self.host() != Some(member.spec.id));
+        self.too_few_keepers(members, policy)
+            .is_some_and(|keepers| others.take(COPIES + 1).any(|it| !keepers.contains(&it.spec.id)))
     }
 
     /// Whether it waits for a machine with one replica of its log, and a repair is to make another. If the pool has no
     /// machine for that, one must come before a job that is below its minimum goes on, and it may be a holder that is away.
-    pub(crate) fn awaits_second_replica(&self, members: &Members, job: &JobSpec) -> bool {
+    pub(crate) fn awaits_second_replica(&self, members: &Members, job: &Job) -> bool {
         let is_under_way = || self.live_holders(members).any(|holder| self.awaits_copy_at(holder.machine));
-        let awaits_machine = self.holders.len() > 1 && members.live.len() < job.min_machines as usize;
+        let awaits_machine = self.holders.len() > 1 && members.live.len() < job.spec.min_machines as usize;
         self.place == Place::Waiting
             && self.sources(members).count() == 1
-            && (awaits_machine || is_under_way() || self.is_due_for_repair(members, job))
+            && (awaits_machine || is_under_way() || self.is_due_for_repair(members, Policy::new(&job.spec, job.stall)))
     }
 }
 
@@ -175,7 +196,8 @@ impl Job {
             return None;
         }
         let short = self.ranks_that_run_nowhere().find(|(rank, post)| {
-            post.is_due_for_repair(members, &self.spec) || !self.holders_without_checkpoint(*rank, members).is_empty()
+            post.is_due_for_repair(members, Policy::new(&self.spec, self.stall))
+                || !self.holders_without_checkpoint(*rank, members).is_empty()
         });
         let rank =
             short.map(|(rank, _)| rank).or_else(|| self.confined_guests(members).next().map(|(rank, _)| rank))?;
@@ -183,19 +205,23 @@ impl Job {
     }
 
     /// Gives all such ranks further holders. True if there were any.
-    pub(in crate::cluster) fn begin_repairs(&mut self, members: &Members, needs_holders_disk: bool) -> bool {
-        let able = members.live.iter().filter(|(_, member)| can_hold(member, &self.spec));
+    pub(in crate::cluster) fn begin_repairs(&mut self, members: &Members, is_earlier_format: bool) -> bool {
+        let policy = match is_earlier_format {
+            true => Policy { job: &self.spec, hung: None, replaces_own_copy: false },
+            false => Policy::new(&self.spec, self.stall),
+        };
+        let able = members.live.iter().filter(|(_, member)| policy.can_hold(member));
         let mut by_load: BTreeSet<_> = able.map(|(id, _)| (self.posts.held_by(*id).len(), *id)).collect();
         let (zone, mut changed) = (|machine: &MachineId| members.live[machine].spec.zone.as_ref(), false);
         for rank in Vec::from_iter(self.ranks_that_run_nowhere().map(|(rank, _)| rank)) {
-            if needs_holders_disk && self.posts[rank.0 as usize].disks_with_copy(members).is_empty() {
+            if is_earlier_format && self.posts[rank.0 as usize].disks_with_copy(members).is_empty() {
                 continue;
             }
             let holders = self.holders_without_checkpoint(rank, members);
             let post = &mut self.posts[rank.0 as usize];
             changed |= !holders.is_empty();
             post.repairs.extend(holders.into_iter().map(|holder| Repair { holder, is_done: false }));
-            while let Some(keepers) = post.too_few_keepers(members, &self.spec) {
+            while let Some(keepers) = post.too_few_keepers(members, policy) {
                 // A rank that has been placed has new holders already, which its machine cannot supply yet.
                 let wanted = by_load.iter().filter(|(_, id)| post.wanted_holders().any(|holder| holder == *id));
                 let others = wanted.take(COPIES * usize::from(post.host().is_some())).chain(&by_load);
@@ -206,7 +232,8 @@ impl Job {
                 by_load.remove(&(load, holder));
                 by_load.insert((load + 1, holder));
                 if !post.names(holder) {
-                    post.holders.push(Holder { machine: holder, ready: false, wanted: true });
+                    // A third is struck off once the rank runs.
+                    post.holders.push(Holder { machine: holder, ready: false, wanted: keepers.len() < COPIES });
                 }
                 post.repairs.push(Repair { holder, is_done: false });
                 (post.replica_set_version, changed) = (post.replica_set_version + 1, true);
