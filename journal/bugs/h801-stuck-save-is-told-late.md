@@ -7,7 +7,7 @@ for 10 to 12 s. In one run of three it then said `running` for another 10 s befo
 
 **Fix.** While a machine's logs are full and none of its ranks computes, the 8 s count from the start of that wait, and one failed fetch names the holder until the wait ends (`machine/stalls.rs`).
 
-**Test.** `tests/bugs/operations/stuck-save-is-told-late.py`.
+**Test.** `tests/bugs/operations/stuck-save-is-told-late.py` is still expected to fail: one of nine runs took 16.7 s. That run was not traced.
 
 **Not chosen.** Counting from the first failed fetch in any case. The next may take minutes and succeed, and a job that goes on would say `paused` meanwhile.
 
