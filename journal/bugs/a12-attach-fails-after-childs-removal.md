@@ -6,6 +6,6 @@
 - **Fix.** Once a job has had children, the launcher looks for such files every 100 ms, and for any job as it leaves.
 - **Test.** `tests/bugs/operations/attach-fails-after-childs-removal.py`.
 - **Cost.** A few calls for each open file and look, which is rarer where over 100 are open; and a copy of the removed file.
-- **Left.** A launcher that is killed before its next look still loses the file. So does any, unless [a lease shows no other writer](a42-childs-writes-to-removed-file-are-lost.md). That takes the user's own file on a local disk, which one rank has open or none can write.
+- **Later.** The fix of [V64](v64-removed-file-is-split.md) covers several writers (`attach-fails-after-removal-of-shared-file.sh`), and has the keeper hold what cannot be copied.
+- **Left.** A launcher that is killed before its next look still loses the file. So does the loss of its computer, while another process has the file open or no lease can tell.
   A link that is made in advance would close both gaps, and [break `gzip`](a9-archive-breaks-gzip.md).
-- **Not tried.** With several writers, the launcher's own descriptors bar the lease. They could share one open file, once access modes and locks no longer depend on each having its own.

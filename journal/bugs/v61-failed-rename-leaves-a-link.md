@@ -6,4 +6,10 @@
 - **Fix.** It removes the link if each handle still has its name (`files/src/service/nameless.rs`).
 - **Test.** `tests/bugs/process/failed-rename-leaves-a-link.py`.
 - **Cost.** None.
-- **Left (V63).** If the file does lose its name, other processes count the launcher's link until the ranks close it (`removed-name-still-counts-as-link.py`). Without the link, the next launcher would have to search for another name.
+
+## V63: the file does lose its name
+
+- **Fix.** A file that keeps another name gets no link. The next launcher gets it [from the keeper](v64-removed-file-is-split.md), or seeks its inode and time of birth in the job's directory.
+- **Test.** `tests/bugs/process/removed-name-still-counts-as-link.py`.
+- **Cost.** If the keeper is lost too, and the other name lies outside that directory, `attach` refuses as in [L656](l656-attach-misses-unlinked-file.md).
+- **Left.** A file system without times of birth still gets the link. So does a file whose last name a rank removes, so another process's `fstat` gives 1 for 0 (`last-name-still-counts-as-link.py`). Without that link, its bytes would not outlive a power cut.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug L656. Expected to fail.
+# Bug L656.
 """`attach` must find an open file of which a command has removed one name, also on another file system than the job directory's."""
 import sys
 sys.dont_write_bytecode = True

@@ -101,10 +101,8 @@ class RandomPlan(Plan):
         return any(set(verbs) & set(changes.split()) for _, changes, _ in self.themes)
 
     def is_fit(self, actor, verb):
-        # Bug V64: a file that loses its name is parted from other processes that have it open.
-        has_slots = actor == "server" and not self.has_change("remove", "rename")
         # Bug V65: a child that runs again sets times again.
-        return actor in ("rank", "thread") or (has_slots or verb not in ON_SLOTS) and (verb != "utime" or actor == "system")
+        return actor in ("rank", "thread") or (actor == "server" or verb not in ON_SLOTS) and (verb != "utime" or actor == "system")
 
     def look_and_change(self, party, actor):
         name, changes, looks = self.dice.choice(self.themes)
@@ -115,9 +113,7 @@ class RandomPlan(Plan):
             (self.on_slot if verb in ON_SLOTS else self.on_name)(party, actor, verb, *names)
 
     def on_name(self, party, actor, verb, name, other):
-        # Bug V63: other processes count the launcher's link to an open file that has lost a name.
-        with_links = int(actor in ("rank", "thread") or not self.has_change("link"))
-        numbers = {"put": WRITING, "chmod": [0o755, 0o775], "stat": [with_links], "lstat": [with_links]}.get(verb, range(1, 40))
+        numbers = {"put": WRITING, "chmod": [0o755, 0o775], "stat": [1], "lstat": [1]}.get(verb, range(1, 40))
         self.add(party, actor, verb, name, f"step{len(self.steps)}" if verb == "put" else other, self.dice.choice(numbers))
 
     def on_slot(self, party, actor, verb, name, _):
@@ -125,7 +121,9 @@ class RandomPlan(Plan):
         slot = dice.choice([0] * 6 + [*range(SLOTS)])
         length = dice.choice([1, 5, 30, 5000, 1500000 if "write" in verb else 0])
         flags = dice.choice(OPENING) if self.may_change(party, actor) and name not in FOLDERS else os.O_RDONLY
-        words = {"open": (name, flags), "statat": ("a", 1), "fstat": (0, 1),
+        # Bug V63: other processes count the launcher's link to an open file that has lost its last name.
+        with_links = int(actor != "server" or not self.has_change("remove", "rename"))
+        words = {"open": (name, flags), "statat": ("a", 1), "fstat": (0, with_links),
                  "pread": (dice.choice([0, 0, 3]), 0), "seek": (dice.randint(-3, 9), dice.randrange(3)),
                  "flock": (dice.choice([1, 2, 8]), 0)}
         needed = [it for it in ["open"] + ["map"] * (verb == "look") if (it, slot) not in opened]

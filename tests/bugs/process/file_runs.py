@@ -118,11 +118,11 @@ def on_stock(top, plan, programs):
     return right
 
 
-def agree(folder, *texts, may_stop=False):
-    """A test that these plans, as `Plan.parse` takes them, have the right results. At a pause, the rank that it names is killed."""
+def agree(folder, *texts, may_stop=False, fault="kill"):
+    """A test that these plans, as `Plan.parse` takes them, have the right results. Each pause brings that `fault`."""
     programs, pool, wrong = build_programs(folder), Pool(folder, 3, 1), []
     for index, plan in enumerate(map(Plan.parse, texts)):
         top = fresh(folder, f"plan{index}")
-        run = Run(fresh(top, "job"), plan, programs, pool, itertools.repeat("kill"))
+        run = Run(fresh(top, "job"), plan, programs, pool, itertools.repeat(fault))
         wrong.append(run.difference(on_stock(top, plan, programs)) or run.code and not may_stop and run.job.last_words())
     return not any(wrong), "; ".join(filter(None, wrong)) or "each call gave what it does under stock MPICH"

@@ -190,6 +190,7 @@ impl FileService {
         if !whole {
             self.spent[0].drain(..).for_each(|record| record.remove());
             self.spent.swap(0, 1);
+            self.files.unpin_unneeded();
         }
         self.input.observe();
         let snapshot = Snapshot {
@@ -262,7 +263,7 @@ impl FileService {
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
     /// If the job `goes_on`, those whose ends will be on record go on too.
     pub fn end_commands(&mut self, goes_on: bool) {
-        goes_on.then(|| self.files.keep_what_children_removed(true));
+        goes_on.then(|| self.files.keep_all_nameless());
         let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
         self.errands.kill_commands();
         self.files.records_of_commands().filter(|_| !goes_on).into_iter().for_each(end_recorded_commands);
@@ -374,6 +375,7 @@ impl FileService {
                 _ => {}
             }
         }
+        self.files.find_keeper();
         let mut notices = self.files.reopen(files)?;
         notices.extend(self.files.take_over_locks()?);
         self.actions.extend(notices.into_iter().map(Action::Notice));

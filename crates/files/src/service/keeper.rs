@@ -1,4 +1,4 @@
-//! Keeps a job's file locks while it has no launcher.
+//! Keeps a job's file locks while it has no launcher, and the open files that the next one might not find by a name.
 //!
 //! The kernel's locks belong to open file descriptions, so the keeper is a process that shares those with the launcher, and
 //! hands them to the next one on this computer. No lock is free in between. The job's records say where it listens, with a
@@ -42,6 +42,9 @@ const KEEP: &[u8] = b"+";
 const FORGET: &[u8] = b"-";
 const END: &[u8] = b".";
 
+/// By file, and by whether the description only pins that.
+pub(super) type Kept = HashMap<(FileId, bool), OwnedFd>;
+
 /// A launcher's connection to the keeper.
 pub(super) struct Keeper(OwnedFd);
 
@@ -67,7 +70,7 @@ impl Keeper {
     }
 
     /// Takes the last launcher's place with a keeper on this computer. Also gives the descriptions that it has.
-    pub fn find(records: &Path) -> io::Result<(Keeper, HashMap<FileId, OwnedFd>)> {
+    pub fn find(records: &Path) -> io::Result<(Keeper, Kept)> {
         let (record, socket, mut kept) = (read_record(&records.join(RECORD))?, socket()?, HashMap::new());
         limit_waits(&socket, PATIENCE)?;
         net::connect(&socket, &address(&record)?)?;
@@ -124,7 +127,7 @@ pub fn keep_locks(follow: fn(&[u8], &dyn Fn() -> bool)) -> io::Result<()> {
 }
 
 /// False if the launcher is gone.
-fn take_news(launcher: &OwnedFd, kept: &mut HashMap<FileId, OwnedFd>) -> bool {
+fn take_news(launcher: &OwnedFd, kept: &mut Kept) -> bool {
     loop {
         match receive(launcher, RecvFlags::DONTWAIT) {
             Ok((word, Some(it))) if word == KEEP => kept.extend(id_of(&it).map(|id| (id, it))),
@@ -152,8 +155,9 @@ fn read_record(path: &Path) -> io::Result<Record> {
     Ok(record)
 }
 
-fn id_of(description: &OwnedFd) -> io::Result<FileId> {
-    Ok(disk::status(rustix::fs::fstat(description)?).id)
+fn id_of(description: &OwnedFd) -> io::Result<(FileId, bool)> {
+    let is_pin = rustix::fs::fcntl_getfl(description)?.contains(rustix::fs::OFlags::PATH);
+    Ok((disk::status(rustix::fs::fstat(description)?).id, is_pin))
 }
 
 fn socket() -> rustix::io::Result<OwnedFd> {

@@ -1,7 +1,9 @@
 //! Grants a rank a lock if neither another rank nor any other process is in its way, and finds ranks that wait in a circle.
 
+mod pins;
+
 use std::collections::{HashMap, HashSet};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -29,6 +31,9 @@ pub(super) struct Locking {
     /// By rank, the record lock that it waits for.
     waits: HashMap<u32, (FileId, Key, Lock)>,
     keeper: Option<Keeper>,
+    /// By real id: the locks that it has handed over, until the files are open again; and the files that it pins.
+    handed_over: Vec<(FileId, KernelLocks)>,
+    pins: HashMap<FileId, pins::Pin>,
     freed_by: Option<Instant>,
     has_shared_name_locks: bool,
     /// What to start one with, unless that has been tried or the job cannot outlive its launcher.
@@ -53,6 +58,11 @@ pub fn release_kept_locks(records: &Path) {
 impl Locking {
     pub fn end_wait(&mut self, rank: u32) {
         self.waits.remove(&rank);
+    }
+
+    /// The one that owns the kernel's locks on that file.
+    pub fn description(&self, id: FileId) -> Option<&OwnedFd> {
+        self.kernel.get(&id).map(|it| &it.0)
     }
 
     pub fn forget(&mut self, id: FileId) {
@@ -118,7 +128,7 @@ impl OpenFiles {
         (self.locking.keeper, self.locking.terms) = (keeper, terms);
         for id in &lapsed {
             let Some(kernel) = self.locking.kernel.remove(id).filter(|_| notices.is_ok()) else { continue };
-            self.share_with_keeper(&kernel);
+            self.share_with_keeper(&kernel.0);
             self.locking.kernel.insert(*id, kernel);
         }
         let (notices, others) = (notices?, all.into_iter().filter(|id| !lapsed.contains(id)));
@@ -140,14 +150,23 @@ impl OpenFiles {
         self.go_on_despite(doubt, "cancel it if one has", false).map(Some)
     }
 
-    fn adopt_kept_locks(&mut self) {
-        let Some(records) = &self.records else { return };
-        let Ok((keeper, kept)) = Keeper::find(records) else {
-            self.locking.freed_by = Keeper::dismiss(records).then(|| Instant::now() + DISMISSAL_TIME);
-            return;
-        };
+    /// For a new launcher, before it opens the files.
+    pub(super) fn find_keeper(&mut self) {
+        let Some(Ok((keeper, kept))) = self.records.as_deref().map(Keeper::find) else { return };
         self.locking.keeper = Some(keeper);
-        for (real_id, kernel) in kept.into_iter().map(|(id, description)| (id, KernelLocks(description))) {
+        for ((real_id, is_pin), description) in kept {
+            match is_pin {
+                true => _ = self.locking.pins.insert(real_id, pins::Pin::new(description.into())),
+                false => self.locking.handed_over.push((real_id, KernelLocks(description))),
+            }
+        }
+    }
+
+    fn adopt_kept_locks(&mut self) {
+        if let (Some(records), None) = (&self.records, &self.locking.keeper) {
+            self.locking.freed_by = Keeper::dismiss(records).then(|| Instant::now() + DISMISSAL_TIME);
+        }
+        for (real_id, kernel) in std::mem::take(&mut self.locking.handed_over) {
             match self.handles.values().find(|opened| opened.real_id == real_id).map(|opened| opened.id) {
                 Some(id) => _ = self.locking.kernel.insert(id, kernel),
                 None => self.locking.let_go(&kernel),
@@ -187,7 +206,7 @@ impl OpenFiles {
         if !self.locking.kernel.contains_key(&id) {
             let opened = self.handles_of(id).next().ok_or(Errno::BADF)?;
             let kernel = KernelLocks::on(&opened.file, opened.changeable)?;
-            self.share_with_keeper(&kernel);
+            self.share_with_keeper(&kernel.0);
             self.locking.kernel.insert(id, kernel);
         }
         Ok(&self.locking.kernel[&id])
@@ -196,19 +215,18 @@ impl OpenFiles {
     /// Has the keeper keep the job's temporary names from other jobs too, once it holds any.
     pub(super) fn keep_name_locks(&mut self) {
         if self.claims.has_held && !std::mem::replace(&mut self.locking.has_shared_name_locks, true) {
-            self.claims.locks.description().into_iter().for_each(|it| self.share_with_keeper(&KernelLocks(it)));
+            self.claims.locks.description().into_iter().for_each(|it| self.share_with_keeper(&it));
         }
     }
 
-    fn share_with_keeper(&mut self, kernel: &KernelLocks) {
+    fn share_with_keeper(&mut self, description: &impl AsFd) {
         let Locking { keeper, terms, .. } = &mut self.locking;
         let start = self.records.as_ref().zip(terms.take_if(|_| keeper.is_none()));
         let started =
             start.map_or(Ok(()), |(records, terms)| Keeper::start(records, &terms).map(|it| *keeper = Some(it)));
-        if let Err(error) = started.and_then(|()| keeper.iter().try_for_each(|it| it.keep(kernel.0.as_fd()))) {
+        if let Err(error) = started.and_then(|()| keeper.iter().try_for_each(|it| it.keep(description.as_fd()))) {
             *keeper = None;
-            self.notice =
-                Some(format!("takes locks that other programs will not meet if the launcher is lost: {error}"));
+            self.notice = Some(format!("has locks or removed files that may not outlast the launcher: {error}"));
         }
     }
 

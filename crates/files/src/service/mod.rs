@@ -38,13 +38,14 @@ mod nameless;
 mod offers;
 mod open_files;
 mod ordering;
+mod other_openers;
 mod paths;
 mod rank_filter;
 mod rank_folders;
 mod rank_supervisor;
 mod raw_calls;
 mod relay;
-mod removed_by_children;
+mod removed_by_others;
 mod reopening;
 mod repeated_writes;
 mod script;
@@ -247,7 +248,7 @@ impl FileService {
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
         self.judge_commands();
-        self.files.keep_what_children_removed(false);
+        self.files.keep_nameless_if_due();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {

@@ -1,6 +1,7 @@
 //! Open files that have no name, such as Fortran's scratch files and those of `tmpfile`. They would end with the launcher's
 //! process, so each gets a name among its records: a link where the kernel allows one, and otherwise a copy, which the
-//! ranks use from then on. Such a file is nearly always still empty.
+//! ranks use from then on. Such a file is nearly always still empty. While another process has it open it is not copied, but
+//! *pinned*: the keeper has a descriptor of it.
 
 use std::fs::{File, Metadata};
 use std::io;
@@ -13,6 +14,7 @@ use rustix::fs::{self, AtFlags, CWD, Mode, OFlags};
 use rustix::io::{Errno, Result};
 
 use super::grants::end_grants;
+use super::identity::born;
 use super::open_files::{OpenFiles, Opened};
 use super::paths::{Place, Use, errno, is_the_launchers};
 use super::unsynced::sync_path;
@@ -132,14 +134,16 @@ impl OpenFiles {
         }
     }
 
-    /// If an open file has no names but the launcher's, leaves it to the undo logs, and gives the ranks a copy.
+    /// If an open file has no names and no descriptors but the launcher's, leaves it to the undo logs, and gives the ranks a copy.
     fn part_from_logs(&mut self, id: FileId) -> Option<()> {
         let (log, opened) = (self.undo_log.as_ref()?, self.handles_of(id).max_by_key(|it| it.writable)?);
         let (own, kept) = (opened.file.metadata().ok()?, self.kept_path(id));
         let is_ours = || own.nlink() == log.links_to(opened.real_id) + u64::from(self.kept.contains(&id));
         (matches!(self.name_of(opened), Ok(Name::Unknown)) && is_ours()).then_some(())?;
         let place = Place::of(&kept.clone().unwrap_or_else(|| log.folder().join(PREFIX))).ok()?;
-        let copy = self.copy_to(&opened.file, Mode::from_raw_mode(own.mode()), &place, kept.is_some()).ok()?;
+        (self.is_open_elsewhere(id) != Some(true)).then_some(())?;
+        let file = &self.handles_of(id).max_by_key(|it| it.writable)?.file;
+        let copy = self.copy_to(file, Mode::from_raw_mode(own.mode()), &place, kept.is_some()).ok()?;
         // The copy has taken its name among the records, which must stay.
         self.kept.remove(&id);
         let replaced = self.replace_file(id, &copy);
@@ -180,7 +184,9 @@ impl OpenFiles {
     pub fn keep_through(&mut self, path: &[u8], act: impl FnOnce(&mut Self) -> Result<Answer>) -> Result<Answer> {
         let named = |files: &Self| files.found_at(path).map(|it| it.id);
         let Some(id) = named(self).filter(|id| self.files.contains_key(id)) else { return act(self) };
-        let (was_kept, copy) = (self.kept.contains(&id), self.link_or_copy(id)?);
+        let was_kept = self.kept.contains(&id);
+        let may_copy = |files: &mut Self| !files.is_open_elsewhere(id).unwrap_or_else(|| files.has_had_children());
+        let copy = if self.leave_to_other_name(id, 1) { None } else { self.link_or_copy(id, may_copy)? };
         let outcome = act(self);
         self.doubt_path(id);
         match copy {
@@ -200,27 +206,23 @@ impl OpenFiles {
         outcome
     }
 
-    /// Fails only for want of room.
+    /// For a file that no other process has open. Fails only for want of room.
     pub fn keep_if_nameless(&mut self, id: FileId) -> Result<()> {
         if self.handles_of(id).take(1).any(|opened| is_nameless(&opened.file)) {
-            let copy = self.link_or_copy(id)?;
+            let copy = self.link_or_copy(id, |_| true)?;
             self.use_copy(id, copy)?;
         }
         Ok(())
     }
 
-    /// A command may have removed any file.
-    pub fn keep_all_nameless(&mut self) {
-        let nameless = self.handles.values().filter(|opened| self.records.is_some() && is_nameless(&opened.file));
-        for id in nameless.map(|opened| opened.id).collect::<Vec<_>>() {
-            self.keep_if_nameless(id).unwrap_or_else(|error| self.warn_of_unkept(error));
-        }
-        // No later launcher would find its other name, which may be an undo log's. A copy would part it from that.
-        let unkept = self.handles.values().filter(|it| self.records.is_some() && !self.kept.contains(&it.id));
-        let lost = Vec::from_iter(unkept.filter(|it| matches!(self.name_of(it), Ok(Name::Unknown))).map(|it| it.id));
-        if lost.into_iter().filter(|id| self.link(*id)).count() > 0 {
-            self.sync_records().unwrap_or_else(|error| self.warn_of_unkept(error));
-        }
+    /// Whether it needs no link, which other processes would count, since it has a name besides so many that are `leaving`.
+    /// The next launcher gets it from the keeper, or else seeks its inode and time of birth.
+    pub(super) fn leave_to_other_name(&mut self, id: FileId, leaving: u64) -> bool {
+        let stays_named = |opened: &Opened| {
+            let logs = self.undo_log.as_ref().map_or(0, |log| log.links_to(opened.real_id));
+            opened.file.metadata().is_ok_and(|it| it.nlink() > leaving + logs && born(&it).is_some())
+        };
+        self.handles_of(id).take(1).any(stays_named) && self.pin(id)
     }
 
     /// The last launcher may have kept files for requests that it never committed.
@@ -234,13 +236,13 @@ impl OpenFiles {
     }
 
     /// The file and its place among the records, if it may be kept and is not yet.
-    fn to_keep(&self, id: FileId) -> Option<(&File, PathBuf)> {
+    pub(super) fn to_keep(&self, id: FileId) -> Option<(&File, PathBuf)> {
         let opened = self.handles_of(id).find(|it| it.changeable && !self.kept.contains(&id) && is_regular(&it.file));
         opened.map(|it| &it.file).zip(self.kept_path(id))
     }
 
     /// Whether it has got a link among the records, which are not synced yet.
-    fn link(&mut self, id: FileId) -> bool {
+    pub(super) fn link(&mut self, id: FileId) -> bool {
         let Some((file, path)) = self.to_keep(id) else { return false };
         let from = format!("/proc/self/fd/{}", file.as_raw_fd());
         let is_linked = fs::linkat(CWD, from, CWD, &path, AtFlags::SYMLINK_FOLLOW).is_ok();
@@ -251,9 +253,13 @@ impl OpenFiles {
         is_linked
     }
 
-    fn link_or_copy(&mut self, id: FileId) -> Result<Copy> {
+    fn link_or_copy(&mut self, id: FileId, may_copy: impl FnOnce(&mut Self) -> bool) -> Result<Copy> {
         if self.link(id) {
             return self.sync_records().map(|()| None);
+        }
+        if self.to_keep(id).is_some() && !may_copy(self) {
+            self.pin(id);
+            return Ok(None);
         }
         let Some((file, path)) = self.to_keep(id) else { return Ok(None) };
         let copy = || {
@@ -274,7 +280,7 @@ impl OpenFiles {
     }
 
     /// The new name must be durable before the old one goes, which may be on another file system.
-    fn sync_records(&self) -> Result<()> {
+    pub(super) fn sync_records(&self) -> Result<()> {
         self.records.iter().filter(|_| self.syncs).try_for_each(|folder| sync_path(folder)).map_err(errno)
     }
 

@@ -19,6 +19,7 @@ use super::disk;
 use super::identity::{Identity, born};
 use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
+use super::other_openers::open_anew;
 use super::paths::{Paths, Place};
 use super::undo;
 use crate::wire::{AS_ENTERED, FileId, Timestamp};
@@ -189,6 +190,7 @@ impl OpenFiles {
                 (_, Source::Unnamed) => open_copy(path.as_ref(), &self.paths, unnamed.entry(id).or_default())
                     .map(|it| (it, true))
                     .map_err(super::paths::errno),
+                _ if let Some(pinned) = self.open_pinned(&handle, flags) => pinned,
                 _ if handle.is_entered() => {
                     let found = self.paths.open(path.as_bytes(), AS_ENTERED, Mode::empty());
                     self.paths.refusal = None;
@@ -224,6 +226,17 @@ impl OpenFiles {
         mapped.for_each(|(id, file)| self.restore_unfollowed(id, file));
         self.remove_unused_kept();
         Ok(notices)
+    }
+
+    /// None unless the keeper has the file, and its name no longer leads there. The records may be forged, so the policy still counts.
+    fn open_pinned(&self, handle: &ClosedHandle, flags: OFlags) -> Option<rustix::io::Result<(File, bool)>> {
+        let Source::Same(inode) = handle.source else { return None };
+        let is_it = |found: io::Result<Metadata>| found.is_ok_and(|it| !handle.is_another(&it));
+        let file = self.locking.pinned(inode).find(|it| is_it(it.metadata()))?;
+        let access = self.paths.access(&std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?);
+        let needed = if flags.intersects(OFlags::WRONLY | OFlags::RDWR) { Access::Write } else { Access::Read };
+        (access >= needed && !is_it(Path::new(&handle.path).symlink_metadata()))
+            .then(|| open_anew(file, flags).map(|file| (file, access == Access::Write)))
     }
 
     /// A descriptor keeps its access although the file's mode forbids that, so the owner gets the permission for a moment.
@@ -302,13 +315,17 @@ impl OpenFiles {
     }
 
     fn closed_handle(&self, key: &Key) -> Option<ClosedHandle> {
-        let Opened { file, id, real_id, .. } = self.handles.get(key)?;
+        let opened @ Opened { file, id, real_id, linked_to, .. } = self.handles.get(key)?;
+        let path = match linked_to.as_ref().map(|_| self.name_of(opened)) {
+            Some(Ok(Name::At(path))) => path,
+            _ => opened.path(),
+        };
         let flags = fs::fcntl_getfl(file).unwrap_or(OFlags::RDONLY).bits();
         let is_kept = self.kept.contains(id) || is_nameless(file) && !is_regular(file);
         let source = if is_kept { Source::Kept } else { Source::Same(real_id.inode) };
         Some(ClosedHandle {
             id: *id,
-            path: self.handles[key].path().into(),
+            path: path.into(),
             flags,
             is_empty: self.size(*key) == Some(0),
             source,

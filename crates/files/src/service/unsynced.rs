@@ -40,7 +40,7 @@ const CHILDREN_FILE: &str = "children";
 pub(super) struct Unsynced {
     handles: HashSet<Key>,
     /// Those that the job has closed, if a commit is about to sync them. Otherwise they are among the `paths`.
-    closed: Vec<Opened>,
+    pub closed: Vec<Opened>,
     paths: BTreeSet<PathBuf>,
     /// A command has run, and nobody knows what it has changed.
     pub is_anywhere: bool,

@@ -1,0 +1,60 @@
+//! Tells whether another process has one of the launcher's open files open, or mapped. A copy would part the ranks from that.
+//!
+//! The kernel grants a write lease only on a file's sole open file description, so the launcher's handles share one for a moment.
+
+use std::fs::File;
+use std::os::fd::AsRawFd;
+
+use rustix::fs::{self, Mode, OFlags};
+use rustix::io::Result;
+
+use super::disk;
+use super::lent_positions::control;
+use super::open_files::OpenFiles;
+use crate::wire::FileId;
+use crate::wire::supervisor::{F_SETSIG, LOCAL};
+
+/// Another open file description of `file`, whatever its mode.
+pub(super) fn open_anew(file: &File, access: OFlags) -> Result<File> {
+    let opened = fs::open(format!("/proc/self/fd/{}", file.as_raw_fd()), access | OFlags::CLOEXEC, Mode::empty());
+    opened.map(File::from).or_else(|_| disk::open_as_owner(file, access))
+}
+
+fn has_other_description(file: &File) -> Option<bool> {
+    // An open during the lease raises a signal, and this one is ignored.
+    (control(file, F_SETSIG, libc::SIGURG) == 0).then_some(())?;
+    if control(file, libc::F_SETLEASE, libc::F_WRLCK) != 0 {
+        return (std::io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN)).then_some(true);
+    }
+    control(file, libc::F_SETLEASE, libc::F_UNLCK);
+    Some(false)
+}
+
+impl OpenFiles {
+    /// None if the kernel cannot tell: the file is another user's, or other computers may have it.
+    pub(super) fn is_open_elsewhere(&mut self, id: FileId) -> Option<bool> {
+        // Ranks that write it directly are told of a copy.
+        if !self.files.get(&id)?.granted.is_empty() {
+            return Some(false);
+        }
+        // Its watch would take the closing of a description for a write, and stop the job.
+        (!self.unfollowed.files.contains_key(&id)).then_some(())?;
+        let own = self.handles.values_mut().chain(&mut self.unsynced.closed).filter(|it| it.id == id);
+        let mut own = Vec::from_iter(own.map(|it| &mut it.file));
+        fs::fstatfs(&**own.first()?).ok().filter(|it| LOCAL.contains(&(it.f_type as u32)))?;
+        let access = |file: &&mut File| Some(fs::fcntl_getfl(&**file).ok()? & (OFlags::ACCMODE | OFlags::PATH));
+        let accesses: Vec<_> = own.iter().map(access).collect::<Option<_>>()?;
+        let sole = match self.locking.description(id) {
+            None if own.len() == 1 && accesses[0] != OFlags::PATH => return has_other_description(own[0]),
+            None => open_anew(own[0], OFlags::RDWR).ok()?,
+            Some(with_locks) => with_locks.try_clone().ok()?.into(),
+        };
+        let duplicates: Vec<_> = own.iter().map(|_| sole.try_clone().ok()).collect::<Option<_>>()?;
+        own.iter_mut().zip(duplicates).for_each(|(file, duplicate)| **file = duplicate);
+        let found = has_other_description(&sole);
+        for (file, access) in own.into_iter().zip(accesses) {
+            open_anew(&sole, access).map(|anew| *file = anew).ok();
+        }
+        found
+    }
+}
