@@ -11,4 +11,4 @@ Now a seed has a theme of calls on one name, each turn looks and then changes, a
 Stale reads are still rare, so the fixed seeds were sought among plans of the right shape.
 
 **What it accepts.** A job may stop for the known issues M12 and A12 after the fault that they need, if all that it has printed is right. It counts those.
-It leaves out the times and link counts of folders, other processes' counts where [V63](bugs/v61-failed-rename-leaves-a-link.md) applies, mappings by threads without MPI, kills of a child that has a lock ([V67](bugs/v67-childs-lock-differs-on-replay.md)), and children's use of their rank's descriptors.
+It leaves out the times and link counts of folders, other processes' counts by descriptor where [V63](bugs/v61-failed-rename-leaves-a-link.md) applies, mappings by threads without MPI, kills of a child that has a lock ([V67](bugs/v67-childs-lock-differs-on-replay.md)), and children's use of their rank's descriptors.

@@ -15,4 +15,5 @@
 - **Test.** `tests/bugs/process/child-finds-its-own-removal.py`, with a killed rank and a lost machine.
 - **Cost.** An append of 40 bytes or more for each name that a child makes or removes, kept until the job ends. A loss amid a child that has listed a folder and then added to it, or has sought a name twice and then made it, may now stop the job.
 - **Not taken.** Judging unrecorded looks by their folder's time would stop any child that has sought a missing file in the job's directory. The agent cannot add a determinant, since the rank counts its journal's offsets. Telling the launcher would hold children up while there is none.
-- **Left.** That file is not synced, so a power cut may keep the change and lose the look. None is written on a named pool whose machine lacks the launcher's records, or may not write them. A folder that is opened as `mkdir -p` does it, with `O_NOFOLLOW` and no `O_CLOEXEC`, does not count as listed. A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.
+- **Without that file.** It is not synced, so a power cut may keep the change and lose the look; and a machine may be unable to write it. So it now has an entry for each start, with the boot's id. A second run that finds none, or another boot's, is judged by the times of the folders that it could have changed, and so stops more often. A sync for each name would slow a child that makes many; it is made only on a shared file system, where no boot's id tells.
+- **Left.** A folder that is opened as `mkdir -p` does it, with `O_NOFOLLOW` and no `O_CLOEXEC`, does not count as listed. A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.

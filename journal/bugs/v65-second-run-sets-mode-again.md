@@ -6,4 +6,4 @@
 - **Fix.** It stops the job if that would give another mode to a file that has changed since the child's first start.
 - **Test.** `tests/bugs/process/second-run-sets-mode-again.py`.
 - **Cost.** Such a loss now ends the job.
-- **Left.** A second run still repeats `fchmod` and `utimensat`, which the filter does not pick, and a change of a folder's mode.
+- **Second fix.** A restored rank's filter also picks `fchmod` and the calls that set times, and the guard judges those and a folder's mode by the same rule. A first run pays nothing. A second may still set the times of a folder to which it has just added a name.

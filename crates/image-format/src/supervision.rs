@@ -34,6 +34,9 @@ const CHANGES: [i64; 22] = [
     SYS_truncate, SYS_ftruncate, SYS_chmod, SYS_fchmodat,
 ];
 
+/// The changes of a file's status that only the guard of a child's second run hears of.
+pub const STATUS_CHANGES: [i64; 5] = [SYS_fchmod, SYS_utimensat, SYS_utime, SYS_utimes, SYS_futimesat];
+
 /// Whether the supervisor needs to hear of this call only where it bypasses the library.
 #[inline]
 pub fn is_passive(number: i64) -> bool {
@@ -43,7 +46,10 @@ pub fn is_passive(number: i64) -> bool {
 /// Whether the filter may pick this call, unless it has its mark.
 #[inline]
 pub fn is_supervised(number: i64) -> bool {
-    is_passive(number) || CHANGES.contains(&number) || SIGNALS.iter().chain(&LOOKS).any(|it| it.0 == number)
+    is_passive(number)
+        || CHANGES.contains(&number)
+        || STATUS_CHANGES.contains(&number)
+        || SIGNALS.iter().chain(&LOOKS).any(|it| it.0 == number)
 }
 
 /// Each call has its own, since a signal handler may find another's in the register. Zero if it needs none.

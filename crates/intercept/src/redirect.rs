@@ -234,7 +234,9 @@ unsafe fn set_mode_at(folder: usize, path: usize, mode: usize, flags: libc::c_in
 /// Whether this call is redirected only to be retried, even if the process is just attaching.
 #[inline]
 pub(crate) fn is_only_retried(number: c_long) -> bool {
-    !IS_INSTALLED.load(Relaxed) && holdfast_rank::supervision::is_supervised(number)
+    !IS_INSTALLED.load(Relaxed)
+        && (holdfast_rank::supervision::is_supervised(number)
+            || matches!(number, libc::SYS_read | libc::SYS_readv | libc::SYS_mmap))
 }
 
 /// Redirects every wrapper.
@@ -257,6 +259,7 @@ pub(crate) fn install_for_writes() {
     crate::cancellable::keep_numbers().ok();
     #[rustfmt::skip]
     let wanted = [
+        c"fchmod", c"futimens", c"futimes", c"utime", c"utimes", c"utimensat", c"lutimes", c"futimesat",
         c"write", c"writev", c"pwrite", c"pwritev", c"pwritev2", c"pread", c"preadv", c"preadv2", c"lseek", c"ftruncate",
         c"kill", c"tgkill", c"open", c"openat", c"creat", c"truncate", c"mkdir", c"mkdirat", c"mknodat", c"rmdir",
         c"unlink", c"unlinkat", c"rename", c"renameat", c"renameat2", c"link", c"linkat", c"symlink", c"symlinkat",
@@ -265,6 +268,10 @@ pub(crate) fn install_for_writes() {
     ];
     let all = on_descriptors().into_iter().chain(on_names()).chain(on_processes());
     redirect(&Vec::from_iter(all.filter(|(names, _)| wanted.contains(&names[0])))).ok();
+    if crate::files::children::has_unreadable_file() {
+        let reads = on_descriptors().into_iter().filter(|(names, _)| [c"read", c"readv", c"mmap"].contains(&names[0]));
+        redirect(&Vec::from_iter(reads)).ok();
+    }
 }
 
 fn redirect(table: &Table) -> Result<(), String> {

@@ -8,6 +8,7 @@ use holdfast_rank::stack::{self, EntryPoint};
 use libc::{CLOCK_REALTIME, EINTR, c_int, c_uint, clockid_t, siginfo_t, sigset_t, timespec};
 
 use crate::clocks::{from_timespec, to_timespec, unrecorded};
+use crate::files::children;
 use crate::interruptions::mask;
 use crate::kernel::{hidden, last_error};
 use crate::{from_program, waits};
@@ -33,6 +34,21 @@ macro_rules! libcs {
 
 type ClockSleep = unsafe extern "C" fn(clockid_t, c_int, *const timespec, *mut timespec) -> c_int;
 
+/// Passes on the `result` of a wait in which a child may have told the program something.
+#[inline]
+fn after_wait<T>(result: T) -> T {
+    if children::maps_beside_children() && !stack::is_on_second() {
+        // SAFETY: the entry point has the type of its closure.
+        unsafe {
+            aside!(c_int, {
+                children::after_wait();
+                0
+            })
+        };
+    }
+    result
+}
+
 /// Repeats `wait`, which gives an error number, while only signals that are held end it. Also gives the nanoseconds after
 /// which a recorded signal came, or -1.
 fn until_handled(mut wait: impl FnMut() -> c_int) -> (c_int, i64) {
@@ -46,7 +62,7 @@ fn until_handled(mut wait: impl FnMut() -> c_int) -> (c_int, i64) {
         while error == EINTR && !Sleep::is_interrupted() {
             error = wait();
         }
-        (error, aside!(i64, Sleep::end().map_or(-1, |slept| slept as i64)))
+        after_wait((error, aside!(i64, Sleep::end().map_or(-1, |slept| slept as i64))))
     }
 }
 
@@ -132,7 +148,36 @@ unsafe extern "C" fn sigsuspend(blocked: *const sigset_t) -> c_int {
 unsafe extern "C" fn sem_wait(semaphore: *mut libc::sem_t) -> c_int {
     holdfast_rank::signals::note_semaphore(semaphore as usize);
     // SAFETY: the caller keeps the contract, and the function has that type.
-    unsafe { libcs!("sem_wait", unsafe extern "C" fn(*mut libc::sem_t) -> c_int)(semaphore) }
+    unsafe { take_from(semaphore, libcs!("sem_wait", Take)) }
+}
+
+type Take = unsafe extern "C" fn(*mut libc::sem_t) -> c_int;
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sem_trywait(semaphore: *mut libc::sem_t) -> c_int {
+    // SAFETY: the caller keeps the contract, and the function has that type.
+    unsafe { take_from(semaphore, libcs!("sem_trywait", Take)) }
+}
+
+/// # Safety
+/// As for `real`.
+#[inline]
+unsafe fn take_from(semaphore: *mut libc::sem_t, real: Take) -> c_int {
+    // SAFETY: the caller says so.
+    match unsafe { (children::is_shared(semaphore), real(semaphore)) } {
+        (true, 0) => after_wait(0),
+        (_, result) => result,
+    }
+}
+
+/// # Safety
+/// As for libc's.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn sigwait(set: *const sigset_t, signal: *mut c_int) -> c_int {
+    // SAFETY: the caller keeps the contract, and the function has that type.
+    after_wait(unsafe { libcs!("sigwait", unsafe extern "C" fn(*const sigset_t, *mut c_int) -> c_int)(set, signal) })
 }
 
 #[unsafe(no_mangle)]
@@ -166,9 +211,9 @@ unsafe extern "C" fn sigtimedwait(set: *const sigset_t, details: *mut siginfo_t,
     unsafe {
         let real =
             libcs!("sigtimedwait", unsafe extern "C" fn(*const sigset_t, *mut siginfo_t, *const timespec) -> c_int);
-        through_pauses(limit.as_ref().copied().map(from_timespec), |left| {
+        after_wait(through_pauses(limit.as_ref().copied().map(from_timespec), |left| {
             real(set, details, left.map(to_timespec).as_ref().map_or(limit, std::ptr::from_ref))
-        })
+        }))
     }
 }
 

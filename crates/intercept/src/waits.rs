@@ -7,6 +7,7 @@ use libc::{CLOCK_REALTIME, c_int, clockid_t, pthread_cond_t, pthread_mutex_t, pt
 use std::ffi::c_void;
 
 use crate::clocks::{self, SECOND, from_timespec, to_timespec};
+use crate::files::children::{after_wait, is_shared};
 use crate::from_program;
 use crate::kernel::{hidden, interpose};
 
@@ -80,11 +81,16 @@ interpose! {
     ) -> c_int = |real| until(clock, end.as_ref(), |clock, end| real(thread, result, clock, end));
 
     fn sem_timedwait(semaphore: *mut sem_t, end: *const timespec) -> c_int =
-        |real| until(CLOCK_REALTIME, end.as_ref(), |_, end| real(semaphore, end));
+        |real| after_taking(is_shared(semaphore), until(CLOCK_REALTIME, end.as_ref(), |_, end| real(semaphore, end)));
 
     fn pthread_mutex_timedlock(mutex: *mut pthread_mutex_t, end: *const timespec) -> c_int =
         |real| until(CLOCK_REALTIME, end.as_ref(), |_, end| real(mutex, end));
 
     fn sem_clockwait(semaphore: *mut sem_t, clock: clockid_t, end: *const timespec) -> c_int =
-        |real| until(clock, end.as_ref(), |clock, end| real(semaphore, clock, end));
+        |real| after_taking(is_shared(semaphore), until(clock, end.as_ref(), |clock, end| real(semaphore, clock, end)));
+}
+
+fn after_taking(is_shared: bool, result: c_int) -> c_int {
+    (is_shared && result == 0).then(after_wait);
+    result
 }

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M340. Expected to fail.
+# Bug M340.
 """The pwrite of a child without an environment must arrive, although its rank is at the file's end. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -10,10 +10,14 @@ LOOKS = [("cat input || echo new; rm -f input", True), ("test -d out && echo new
          ("mkdir lock && echo old || echo new", False), ("unlink input && echo old || echo new", False)]
 
 
-def outcome(cwd, program, look, pool):
+def outcome(cwd, program, look, pool, loses_record=False):
     (cwd / "hold").touch(), (cwd / "parts").mkdir(), (cwd / "input").write_text("old\n")
     job = Job(cwd, "-n", 1, program, f"{look}; : > holding; while test -e hold; do sleep 0.02; done", "true", pool=pool)
     job.until("the child has made its change", (cwd / "holding").exists)
+    if loses_record:
+        # As a power cut may leave a file that was not synced.
+        [record] = cwd.glob(".holdfast*/sights-0")
+        record.write_bytes(b"")
     pool.crash(job.where(0)["machine"]) if pool else job.kill_rank(0)
     job.until("the rank is restored", lambda: job.where(0)["epoch"])
     (cwd / "hold").unlink()
@@ -22,6 +26,9 @@ def outcome(cwd, program, look, pool):
 
 def test(folder):
     program, wrong = build(folder, "second_look.c"), []
+    found = outcome(fresh(folder, "unrecorded"), program, LOOKS[0][0], Pool(folder, 3, 1), loses_record=True)
+    if found not in ("stopped", (0, "holding\nold\n")):
+        wrong.append(f"without a record: {found}")
     for index, ((look, may_stop), pool) in enumerate([(it, None) for it in LOOKS] + [(LOOKS[4], Pool(folder, 3, 1))]):
         found = outcome(fresh(folder, f"job{index}"), program, look, pool)
         if found != (0, "holding\nold\n") and not (may_stop and found == "stopped"):

@@ -90,6 +90,8 @@ static long on_slot(const char *verb, int slot, const char *name, long first, lo
     ON("ftruncate", ftruncate(file, first));
     ON("fstat", status(fstat(file, &it), &it, number));
     ON("statat", status(fstatat(file, name, &it, 0), &it, number));
+    ON("fchmod", fchmod(file, first));
+    ON("futimens", futimens(file, (struct timespec[]){{first, 0}, {first, 0}}));
     ON("fsync", fsync(file));
     ON("flock", flock(file, first | LOCK_NB));
     ON("map", (munmap(maps[slot], MAPPED), maps[slot] = mmap(NULL, MAPPED, PROT_READ, MAP_SHARED, file, 0)) == MAP_FAILED ? -1 : 0);

@@ -101,8 +101,7 @@ class RandomPlan(Plan):
         return any(set(verbs) & set(changes.split()) for _, changes, _ in self.themes)
 
     def is_fit(self, actor, verb):
-        # Bug V65: a child that runs again sets times again.
-        return actor in ("rank", "thread") or (actor == "server" or verb not in ON_SLOTS) and (verb != "utime" or actor == "system")
+        return actor in ("rank", "thread", "server") or verb not in ON_SLOTS
 
     def look_and_change(self, party, actor):
         name, changes, looks = self.dice.choice(self.themes)

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug M340.
-"""A static child's seek or pwrite must work on its rank's write-only file. On one that it could read that must stop the job."""
+"""A static child's seek or pwrite must work on its rank's file, whether that is open for writing or for update."""
 import subprocess
 
 from harness import Job, build, fresh, main
@@ -33,13 +33,11 @@ def test(folder):
     program = build(folder, folder / "rank.c")
     ways = {"ask": "----1", "pwrite": "1---", "seek": "1---", "back": "---1", "truncate": "-"}
     for way, right in ways.items():
-        job = Job(fresh(folder, f"only-{way}"), "-n", 1, program, folder / "child", way)
-        if (found := (job.wait(), (job.cwd / "data").read_text())) != (0, right):
-            return False, f"{way} gave {found}"
-    asks, *others = (Job(fresh(folder, way), "-n", 1, program, folder / "child", way, "update") for way in ways)
-    wrong = [job for job in others if job.wait() != 1 or "by position" not in job.stderr]
-    wrong += [] if (asks.wait(), (asks.cwd / "data").read_text()) == (0, "----1") else [asks]
-    return not wrong, f"wrong: {[(job.cwd.name, job.wait(), job.last_words()) for job in wrong]}"
+        for access in [], ["update"]:
+            job = Job(fresh(folder, "-".join([way, *access])), "-n", 1, program, folder / "child", way, *access)
+            if (found := (job.wait(), (job.cwd / "data").read_text())) != (0, right):
+                return False, f"{job.cwd.name} gave {found}"
+    return True, "each call had its effect"
 
 
 main(test)

@@ -87,6 +87,32 @@ static void rank_reads_child(void) {
     }
 }
 
+/* The child answers by no descriptor. */
+static void mapping_follows_child(void) {
+    if (rank) return;
+    put(0);
+    volatile int *mapped = mmap(0, sizeof *mapped, PROT_READ, MAP_SHARED, open("state", O_RDONLY), 0);
+    sem_t *done = mmap(0, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    volatile int *flag = (int *)(done + 1);
+    sigset_t signals;
+    sem_init(done, 1, 0), sigemptyset(&signals), sigaddset(&signals, SIGRTMIN), sigprocmask(SIG_BLOCK, &signals, NULL);
+    for (int step = 1, number; step <= STEPS; step++) {
+        MUST((child = fork()) >= 0);
+        if (!child) put(step), *flag = step, _exit(strstr(way, "sig") ? kill(getppid(), SIGRTMIN) : sem_post(done));
+        if (by("sem_wait")) sem_wait(done);
+        if (by("sem_timedwait")) sem_timedwait(done, &(struct timespec){time(NULL) + 600});
+        if (by("sigwait")) sigwait(&signals, &number);
+        if (by("sigwaitinfo")) sigwaitinfo(&signals, NULL);
+        while (by("sem_trywait") && sem_trywait(done)) sched_yield();
+        if (by("sleep")) do usleep(1000); while (*flag != step);
+        /* The flag may have come after the last sleep. */
+        if (by("sleep")) usleep(1);
+        while (by("spin") && *flag != step) sched_yield();
+        stale += *mapped != step;
+        collect();
+    }
+}
+
 /* The clock's reading delays the write. */
 static void append(int file) { MPI_Wtime(), MUST(write(file, record, sizeof record) == sizeof record); }
 
@@ -224,6 +250,7 @@ int main(int argc, char **argv) {
     else if (!strcmp(argv[1], "rank-seeks-childs-file")) rank_seeks_childs_file();
     else if (!strcmp(argv[1], "appends-are-whole")) appends_are_whole();
     else if (!strcmp(argv[1], "one-is-first")) one_is_first();
+    else if (!strcmp(argv[1], "mapping-follows-child")) mapping_follows_child();
     else if (!strcmp(argv[1], "polls")) polls();
     else if (!strcmp(argv[1], "watches")) watches();
     else if (!strcmp(argv[1], "child-reopens")) child_reopens();

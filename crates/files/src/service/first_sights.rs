@@ -1,7 +1,7 @@
 //! Keeps what children first found at the names that they go on to make or remove, for a second run of theirs.
 //!
 //! Their rank records sights only before it does something itself, and mostly it only waits. So the supervisor appends these to a
-//! file before the change. Whichever machine finds the change finds that file too.
+//! file before the change. The file also has an entry for each start, which tells a second run whether it can be trusted.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
@@ -11,7 +11,12 @@ use std::time::UNIX_EPOCH;
 
 use rustix::fs::{self, Mode, OFlags};
 
-use crate::wire::supervisor::Sight;
+use super::sights::hash;
+use crate::wire::supervisor::{LOCAL, Sight};
+
+/// In place of a look, for the entry of a start. What it finds is its [`lasts_for`].
+const START: u64 = 0;
+const APPENDING: OFlags = OFlags::WRONLY.union(OFlags::APPEND).union(OFlags::CREATE);
 
 /// What has a name, if a link there is not followed.
 #[derive(Clone, Copy, PartialEq)]
@@ -65,6 +70,8 @@ pub(super) struct FirstSights {
     pub hidden: HashSet<PathBuf>,
     /// By the mark of each guard, when its child was first started.
     first_starts: HashMap<u64, u64>,
+    /// The marks of those whose first looks the file may lack.
+    unrecorded: HashSet<u64>,
 }
 
 fn now() -> u64 {
@@ -78,6 +85,20 @@ fn open(file: &Path, flags: OFlags) -> Option<File> {
     let file = fs::openat(folder, file.file_name()?, plain | OFlags::NONBLOCK | flags, Mode::RUSR | Mode::WUSR).ok()?;
     let status = fs::fstat(&file).ok()?;
     (fs::FileType::from_raw_mode(status.st_mode).is_file() && status.st_nlink == 1).then(|| file.into())
+}
+
+/// The boot whose cache has what is appended to `file`; or 0 on a shared file system, where that is synced.
+fn lasts_for(file: &File) -> u64 {
+    if fs::fstatfs(file).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32))) { hash(crate::boot_id()) } else { 0 }
+}
+
+/// If that fails, the file must vouch for no start.
+fn append(mut file: File, entries: impl IntoIterator<Item = Entry>) {
+    let words = Vec::from_iter(entries.into_iter().map(Entry::encode));
+    let written = file.write_all(words.as_flattened().as_flattened());
+    if written.and_then(|()| if lasts_for(&file) == 0 { file.sync_data() } else { Ok(()) }).is_err() {
+        file.set_len(0).ok();
+    }
 }
 
 fn read(file: &Path) -> HashMap<u64, Vec<Entry>> {
@@ -95,8 +116,26 @@ impl FirstSights {
         self.taken.clear();
     }
 
+    /// Notes that the file will have the looks of the child of this `first_start`.
+    pub fn vouch_for(&self, file: &Path, first_start: u64) {
+        if let Some(file) = open(file, APPENDING) {
+            let entry = Entry { sight: [START, lasts_for(&file)], kind: Kind::Other, times: [first_start; 2] };
+            append(file, [entry]);
+        }
+    }
+
+    /// Whether the child whose guard has this `mark` may have made or removed names, and left no record.
+    pub fn is_unrecorded(&self, mark: impl FnOnce() -> Option<u64>) -> bool {
+        !self.unrecorded.is_empty() && mark().is_some_and(|it| self.unrecorded.contains(&it))
+    }
+
     pub fn before_second_run(&mut self, file: &Path, mark: u64, first_start: u64) {
-        self.past.get_or_insert_with(|| read(file));
+        let mut starts = self.past.get_or_insert_with(|| read(file)).get(&START).into_iter().flatten();
+        let current = open(file, OFlags::RDONLY).map(|it| lasts_for(&it));
+        match starts.any(|it| it.times[0] == first_start && Some(it.sight[1]) == current) {
+            true => self.unrecorded.remove(&mark),
+            false => self.unrecorded.insert(mark),
+        };
         self.first_starts.insert(mark, first_start);
         self.episode_began = self.episode_began.map(|it| it.min(first_start));
     }
@@ -126,7 +165,7 @@ impl FirstSights {
         Some(earliest)
     }
 
-    /// For before the name at `path` is made or removed. A machine that lacks the file's folder shares no files with others.
+    /// For before the name at `path` is made or removed.
     pub fn save(&mut self, file: &Path, path: &Path) {
         let below = self.unsaved.range((path.to_owned(), false)..).map(|it| it.0);
         let below = below.take_while(|it| it.0.starts_with(path)).cloned();
@@ -134,10 +173,8 @@ impl FirstSights {
         let mut entries = Vec::from_iter(keys.iter().filter_map(|it| self.unsaved.remove(it)).flatten());
         let missing = entries.iter_mut().filter(|it| it.kind == Kind::Nothing && Kind::at(path) != Kind::Nothing);
         missing.for_each(|it| it.kind = Kind::Awaited);
-        let words = Vec::from_iter(entries.into_iter().map(Entry::encode));
-        if !words.is_empty() {
-            let file = open(file, OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE);
-            file.map(|mut file| file.write_all(words.as_flattened().as_flattened()));
+        if let Some(file) = (!entries.is_empty()).then(|| open(file, APPENDING)).flatten() {
+            append(file, entries);
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use holdfast_image_format::supervision::{LOADER, LOOKS, POSITIONED, SIGNALS, mark};
+use holdfast_image_format::supervision::{LOADER, LOOKS, POSITIONED, SIGNALS, STATUS_CHANGES, mark};
 use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, c_long, seccomp_notif};
 
 use super::bpf::*;
@@ -50,6 +50,7 @@ pub(super) fn filter(is_restored: bool) -> Steps {
     picked.extend(SIGNALS.map(|(number, at)| (number, programs_signal(at))));
     picked.extend(POSITIONED.map(|number| (number, positioned(number))));
     picked.extend(LOOKS.map(|(number, _)| (number, look(number))));
+    picked.extend(STATUS_CHANGES.into_iter().filter(|_| is_restored).map(|number| (number, vec![NOTIFY])));
     for (number, then) in picked {
         let marked = when(argument(5) + UPPER, BPF_JEQ, (mark(number) >> 32) as u32, &[ALLOW]);
         assert_ne!(mark(number), 0, "call {number} has a mark");

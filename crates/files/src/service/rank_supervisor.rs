@@ -246,18 +246,14 @@ impl<Rank: SupervisedRank> Server<Rank> {
 
     /// From now on a child may change any part of a lent file.
     fn before_seek(&mut self, call: &seccomp_notif, file: Positioned) -> Result<()> {
-        let why = match file.mark {
-            LoanMark::Unreadable => "but may only write at its end",
-            LoanMark::Repeated => "and runs again for a replay",
-            LoanMark::Sequential | LoanMark::Asked => {
-                self.before_change(call, Change::Open(file.path.as_os_str().as_bytes().into(), OFlags::RDWR))?;
-                file.admit(|| self.maker.is_waiting(call));
-                return Ok(());
-            }
-        };
+        if file.mark != LoanMark::Repeated {
+            self.before_change(call, Change::Open(file.path.as_os_str().as_bytes().into(), OFlags::RDWR))?;
+            file.admit(|| self.maker.is_waiting(call));
+            return Ok(());
+        }
         self.rank.stop_job(format!(
-            "has a child process that uses its rank's open file {} by position, {why}. The job is stopped, since its answer \
-             could be wrong; let the child open the file",
+            "has a child process that reads its rank's open file {}, or uses it by position, and runs again for a replay. The \
+             job is stopped, since its answer could be wrong; let the child open the file",
             file.path.display()
         ));
         Err(Errno::SPIPE)
@@ -298,6 +294,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
                 return self.sights.tell(call, &self.maker, value).inspect(|it| self.rank.set_has_sights(*it > 0));
             }
             REPEATED_LOGS => return self.repeated_logs.tell(call, &self.maker, value),
+            NEW_CHILD => self.first_sights.vouch_for(self.rank.sights_file(), value),
             JOIN => {
                 let mark = mark_of(call.pid).ok_or(Errno::SRCH)?;
                 self.first_sights.before_second_run(self.rank.sights_file(), mark, value);

@@ -17,7 +17,7 @@ use super::paths::LINKS_MAX;
 use super::system_calls::{Change, NATIVE, is_look, name_read_by};
 use crate::wire::supervisor::{INSTALLED, MACHINE, Sight, is_bytecode, is_shared_memory};
 
-fn hash(value: impl Hash) -> u64 {
+pub(super) fn hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<XxHash3_64>::new().hash_one(value)
 }
 

@@ -50,6 +50,8 @@ pub const WITHHOLD: u32 = BEGIN + 5;
 pub const WAS_SOUGHT: u32 = BEGIN + 6;
 /// From a rank that may be about to pass on a message to its children. It returns once the files have all that ranks have written.
 pub const SETTLE: u32 = BEGIN + 10;
+/// From a rank that is about to start a child for the first time, with the time by which [`JOIN`] will name that.
+pub const NEW_CHILD: u32 = BEGIN + 13;
 /// As [`READS`], for what its children have found among the job's files. An entry is a [`Sight`] in hexadecimal, and a zero.
 pub const SIGHTS: u32 = READS + 1;
 /// Likewise, for the paths of the logs to which it may have appended a second time, without libc.
@@ -66,7 +68,7 @@ pub struct Question {
     pub call: libc::seccomp_notif,
     /// Zeros unless it looks at one of the job's names.
     pub sight: Sight,
-    /// If no first run's look can be on record: when that name last changed, in nanoseconds of the Unix epoch. Otherwise zero.
+    /// If a first run's look may lack a record: when that name last changed, in nanoseconds of the Unix epoch. Otherwise zero.
     pub changed_at: u64,
     /// One if an earlier run has found something else there, and has then changed that itself.
     pub differs: u64,
@@ -123,8 +125,6 @@ pub enum LoanMark {
     Sequential = 61,
     /// One waits to do more.
     Asked,
-    /// The rank could read it, but they cannot.
-    Unreadable,
     /// They run again, and only their writes at the position can be compared.
     Repeated,
 }
@@ -132,7 +132,7 @@ pub enum LoanMark {
 impl LoanMark {
     /// From the result of [`F_GETSIG`].
     pub fn of(signal: i32) -> Option<LoanMark> {
-        [Self::Sequential, Self::Asked, Self::Unreadable, Self::Repeated].into_iter().find(|it| *it as i32 == signal)
+        [Self::Sequential, Self::Asked, Self::Repeated].into_iter().find(|it| *it as i32 == signal)
     }
 }
 

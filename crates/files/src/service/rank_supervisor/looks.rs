@@ -55,9 +55,19 @@ impl<Rank: SupervisedRank> Server<Rank> {
             self.rank.set_has_sights(true);
             if rank_filter::is_static(&call) && (opens || !path.is_dir()) {
                 question.changed_at = sights::last_change(path, self.rank.directory()).as_nanos() as u64;
+            } else if self.first_sights.is_unrecorded(|| mark_of(call.pid)) && self.may_have_made(path) {
+                let is_listing = opens && !only_enters(&call);
+                let last = if is_listing || !path.is_dir() { sights::last_change } else { sights::last_turn };
+                question.changed_at = last(path, self.rank.directory()).as_nanos() as u64;
             }
         }
         Some(question)
+    }
+
+    /// Whether a child on this machine can make or remove that name.
+    fn may_have_made(&self, path: &Path) -> bool {
+        let folder = path.ancestors().find(|it| it.is_dir()).filter(|it| fs::access(*it, fs::Access::WRITE_OK).is_ok());
+        folder.is_some() && self.maker.paths.access(path) == Access::Write && !path.starts_with(self.rank.scratch())
     }
 
     /// If it is the first such look, gives what an earlier run has found by it.

@@ -53,7 +53,7 @@ impl Child {
     /// Stops the job if it has taken one of its pipes for the file that the rank has.
     pub(super) fn check_refusals(&self) {
         if let Some(index) = self.monitor.as_ref().and_then(Monitor::refusing_pipe) {
-            let problem = "by position, or as /dev/fd/N, but has only a pipe in its place";
+            let problem = "for reading, by position, or as /dev/fd/N, but has only a pipe in its place";
             let advice = "The job is stopped, since its answer could be wrong; let the child open the file";
             let file = self.destinations[index].shown();
             holdfast_rank::abort(

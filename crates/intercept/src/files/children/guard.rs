@@ -6,7 +6,7 @@
 use holdfast_files::wire::supervisor::{
     ALLOW, DISCARD, DISCARD_UNTIL_EXEC, DISCARDED_MAX, GUARD_MARK, JOIN, Question, Sight,
 };
-use holdfast_rank::supervision::LOOKS;
+use holdfast_rank::supervision::{LOOKS, STATUS_CHANGES};
 use libc::{c_int, c_long, pid_t};
 use rustix::fs::{FileType, Stat};
 use rustix::io::{Errno, Result};
@@ -74,6 +74,8 @@ enum Use {
     Remove,
     Append,
     SetMode(u32),
+    /// With the time of modification as `utimensat` takes it, if that is known.
+    SetTimes(Option<[i64; 2]>),
     /// Truncates or renames.
     Change,
 }
@@ -135,7 +137,7 @@ pub(super) fn serve(guard: &mut Guard, socket: RawFd) -> bool {
         guard.stop(&harm);
     }
     let (number, mut verdict) = (call.data.nr.into(), ALLOW);
-    if WATCHED.contains(&number)
+    if (WATCHED.contains(&number) || STATUS_CHANGES.contains(&number))
         && let Some(harm) = exclusively(|| guard.judge(call.pid, number, call.data.args))
     {
         match exclusively(|| guard.as_repeated_write(&call)) {
@@ -156,8 +158,9 @@ fn peek(process: u32, address: u64) -> Option<Vec<u8>> {
     Some(bytes)
 }
 
+/// Without an `address`, that of the descriptor.
 fn path_of(process: u32, folder: c_int, address: u64) -> Option<Vec<u8>> {
-    let bytes = peek(process, address)?;
+    let bytes = if address == 0 { Vec::new() } else { peek(process, address)? };
     let name = bytes.split(|&byte| byte == 0).next()?;
     let base = match folder {
         _ if name.starts_with(b"/") => return Some(tidy(name)),
@@ -178,9 +181,12 @@ fn reopens_file(process: u32, path: &[u8]) -> bool {
     status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file())
 }
 
+fn changed_at(status: &Stat) -> u64 {
+    (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec)
+}
+
 pub(super) fn is_changed_since(status: &Stat, time: u64) -> bool {
-    let changed = (status.st_ctime as u64).saturating_mul(1_000_000_000).saturating_add(status.st_ctime_nsec);
-    FileType::from_raw_mode(status.st_mode).is_file() && changed > time
+    FileType::from_raw_mode(status.st_mode).is_file() && changed_at(status) > time
 }
 
 /// The folders on the way to it.
@@ -266,6 +272,11 @@ impl Guard {
     fn judge(&mut self, process: u32, number: c_long, [a, b, c, d, ..]: [u64; 6]) -> Option<String> {
         let (here, at) = (|name| (libc::AT_FDCWD, name), |folder, name| (folder as c_int, name));
         let flags_at = |address| peek(process, address).and_then(|it| it.first_chunk().copied());
+        let modified_at = |address| {
+            let times = peek(process, address)?;
+            let &[_, _, seconds, nanoseconds] = times.as_chunks().0.first_chunk()?;
+            Some([seconds, nanoseconds].map(i64::from_le_bytes))
+        };
         let uses = match number {
             libc::SYS_open => vec![(here(a), opening(b))],
             libc::SYS_openat => vec![(at(a, b), opening(c))],
@@ -276,6 +287,10 @@ impl Guard {
             libc::SYS_truncate => vec![(here(a), Use::Change)],
             libc::SYS_chmod => vec![(here(a), Use::SetMode(b as u32))],
             libc::SYS_fchmodat => vec![(at(a, b), Use::SetMode(c as u32))],
+            libc::SYS_fchmod => vec![(at(a, 0), Use::SetMode(b as u32))],
+            libc::SYS_utimensat => vec![(at(a, b), Use::SetTimes(modified_at(c)))],
+            libc::SYS_utime | libc::SYS_utimes => vec![(here(a), Use::SetTimes(None))],
+            libc::SYS_futimesat => vec![(at(a, b), Use::SetTimes(None))],
             libc::SYS_mkdir => vec![(here(a), Use::MakeFolder)],
             libc::SYS_mkdirat => vec![(at(a, b), Use::MakeFolder)],
             libc::SYS_rmdir | libc::SYS_unlink => vec![(here(a), Use::Remove)],
@@ -333,13 +348,22 @@ impl Guard {
         let is_alone = self.standing == Standing::Alone && self.is_in_group(process);
         let is_last_act = self.standing >= Standing::LastAct;
         let is_untouched = status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) && !is_changed;
+        let is_old = |status: &Stat| changed_at(status) <= self.first_start;
         let makes = match how {
             Use::Read => {
                 self.read.extend(exists.then(|| path.to_vec()));
                 return !is_changed;
             }
             _ if is_refused(if exists { path } else { parent }) => return true,
-            Use::SetMode(mode) => return !is_changed || status.is_some_and(|it| (it.st_mode ^ mode) & 0o7777 == 0),
+            Use::SetMode(mode) => return status.is_none_or(|it| is_old(&it) || (it.st_mode ^ mode) & 0o7777 == 0),
+            Use::SetTimes(Some([_, libc::UTIME_OMIT])) => return true,
+            // This run has given the folder its present time.
+            Use::SetTimes(_) if self.made.iter().any(|it| folders_of(it).next_back() == Some(path)) => return true,
+            Use::SetTimes(time) => {
+                let is_harmless = |it: Stat| is_old(&it) || time == Some([it.st_mtime, it.st_mtime_nsec as i64]);
+                let own = holdfast_rank::marked::lstat(path).ok().map(|it| [it.st_mtime, it.st_mtime_nsec as i64]);
+                return status.is_none_or(is_harmless) || time == own;
+            }
             Use::MakeFolder if exists => return true,
             Use::Create if exists => false,
             _ if is_alone && is_untouched => true,

@@ -15,6 +15,7 @@ use std::collections::BTreeMap;
 use std::os::fd::{AsRawFd, IntoRawFd, OwnedFd, RawFd};
 use std::rc::{Rc, Weak};
 
+use super::guard::is_changed_since;
 use super::second_run::{FirstRun, SecondRun};
 use super::{has_real_children, set_aside, with_children};
 use crate::files::Files;
@@ -107,13 +108,15 @@ fn stop_for_race(path: &[u8]) -> ! {
 
 impl Loan {
     /// None unless this machine has the launcher's very file, and may write it.
-    fn open(&self, flags: c_int) -> Option<OwnedFd> {
-        let is_launchers = |status: rustix::fs::Stat| status.st_ino == self.launchers.inode;
-        marked::stat(&self.path[..]).is_ok_and(is_launchers).then_some(())?;
+    /// Children that had a `first_start` cannot read one that has changed since.
+    fn open(&self, flags: c_int, first_start: Option<u64>) -> Option<OwnedFd> {
+        let status = marked::stat(&self.path[..]).ok().filter(|it| it.st_ino == self.launchers.inode)?;
+        let is_stale = first_start.is_some_and(|time| is_changed_since(&status, time));
+        let access = if flags & libc::O_ACCMODE == libc::O_RDWR && !is_stale { OFlags::RDWR } else { OFlags::WRONLY };
         let kept = OFlags::from_bits_retain(flags as u32) & (OFlags::APPEND | OFlags::SYNC);
         // A network file system would otherwise hold the bytes back, and then write whole pages over the launcher's.
         let kept = if self.launchers.is_local() { kept } else { kept | OFlags::DSYNC };
-        let flags = kept | OFlags::WRONLY | OFlags::CLOEXEC;
+        let flags = kept | access | OFlags::CLOEXEC;
         let file = match self.may_be_input {
             true => crate::supervisor::open_seen(&self.path, flags),
             false => holdfast_rank::open(&self.path[..], flags, Mode::empty()),
@@ -122,12 +125,8 @@ impl Loan {
         file.and_then(set_aside).inspect_err(withhold).ok().filter(|it| self.launchers.is(it))
     }
 
-    fn begin(&mut self, file: OwnedFd, flags: c_int) {
-        let mark = match flags & libc::O_ACCMODE {
-            _ if self.second_run.is_some() => LoanMark::Repeated,
-            libc::O_RDWR => LoanMark::Unreadable,
-            _ => LoanMark::Sequential,
-        };
+    fn begin(&mut self, file: OwnedFd) {
+        let mark = if self.second_run.is_some() { LoanMark::Repeated } else { LoanMark::Sequential };
         control(&file, F_SETSIG, mark as c_int);
         crate::supervisor::request(LEND, file.as_raw_fd() as u64).ok();
         self.file = Some(file);
@@ -239,8 +238,8 @@ impl Files {
             let id = self.client.id_of(handle);
             self.lent.insert(id);
             if runs && loan.file.is_none() {
-                let opened = opened.or_else(|| loan.open(flags));
                 let first_run = first_run();
+                let opened = opened.or_else(|| loan.open(flags, first_run.map(|it| it.start)));
                 let file = match (first_run, opened) {
                     (None, Some(file)) => file,
                     (_, opened) => {
@@ -253,7 +252,7 @@ impl Files {
                         loan.second_run.insert(run).begin(opened, key + 1)
                     }
                 };
-                loan.begin(file, flags);
+                loan.begin(file);
             }
             if let Some(end) = loan.shared().is_none().then(|| keyed_outcome(key, || None)).flatten() {
                 (loan.position, loan.is_final) = (decode(&end), true);
@@ -282,13 +281,14 @@ impl Files {
         // The third is for a second run.
         let [decision, key, _] = [(); 3].map(|()| self.next_key());
         let live = || {
-            *opened = loan.open(flags);
+            *opened = loan.open(flags, None);
             Some(frame(&opened.is_some()))
         };
         // A file may be written through a descriptor although its mode now forbids that.
-        let mode = Some(loan.launchers.mode).filter(|mode| mode & libc::S_IWUSR == 0);
+        let needed = libc::S_IWUSR | if flags & libc::O_ACCMODE == libc::O_RDWR { libc::S_IRUSR } else { 0 };
+        let mode = Some(loan.launchers.mode).filter(|mode| mode & needed != needed);
         let mut set_mode = |mode| self.client.request(&Request::SetMode { target: Target::Open(handle), mode });
-        mode.map(|mode| set_mode(mode | libc::S_IWUSR));
+        mode.map(|mode| set_mode(mode | needed));
         description.loan = decode::<bool>(&keyed_outcome(decision, live)?).then_some(key);
         mode.map(set_mode);
         Some((description.loan?, loan))

@@ -1,21 +1,41 @@
-//! Calls that would work on the rank's open file, but fail on the pipe that a child has in its place.
+//! Calls that would work on the rank's open file, but fail on what a child has in its place.
 //!
 //! The rank may not look at the child's status, so the pipe's mode tells it, and the job stops. The rank's supervisor sets
 //! that for the calls that bypass this library.
 
 use holdfast_files::wire::supervisor::{F_GETSIG, LoanMark, PIPE_FOR_FILE, PIPE_HAS_REFUSED, is_pipe_with, needs_file};
 use libc::c_long;
-use rustix::fs::{Mode, OFlags, SeekFrom, fchmod, fstat};
+use rustix::event::{PollFd, PollFlags};
+use rustix::fs::{Mode, OFlags, SeekFrom, fstat};
 use rustix::io::{Errno, Result};
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicI32, Ordering::Relaxed};
 
+use super::inheritance::RUNTIME;
 use crate::files::borrowed;
 use crate::files::descriptors::on_placeholder;
 use crate::kernel::Arguments;
 
 /// The pipe whose position was last asked for, until anything is written.
 static ASKED: AtomicI32 = AtomicI32::new(-1);
+
+fn fchmod(pipe: impl AsFd, mode: Mode) -> Result<()> {
+    rustix::io::retry_on_intr(|| rustix::fs::fchmod(&pipe, mode))
+}
+
+fn loan_mark(descriptor: RawFd) -> Option<LoanMark> {
+    LoanMark::of(on_placeholder(libc::SYS_fcntl, [descriptor, F_GETSIG, 0]).ok()? as i32)
+}
+
+/// Whether this process has inherited anything that it cannot read, although its rank may.
+pub(crate) fn has_unreadable_file() -> bool {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
+    let numbers = (0..*RUNTIME.start()).take(limit as usize).filter_map(|it| borrowed(it).ok());
+    let mut all = Vec::from_iter(numbers.map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty())));
+    rustix::event::poll(&mut all, Some(&Default::default())).ok();
+    let mut open = all.iter().filter(|it| !it.revents().contains(PollFlags::NVAL)).map(|it| it.as_fd().as_raw_fd());
+    open.any(|it| has_mode(it, PIPE_FOR_FILE) || loan_mark(it) == Some(LoanMark::Repeated))
+}
 
 pub(super) fn watch(pipe: &OwnedFd) {
     fchmod(pipe, PIPE_FOR_FILE).ok();
@@ -27,8 +47,7 @@ pub(crate) fn before_seek(number: c_long, [descriptor, offset, origin, ..]: Argu
     if !holdfast_rank::supervision::is_passive(number) || holdfast_rank::under_agent() {
         return;
     }
-    let signal = on_placeholder(libc::SYS_fcntl, [descriptor as RawFd, F_GETSIG, 0]);
-    if let (Some(_), Ok(file)) = (signal.ok().and_then(|it| LoanMark::of(it as i32)), borrowed(descriptor as RawFd)) {
+    if let (Some(_), Ok(file)) = (loan_mark(descriptor as RawFd), borrowed(descriptor as RawFd)) {
         // These have no mark, and no effect beyond the call's own.
         let _ = rustix::io::retry_on_intr(|| match (number, origin as i32) {
             (libc::SYS_lseek, libc::SEEK_SET) => rustix::fs::seek(file, SeekFrom::Start(offset as u64)),
@@ -44,6 +63,10 @@ pub(crate) fn before_seek(number: c_long, [descriptor, offset, origin, ..]: Argu
 pub(crate) fn note_result(number: c_long, arguments: Arguments, result: Result<usize>) {
     match result {
         Err(Errno::SPIPE | Errno::INVAL) => note_failure(number, arguments.map(|it| it as u64)),
+        Err(Errno::BADF) if matches!(number, libc::SYS_read | libc::SYS_readv) => {
+            note_unreadable(arguments[0] as RawFd)
+        }
+        Err(Errno::ACCESS) if number == libc::SYS_mmap => note_unreadable(arguments[4] as RawFd),
         Ok(_) if matches!(number, libc::SYS_write | libc::SYS_writev) && ASKED.load(Relaxed) != -1 => {
             ASKED.store(-1, Relaxed);
         }
@@ -60,6 +83,14 @@ fn refuse_reading(opened: RawFd, flags: i32) {
         borrowed(opened).and_then(|pipe| fchmod(pipe, PIPE_HAS_REFUSED)).ok();
         let empty = holdfast_rank::open(c"/dev/null", OFlags::CLOEXEC, Mode::empty());
         empty.and_then(|empty| on_placeholder(libc::SYS_dup2, [empty.as_raw_fd(), opened, 0])).ok();
+    }
+}
+
+/// The supervisor judges it as it does a read by position, which has no mark.
+#[cold]
+fn note_unreadable(descriptor: RawFd) {
+    if let (false, Ok(file)) = (holdfast_rank::under_agent(), borrowed(descriptor)) {
+        rustix::io::retry_on_intr(|| rustix::io::pread(file, &mut [0u8; 0], 0)).ok();
     }
 }
 

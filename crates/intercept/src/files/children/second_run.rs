@@ -27,6 +27,8 @@ const OTHER_BYTES: &str = "has not repeated the bytes that it wrote at first to"
 #[derive(Clone, Copy, Default)]
 pub(super) struct FirstRun {
     pub rank: u32,
+    /// In nanoseconds of the Unix epoch.
+    pub start: u64,
     /// The rank has used no file since.
     pub is_last_act: bool,
     /// It went on until the rank had no child left.
@@ -117,8 +119,13 @@ impl SecondRun {
                 self.compared = 0;
                 real.as_ref().map(|real| request(WITHHOLD, inode_of(real)));
                 self.stand_in = Some((0, 0, real.filter(|_| is_known)));
-                let file = rustix::fs::memfd_create(c"repeated", MemfdFlags::CLOEXEC).and_then(set_aside);
-                let file = file.and_then(|it| rustix::fs::fcntl_setfl(&it, OFlags::APPEND).map(|()| it));
+                let file = rustix::fs::memfd_create(c"repeated", MemfdFlags::CLOEXEC);
+                // It lacks the file's bytes, so a read must not succeed.
+                let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::CLOEXEC;
+                let reopen = |it: OwnedFd| {
+                    holdfast_rank::open(format!("/proc/self/fd/{}", it.as_raw_fd()), flags, Mode::empty())
+                };
+                let file = file.and_then(reopen).and_then(set_aside);
                 file.unwrap_or_else(|_| self.stop("gets no descriptor for"))
             }
         }

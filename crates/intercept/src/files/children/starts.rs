@@ -1,5 +1,6 @@
 //! What the determinant log has of each start of a child, and what a replay may conclude from that.
 
+use holdfast_files::wire::supervisor::NEW_CHILD;
 use holdfast_files::wire::{frame, script};
 use holdfast_rank::tree::{Process, Tree, processes};
 use holdfast_rank::{earlier_record, leave_record};
@@ -58,6 +59,7 @@ fn here() -> (Vec<u8>, u64) {
 pub(super) fn announce_exec(key: u64) {
     let now = nanoseconds(ClockId::Realtime);
     leave_record(key, &frame(&(now, Tree::own(), here())));
+    crate::supervisor::request(NEW_CHILD, now).ok();
     await_tick_after(now);
 }
 
@@ -79,6 +81,7 @@ pub(super) fn announce(
     let (now, here) = (nanoseconds(ClockId::Realtime), here());
     if first.is_none() {
         leave_record(key, &frame(&(now, Tree::own(), &here)));
+        crate::supervisor::request(NEW_CHILD, now).ok();
     }
     if !super::has_real_children() || LAST_START.swap(0, Relaxed) == 0 {
         note_going_on();
@@ -95,6 +98,7 @@ pub(super) fn announce(
     let rank = files.rank;
     let first_run = || FirstRun {
         rank,
+        start: first.as_ref().map_or(0, |it| it.0),
         is_last_act,
         is_done: ended.is_some(),
         may_live: ended.is_none() && !*is_gone,

@@ -23,8 +23,8 @@ static LOOKED_AT: AtomicU64 = AtomicU64::new(0);
 /// An earlier process may have started the last child too.
 static IS_REPEATED: AtomicBool = AtomicBool::new(false);
 
-/// Those of the findings at reads and at collections. Each start counts anew, since timing may decide how many reads there are.
-static NEXT_KEYS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+/// Those of the findings at reads, collections and waits. Each start counts anew, since timing may decide how many reads there are.
+static NEXT_KEYS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
 const FIRST_KEY: u64 = 1 << 57;
 
 /// Where glibc's `sem_t` has a word that is zero unless processes share it.
@@ -41,9 +41,35 @@ interpose! {
         length
     };
     fn sem_post(semaphore: *mut libc::sem_t) -> c_int = |real| {
-        (semaphore.byte_add(SEMAPHORES_SHARING).cast::<c_int>().read() != 0).then(before_telling);
+        is_shared(semaphore).then(before_telling);
         real(semaphore)
     };
+}
+
+/// # Safety
+/// It must be a semaphore.
+#[inline]
+pub(crate) unsafe fn is_shared(semaphore: *mut libc::sem_t) -> bool {
+    // SAFETY: the caller says so.
+    unsafe { semaphore.byte_add(SEMAPHORES_SHARING).cast::<c_int>().read() != 0 }
+}
+
+/// Whether [`after_wait`] may have anything to do.
+#[inline]
+pub(crate) fn maps_beside_children() -> bool {
+    super::HAS_UNENDED.load(Relaxed) && HAS_FOLLOWED.load(Relaxed)
+}
+
+/// For the end of a wait for a signal or a shared semaphore, or of a sleep between looks at a flag. It keeps `errno`.
+/// On a thread without MPI, timing would decide where among the rank's requests this one falls.
+pub(crate) fn after_wait() {
+    let may_have_heard = !super::IS_TRANSCRIBING.load(Relaxed) || crate::supervisor::has_seen_other_channel();
+    if may_have_heard && maps_beside_children() && holdfast_rank::recording() && !holdfast_rank::signals::is_nested() {
+        let error = std::io::Error::last_os_error().raw_os_error().unwrap_or(0);
+        follow_mappings(&NEXT_KEYS[2]);
+        // SAFETY: every thread has an `errno`.
+        unsafe { *libc::__errno_location() = error };
+    }
 }
 
 /// The start itself waits for all writes.
