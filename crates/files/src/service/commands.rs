@@ -25,6 +25,7 @@ use super::full_disk::FullDisk;
 use super::late_output::{LateOutput, ON_DISK};
 use super::rank_folders::RankFolders;
 use super::script::Script;
+use super::script_locks::ScriptLocks;
 use super::script_signals::ScriptSignals;
 use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
@@ -59,6 +60,7 @@ pub(super) struct Commands {
     has_left: Arc<AtomicBool>,
     pub full_disk: FullDisk,
     pub signals: ScriptSignals,
+    pub locks: ScriptLocks,
     filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
@@ -97,6 +99,7 @@ impl Commands {
             has_left: Arc::default(),
             full_disk: FullDisk::default(),
             signals: ScriptSignals::default(),
+            locks: ScriptLocks::default(),
             filters,
             waited: Mutex::new(Some(HashSet::new())),
             background,

@@ -256,6 +256,10 @@ impl Errands {
         }
     }
 
+    pub fn take_script_locks(&self) -> super::script_locks::ByFile {
+        self.commands.locks.take()
+    }
+
     /// The ranks whose scripts have told them to end, each with its code.
     pub fn terminated(&self) -> Vec<(u32, i32)> {
         self.commands.signals.terminated()

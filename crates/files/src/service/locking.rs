@@ -34,6 +34,9 @@ pub(super) struct Locking {
     /// By real id: the locks that it has handed over, until the files are open again; and the files that it pins.
     handed_over: Vec<(FileId, KernelLocks)>,
     pins: HashMap<FileId, pins::Pin>,
+    /// Those that ranks have yet to ask for; and the files whose description a script still has, so that it must stay locked.
+    pub of_scripts: super::script_locks::ByFile,
+    borrowed: HashSet<FileId>,
     freed_by: Option<Instant>,
     has_shared_name_locks: bool,
     /// What to start one with, unless that has been tried or the job cannot outlive its launcher.
@@ -66,20 +69,27 @@ impl Locking {
     }
 
     pub fn forget(&mut self, id: FileId) {
-        if let Some(kernel) = self.kernel.remove(&id) {
-            self.let_go(&kernel);
+        match self.kernel.remove(&id) {
+            Some(kernel) if self.borrowed.remove(&id) => self.withdraw(&kernel.0),
+            Some(kernel) => self.let_go(&kernel),
+            None => {}
         }
     }
 
     fn let_go(&mut self, kernel: &KernelLocks) {
         kernel.release();
-        self.keeper.take_if(|keeper| keeper.forget(kernel.0.as_fd()).is_err());
+        self.withdraw(&kernel.0);
+    }
+
+    fn withdraw(&mut self, description: &OwnedFd) {
+        self.keeper.take_if(|keeper| keeper.forget(description.as_fd()).is_err());
     }
 }
 
 impl OpenFiles {
     pub(super) fn lock(&mut self, key: Key, lock: Lock, waits: bool) -> Result<()> {
         let id = self.id_of(key)?;
+        self.inherit_lock(key, id);
         let is_free = self.locks(id).in_the_way(key, lock).next().is_none()
             && (lock.mode == LockMode::Unlocked || self.take_at_kernel(id, lock)?);
         if is_free {
@@ -98,6 +108,16 @@ impl OpenFiles {
             self.locking.waits.insert(key.0, (id, key, lock));
         }
         if is_free { Ok(()) } else { Err(Errno::AGAIN) }
+    }
+
+    /// If the ranks have a lock on that file already, the script's is a shared one, and is not needed.
+    fn inherit_lock(&mut self, key: Key, id: FileId) {
+        let inherited = self.locking.of_scripts.remove(&(key.0, self.handles[&key].real_id));
+        if let Some(lock) = inherited.filter(|_| !self.locking.kernel.contains_key(&id)) {
+            self.share_with_keeper(&lock.description);
+            self.locking.kernel.insert(id, KernelLocks(lock.description));
+            self.locking.borrowed.extend(lock.is_borrowed.then_some(id));
+        }
     }
 
     pub(super) fn test_lock(&mut self, key: Key, lock: Lock) -> Result<Option<Lock>> {

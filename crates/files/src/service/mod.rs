@@ -49,6 +49,7 @@ mod removed_by_others;
 mod reopening;
 mod repeated_writes;
 mod script;
+mod script_locks;
 mod script_processes;
 mod script_signals;
 mod second_writers;
@@ -288,10 +289,8 @@ impl FileService {
         self.lasting_doubts.remove(&rank);
         if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
-            self.files.doubt_paths();
-            self.files.doubt_contents();
-            self.files.keep_all_nameless();
-            self.files.undo_log.iter_mut().for_each(UndoLog::after_command);
+            self.files.locking.of_scripts.extend(self.errands.take_script_locks());
+            self.files.after_command();
         }
         self.reply(rank, reply);
         self.advance(rank);

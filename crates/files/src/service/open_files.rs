@@ -180,6 +180,13 @@ impl OpenFiles {
     }
 
     /// A command or a script may have changed any file.
+    pub fn after_command(&mut self) {
+        self.doubt_paths();
+        self.doubt_contents();
+        self.keep_all_nameless();
+        self.undo_log.iter_mut().for_each(UndoLog::after_command);
+    }
+
     pub fn doubt_contents(&mut self) {
         self.files.values_mut().for_each(|usage| usage.changes += 1);
         self.unrecorded.files.extend(self.files.keys());

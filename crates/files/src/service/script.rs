@@ -74,7 +74,9 @@ impl Script {
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
             Script { name, child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
-        let reached = script.await_program(listener, &streams, |signals, pid| {
+        let shell = Pid::from_child(&script.child);
+        let gather = |pid, descriptors: &mut [_]| commands.locks.gather(rank, pid, descriptors, pid != shell);
+        let reached = script.await_program(listener, &streams, gather, |signals, pid| {
             commands.signals.follow(signals, rank, is_under_timeout(pid))
         })?;
         let progress = script.progress(reached);
@@ -130,6 +132,7 @@ impl Script {
         &mut self,
         listener: UnixListener,
         streams: &[Option<FileId>],
+        gather_locks: impl FnOnce(Pid, &mut [(i32, Origin)]),
         relay: impl FnOnce(OwnedFd, Pid) -> io::Result<()>,
     ) -> io::Result<Reached> {
         let ended = self.pidfd.try_clone()?;
@@ -154,7 +157,8 @@ impl Script {
             let limit = invocation.stack_limit.map_or("unlimited".into(), |bytes| (bytes >> 10).to_string());
             invocation.environment.push(format!("{}={limit}", script::STACK_VARIABLE).into_bytes().into());
         }
-        let descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
+        let mut descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
+        gather_locks(pid, &mut descriptors);
         let masks =
             disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
         let is_needed = descriptors.iter().any(|(_, it)| matches!(it, Origin::Pipe { .. } | Origin::SharedFile { .. }));

@@ -103,6 +103,11 @@ pub struct Setting {
     pub masks: Option<(u32, u32)>,
 }
 
+/// Among the flags of an [`Origin`]'s file, if the script has taken a `flock` on that.
+pub const HAS_SHARED_LOCK: u32 = 1 << 28;
+/// Likewise.
+pub const HAS_EXCLUSIVE_LOCK: u32 = 1 << 29;
+
 /// What one of the program's descriptors is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names say it all")]

@@ -1,6 +1,7 @@
 //! The program's side of a script at the launcher: the descriptors that it was given, and the script's last part.
 
-use holdfast_files::wire::script::{Cue, Origin, Reached, Setting};
+use holdfast_files::wire::script::{Cue, HAS_EXCLUSIVE_LOCK, HAS_SHARED_LOCK, Origin, Reached, Setting};
+use holdfast_files::wire::{Lock, LockFamily, LockMode};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
@@ -67,8 +68,7 @@ impl Files {
                 opened
             }
             Origin::File { ref path, flags, position } | Origin::SharedFile { ref path, flags, position, .. } => {
-                let opened = self.at_launcher(path, NameOperation::Open { flags: flags as c_int, mode: 0 })? as c_int;
-                self.handle_of(opened).inspect(|handle| self.client.mark_inherited(*handle));
+                let opened = self.open_inherited(path, flags)?;
                 self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
                 if let Origin::SharedFile { is_at_end, .. } = *origin {
                     let shared = SharedPosition { descriptor: number, is_at_end };
@@ -82,6 +82,20 @@ impl Files {
             self.operate(opened, Operation::Close)?;
         }
         Ok(())
+    }
+
+    /// Also takes over the script's lock on it.
+    fn open_inherited(&mut self, path: &[u8], flags: u32) -> Result<c_int> {
+        let locked = flags & (HAS_SHARED_LOCK | HAS_EXCLUSIVE_LOCK);
+        let opened =
+            self.at_launcher(path, NameOperation::Open { flags: (flags - locked) as c_int, mode: 0 })? as c_int;
+        let Some(handle) = self.handle_of(opened) else { return Ok(opened) };
+        self.client.mark_inherited(handle);
+        if locked != 0 {
+            let mode = if locked == HAS_SHARED_LOCK { LockMode::Shared } else { LockMode::Exclusive };
+            self.client.lock(handle, Lock { family: LockFamily::Flock, mode, start: 0, end: u64::MAX }, false)?;
+        }
+        Ok(opened)
     }
 
     fn replace(&mut self, number: c_int, with: &OwnedFd) -> Result<()> {

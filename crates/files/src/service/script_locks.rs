@@ -1,0 +1,53 @@
+//! The `flock`s that a program inherits from its script. Its rank asks for each again, and the launcher grants that on the
+//! script's own open file description, so the lock is never free in between.
+
+use std::collections::HashMap;
+use std::os::fd::OwnedFd;
+use std::sync::Mutex;
+
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+
+use super::disk;
+use crate::wire::FileId;
+use crate::wire::script::{HAS_EXCLUSIVE_LOCK, HAS_SHARED_LOCK, Origin};
+
+pub(super) struct ScriptLock {
+    pub description: OwnedFd,
+    /// The script goes on after the program, and has the lock until then.
+    pub is_borrowed: bool,
+}
+
+/// By rank and real id.
+pub(super) type ByFile = HashMap<(u32, FileId), ScriptLock>;
+
+/// Those on their way from the scripts' errands to the service.
+#[derive(Default)]
+pub(super) struct ScriptLocks(Mutex<ByFile>);
+
+/// The flag for the lock that this descriptor of the `program` has, and its description.
+fn lock_of(program: Pid, number: i32) -> Option<(u32, FileId, OwnedFd)> {
+    let text = std::fs::read_to_string(format!("/proc/{}/fdinfo/{number}", program.as_raw_pid())).ok()?;
+    let line = text.lines().find(|line| line.starts_with("lock:") && line.contains("FLOCK"))?;
+    let process = pidfd_open(program, PidfdFlags::empty()).ok()?;
+    let description = pidfd_getfd(process, number, PidfdGetfdFlags::empty()).ok()?;
+    let flag = if line.contains("WRITE") { HAS_EXCLUSIVE_LOCK } else { HAS_SHARED_LOCK };
+    Some((flag, disk::status(rustix::fs::fstat(&description).ok()?).id, description))
+}
+
+impl ScriptLocks {
+    /// Marks the `descriptors` of the `program` that have one.
+    pub fn gather(&self, rank: u32, program: Pid, descriptors: &mut [(i32, Origin)], is_borrowed: bool) {
+        for (number, origin) in descriptors {
+            if let Origin::File { flags, .. } | Origin::SharedFile { flags, .. } = origin
+                && let Some((flag, id, description)) = lock_of(program, *number)
+            {
+                *flags |= flag;
+                self.0.lock().expect("a panic aborts").insert((rank, id), ScriptLock { description, is_borrowed });
+            }
+        }
+    }
+
+    pub fn take(&self) -> ByFile {
+        std::mem::take(&mut self.0.lock().expect("a panic aborts"))
+    }
+}
