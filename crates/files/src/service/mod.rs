@@ -400,6 +400,7 @@ impl FileService {
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
+        self.files.executables.before(request);
         let logged =
             if starts_command || self.is_done(rank) { Ok(()) } else { self.files.log_change(rank, request, later) };
         if let Some((refused, text)) = self.stream(rank).refused.take()

@@ -1,5 +1,6 @@
 //! The files that ranks have open: who uses each, and who owns it.
 
+mod executables;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -40,6 +41,7 @@ pub(super) struct OpenFiles {
     pub claims: Claims,
     pub aliases: Aliases,
     pub locking: Locking,
+    pub executables: executables::Executables,
     pub mappings: Mappings,
     pub unfollowed: super::unfollowed::Unfollowed,
     pub undo_log: Option<UndoLog>,
@@ -125,6 +127,7 @@ impl OpenFiles {
             claims: Claims::default(),
             aliases: Aliases::default(),
             locking: Locking::default(),
+            executables: Default::default(),
             mappings: Mappings::default(),
             unfollowed: Default::default(),
             undo_log: None,
@@ -452,6 +455,7 @@ impl OpenFiles {
                 }
             }
         }
+        opened.writable.then(|| self.executables.note_closed(|| opened.path()));
         self.unsynced.close((rank, handle), opened, self.syncs);
     }
 }
