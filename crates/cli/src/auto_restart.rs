@@ -2,10 +2,7 @@
 //!
 //! It is executed afresh, so that no thread, lock or open file of the old job's session is left.
 
-use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -14,8 +11,8 @@ use holdfast_wire::Place;
 
 use crate::console::say;
 use crate::contact::Token;
-use crate::job_folder::MAKES_WAY_AT_ONCE;
 use crate::job_folder::Syncing;
+use crate::stop_signals;
 
 /// A job that has failed so often after restarts from one set, without archiving another, is given up.
 const MOST_FROM_ONE_SET: usize = 3;
@@ -51,26 +48,6 @@ pub struct Ended {
     pub seats: Vec<String>,
 }
 
-const INTERRUPTED: i32 = 128 + libc::SIGINT;
-/// Ctrl-C may come too late to cancel a job that has failed, and must then prevent its restart.
-pub static IS_INTERRUPTED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
-
-fn mask_interrupts(how: i32) {
-    // SAFETY: a set of zeros is empty, and outlives the calls.
-    unsafe {
-        let mut set = std::mem::zeroed();
-        libc::sigaddset(&mut set, libc::SIGINT);
-        libc::pthread_sigmask(how, &set, std::ptr::null_mut());
-    }
-}
-
-/// Until its session begins, Ctrl-C ends the launcher that follows a `run`. So does one that was held back across the `exec`.
-pub fn heed_interrupts() -> Result<()> {
-    signal_hook::flag::register_conditional_shutdown(libc::SIGINT, INTERRUPTED, MAKES_WAY_AT_ONCE.clone())?;
-    mask_interrupts(libc::SIG_UNBLOCK);
-    Ok(())
-}
-
 /// The options of this launcher that the next one is to have too.
 pub struct AutoRestart<'a> {
     pub pool: &'a [String],
@@ -91,6 +68,9 @@ impl AutoRestart<'_> {
     /// Returns the job's `code`, unless there is an archive to go on from.
     pub fn follow(&self, Ended { code, restart_from, seats, .. }: Ended) -> Result<i32> {
         let Some(archive) = restart_from else { return Ok(code) };
+        if let Some(code) = stop_signals::exit_code() {
+            return Ok(code);
+        }
         say(format!("a replay has failed, so the job goes back to its archive {archive}, as --auto-restart allows"));
         let mut command = Command::new(std::env::current_exe()?);
         let syncing = self.sync_files.to_possible_value().expect("none is skipped");
@@ -104,14 +84,7 @@ impl AutoRestart<'_> {
         for (option, path) in [("--token-file", self.token.token_file.as_deref()), ("--events", self.events)] {
             command.args(path.into_iter().flat_map(|path| [option.as_ref(), path.as_os_str()]));
         }
-        if self.is_run {
-            // Another thread may still take the signal.
-            signal_hook::flag::register_conditional_shutdown(libc::SIGINT, INTERRUPTED, Arc::new(true.into()))?;
-            mask_interrupts(libc::SIG_BLOCK);
-            if IS_INTERRUPTED.load(Relaxed) {
-                return Ok(INTERRUPTED);
-            }
-        }
-        Err(command.arg(archive.to_string()).exec()).context("cannot run `holdfast restart`; run it yourself")
+        Err(stop_signals::exec(command.arg(archive.to_string())))
+            .context("cannot run `holdfast restart`; run it yourself")
     }
 }

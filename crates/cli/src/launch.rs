@@ -255,7 +255,7 @@ impl Launch {
 
 fn take_signals(owns_pool: bool) -> Result<Signals> {
     let signals = Signals::new(signals_to_heed(owns_pool))?;
-    signal_hook::flag::register(SIGINT, crate::auto_restart::IS_INTERRUPTED.clone())?;
+    crate::stop_signals::remember()?;
     MAKES_WAY_AT_ONCE.store(false, Relaxed);
     Ok(signals)
 }

@@ -26,6 +26,7 @@ mod report;
 mod signal_relay;
 mod spool;
 mod staging;
+mod stop_signals;
 mod tally;
 mod trial;
 mod units;

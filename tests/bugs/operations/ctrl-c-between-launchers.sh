@@ -1,3 +1,4 @@
 #!/bin/sh
-# Bug A61. Expected to fail.
-exec "$(dirname "$0")/ctrl-c-after-auto-restart-leaves-job.py" between
+# Bug A61.
+script="$(dirname "$0")/ctrl-c-after-auto-restart-leaves-job.py"
+"$script" SIGINT && exec "$script" SIGTERM

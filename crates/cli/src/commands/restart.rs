@@ -80,7 +80,7 @@ pub struct Restart {
 
 impl Restart {
     pub fn run(mut self) -> Result<i32> {
-        self.as_run.then(crate::auto_restart::heed_interrupts).transpose()?;
+        crate::stop_signals::heed_blocked()?;
         let place = archiving::settled(&self.archive, &self.confinement)?;
         ensure!(
             place == self.archive || archived_jobs::all().iter().any(|job| job.place == place),

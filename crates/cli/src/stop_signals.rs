@@ -1,0 +1,117 @@
+//! Loses no Ctrl-C or SIGTERM while one launcher executes the next (journal/bugs/a61-ctrl-c-between-launchers.md).
+
+use std::ffi::{c_int, c_void};
+use std::io;
+use std::mem::MaybeUninit;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
+
+use rustix::fs::{Mode, OFlags, RawDir};
+
+use crate::job_folder::MAKES_WAY_AT_ONCE;
+
+const STOPPING: [c_int; 2] = [libc::SIGINT, libc::SIGTERM];
+/// A thread that takes no signal for so long, as on a mount that hangs, is left to the `exec`.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The last that has come since the session began, or 0.
+static RECEIVED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
+
+/// For the start of a session. One may come too late to stop that, and must then prevent the next.
+pub fn remember() -> io::Result<()> {
+    for signal in STOPPING {
+        signal_hook::flag::register_usize(signal, RECEIVED.clone(), signal as usize)?;
+    }
+    change_actions(|action| action.sa_mask = set_of(&STOPPING));
+    Ok(())
+}
+
+/// The launcher's, if one has come.
+pub fn exit_code() -> Option<i32> {
+    Some(RECEIVED.load(SeqCst) as i32).filter(|signal| *signal > 0).map(|signal| 128 + signal)
+}
+
+/// For the next launcher. Until its session begins, the signals that [`exec`] has blocked end it.
+pub fn heed_blocked() -> io::Result<()> {
+    let blocked = mask(libc::SIG_BLOCK, &[]);
+    // SAFETY: the set is valid.
+    for signal in STOPPING.into_iter().filter(|it| unsafe { libc::sigismember(&blocked, *it) } == 1) {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, MAKES_WAY_AT_ONCE.clone())?;
+        mask(libc::SIG_UNBLOCK, &[signal]);
+    }
+    Ok(())
+}
+
+/// A blocked signal stays pending across an `exec`, unless another thread takes it first. So those end beforehand.
+pub fn exec(command: &mut Command) -> io::Error {
+    let prepare = || {
+        mask(libc::SIG_BLOCK, &STOPPING);
+        change_actions(|action| (action.sa_sigaction, action.sa_flags) = (end as *const () as usize, libc::SA_SIGINFO));
+        let began = Instant::now();
+        while signal_other_threads()? && began.elapsed() < PATIENCE {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        exit_code().into_iter().for_each(|code| signal_hook::low_level::exit(code));
+        Ok(())
+    };
+    // SAFETY: the closure neither allocates nor locks, so it needs nothing that an ended thread has held.
+    unsafe { command.pre_exec(prepare) }.exec()
+}
+
+/// Ends this thread at the word of [`signal_other_threads`], and the process at anybody else's.
+extern "C" fn end(signal: c_int, details: &libc::siginfo_t, _: *mut c_void) {
+    // SAFETY: such a signal has a sender, and nothing uses the thread's memory again.
+    unsafe {
+        let is_own = details.si_code == libc::SI_TKILL && details.si_pid() == libc::getpid();
+        libc::syscall(if is_own { libc::SYS_exit } else { libc::SYS_exit_group }, 128 + signal);
+    }
+}
+
+/// False if there is none. One that is in the handler of either signal finishes that first, since it gets neither meanwhile.
+fn signal_other_threads() -> io::Result<bool> {
+    let folder = rustix::fs::open(c"/proc/self/task", OFlags::CLOEXEC, Mode::empty())?;
+    let (mut room, mut is_any, own) = ([MaybeUninit::uninit(); 1024], false, std::process::id());
+    let mut threads = RawDir::new(folder, &mut room);
+    while let Some(entry) = threads.next() {
+        if let Some(thread) =
+            entry?.file_name().to_str().ok().and_then(|it| it.parse::<u32>().ok()).filter(|it| *it != own)
+        {
+            // SAFETY: the call takes no pointer.
+            unsafe { libc::syscall(libc::SYS_tgkill, own, thread, libc::SIGINT) };
+            is_any = true;
+        }
+    }
+    Ok(is_any)
+}
+
+fn change_actions(change: impl Fn(&mut libc::sigaction)) {
+    for signal in STOPPING {
+        // SAFETY: an action consists of integers, and the only new handler is `end`, which only makes system calls.
+        unsafe {
+            let mut action = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action);
+            change(&mut action);
+            libc::sigaction(signal, &action, std::ptr::null_mut());
+        }
+    }
+}
+
+fn set_of(signals: &[c_int]) -> libc::sigset_t {
+    // SAFETY: a set of zeros is empty.
+    unsafe {
+        let mut set = std::mem::zeroed();
+        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut set, *signal));
+        set
+    }
+}
+
+/// Returns this thread's earlier mask.
+fn mask(how: c_int, signals: &[c_int]) -> libc::sigset_t {
+    let mut earlier = set_of(&[]);
+    // SAFETY: both sets outlive the call.
+    unsafe { libc::pthread_sigmask(how, &set_of(signals), &mut earlier) };
+    earlier
+}
