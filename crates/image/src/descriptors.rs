@@ -73,9 +73,9 @@ impl Open {
 
     /// Containers often forbid `kcmp`. Then a status flag is flipped on one, to see whether the other follows.
     fn moves_with(&self, other: &Open) -> bool {
-        let _ = rustix::fs::fcntl_setfl(self.file(), self.flags ^ OFlags::NONBLOCK);
+        let _ = rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(self.file(), self.flags ^ OFlags::NONBLOCK));
         let seen = rustix::fs::fcntl_getfl(other.file());
-        let _ = rustix::fs::fcntl_setfl(self.file(), self.flags);
+        let _ = rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(self.file(), self.flags));
         seen.is_ok_and(|seen| (seen ^ other.flags).contains(OFlags::NONBLOCK))
     }
 

@@ -152,7 +152,7 @@ fn peek(socket: RawFd, into: &mut [u64]) -> Option<u64> {
 /// The placeholder has the flags.
 fn put_at(object: BorrowedFd, number: RawFd) -> Result<()> {
     let flags = rustix::io::fcntl_getfd(borrowed(number))?;
-    rustix::fs::fcntl_setfl(object, rustix::fs::fcntl_getfl(borrowed(number))?)?;
+    rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(object, rustix::fs::fcntl_getfl(borrowed(number))?))?;
     // SAFETY: only the placeholder is closed.
     unsafe { syscall!(libc::SYS_dup2, object.as_raw_fd(), number) }.or(Err(Errno::BADF))?;
     rustix::io::fcntl_setfd(borrowed(number), flags)

@@ -40,6 +40,7 @@ fn waits_only_for_supervisor(number: c_long, [a, b, ..]: Arguments) -> bool {
         libc::SYS_open | libc::SYS_creat => (AT_FDCWD as usize, a),
         libc::SYS_openat | libc::SYS_openat2 => (a, b),
         libc::SYS_execve => return true,
+        libc::SYS_fcntl => return b as c_int == F_SETFL,
         _ => {
             return holdfast_rank::supervision::is_supervised(number)
                 && !matches!(number, libc::SYS_preadv2 | libc::SYS_pwritev2);

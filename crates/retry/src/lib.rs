@@ -139,29 +139,9 @@ fn reopen(real: impl Fn() -> usize, arguments: Arguments) -> usize {
     if is_pipe(libc::AT_FDCWD, arguments[0]) { real() } else { defer_signals(real, arguments) }
 }
 
-/// The undo log saves nothing of a file that is opened to append. So before that flag goes, the supervisor is shown an open for
-/// update. To pick `fcntl` in its filter would hold up each such call on a pipe or socket too.
-fn control(real: impl Fn() -> usize, [descriptor, command, flags, ..]: Arguments) -> usize {
-    // SAFETY: it takes no pointer.
-    let old_flags = || unsafe { libc::syscall(libc::SYS_fcntl, descriptor, libc::F_GETFL) } as c_int;
-    if command as c_int == libc::F_SETFL
-        && flags as c_int & libc::O_APPEND == 0
-        && old_flags() & (libc::O_APPEND | libc::O_ACCMODE) == libc::O_APPEND | libc::O_WRONLY
-    {
-        let (mut path, mut rest) = (*b"/proc/self/fd/\0\0\0\0\0\0\0\0\0\0\0", descriptor as u32);
-        for digit in path.iter_mut().skip("/proc/self/fd/".len()).take(rest.max(1).ilog10() as usize + 1).rev() {
-            (*digit, rest) = (b'0' + (rest % 10) as u8, rest / 10);
-        }
-        // With `O_PATH` the close leaves the command's locks alone.
-        let flags = libc::O_WRONLY | libc::O_PATH | libc::O_CLOEXEC;
-        // SAFETY: the path is a C string, and the descriptor is this function's own.
-        unsafe {
-            let opened =
-                retry(|| libc::syscall(libc::SYS_openat, libc::AT_FDCWD, path.as_ptr(), flags) as usize, [0; 6]);
-            (opened as c_int >= 0).then(|| libc::syscall(libc::SYS_close, opened));
-        }
-    }
-    real()
+/// A program may limit its wait for a lock by an alarm.
+fn control(real: impl Fn() -> usize, arguments @ [_, command, ..]: Arguments) -> usize {
+    if command as c_int == libc::F_SETFL { retry(real, arguments) } else { real() }
 }
 
 /// For a function that cannot be called again, since a failure has spoilt its template or closed its stream.

@@ -225,7 +225,7 @@ impl Commands {
         (terms, orders): (Option<Terms>, Option<&Orders>),
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
-        let making = Some(self.policy.clone());
+        let (making, is_logged) = (Some(self.policy.clone()), terms.is_some());
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
         let answer = |event| {
             if let Event::Changes(_, logged) = event {
@@ -257,7 +257,7 @@ impl Commands {
             // Its directory may exist only in the sandbox, which enters it.
             command.current_dir("/");
         }
-        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
+        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy, is_logged).ok());
         self.policy.retry_library.iter().filter(|_| supervisor.is_some()).for_each(|it| preload(&mut command, it));
         let child = spawn(&mut command);
         drop(command);

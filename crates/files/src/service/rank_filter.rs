@@ -31,7 +31,7 @@ const ELF_HEADER: u32 = 64;
 const WRAPPER_BYTES: u64 = 32;
 
 /// It picks reads too, by which children come to depend on installed files.
-pub(super) fn filter(is_restored: bool) -> Steps {
+pub(super) fn filter(is_restored: bool, has_archive: bool) -> Steps {
     // What a ring does cannot be seen. Programs do without one, as they must in most containers.
     let refused = [
         load(NUMBER),
@@ -42,6 +42,7 @@ pub(super) fn filter(is_restored: bool) -> Steps {
     let others = I386_OTHERS.map(|(number, _)| case(number, &[NOTIFY])).concat();
     let i386 = [refused.clone(), system_calls::i386_changes(), others, vec![ALLOW]].concat();
     let mut steps = [load(ARCHITECTURE), case(I386, &i386), refused].concat();
+    steps.extend(has_archive.then(super::overwrites::filter).unwrap_or_default());
     if !is_restored {
         steps.extend(allow_static_reads());
     }

@@ -37,7 +37,7 @@ use super::repeated_writes::RepeatedWrites;
 use super::sights::{ModuleSearches, may_be_jobs};
 use super::supervised_rank::SupervisedRank;
 use super::supervisor::{NOTIFICATION, check, close_range, install, receive, send, socket_pair};
-use super::system_calls::Change;
+use super::system_calls::{Change, is_overwrite};
 use super::unsynced::FileSystems;
 use super::{rank_filter, relay};
 use crate::wire::supervisor::*;
@@ -60,7 +60,7 @@ impl RankSupervisor {
         }
         let ((socket, other), (report, result)) = (socket_pair()?, channel());
         let (number, policy, raw_calls) = (other.as_raw_fd(), policy.clone(), rank.repeats_since().map(RawCalls::new));
-        let mut filter = rank_filter::filter(raw_calls.is_some());
+        let mut filter = rank_filter::filter(raw_calls.is_some(), rank.has_archive());
         filter.splice(..0, policy.system_v.iter().flat_map(|_| holdfast_sandbox::SystemV::filter()));
         relay::add(&socket)?;
         let supervisor = RankSupervisor { sockets: [socket, other], filter };
@@ -225,11 +225,15 @@ impl<Rank: SupervisedRank> Server<Rank> {
                 {
                     return self.maker.respond(&call, Some(Err(error)));
                 }
-                if number != libc::SYS_ftruncate {
+                if number != libc::SYS_ftruncate && !is_overwrite(&call) {
                     return self.maker.respond(&call, None);
                 }
             }
             _ => {}
+        }
+        if is_overwrite(&call) {
+            let logged = Change::of(&call).ok().flatten().map(|change| self.before_change(&call, change));
+            return self.maker.respond(&call, logged.and_then(Result::err).map(Err));
         }
         if self.is_done_already(&call) {
             return self.maker.respond(&call, Some(Ok(0)));

@@ -79,11 +79,11 @@ pub(super) struct Supervised {
 
 impl Supervisor {
     /// Starts one for `command`, which must be in its sandbox already.
-    pub fn start(command: &mut Command, terms: Terms, policy: &Policy) -> io::Result<Supervisor> {
+    pub fn start(command: &mut Command, terms: Terms, policy: &Policy, is_logged: bool) -> io::Result<Supervisor> {
         // It came with Linux 5.9, as did the news that a filter's last process has ended.
         close_range(u32::MAX, u32::MAX)?;
         let (socket, other) = socket_pair()?;
-        let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter());
+        let (for_supervisor, mut filter) = (socket.try_clone()?, system_calls::filter(is_logged));
         filter.splice(..0, policy.system_v.iter().flat_map(|_| SystemV::filter()));
         // SAFETY: the child only makes system calls, and neither allocates nor locks.
         let Some(pid) = Pid::from_raw(check(unsafe { libc::fork() }.into())?) else {

@@ -12,6 +12,7 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::bpf::{ALLOW, ARCHITECTURE, NO_SUCH_CALL, NOTIFY, NUMBER, Steps, case, load, only_if};
+use super::overwrites;
 
 pub(super) const NATIVE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
 pub(super) const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
@@ -128,10 +129,11 @@ pub(super) fn i386_changes() -> Steps {
     [opens.concat(), I386_CHANGES.map(|number| case(number, &[NOTIFY])).concat()].concat()
 }
 
-/// A command's.
-pub(super) fn filter() -> Steps {
+/// That of a command, which may be logged for an archive.
+pub(super) fn filter(is_logged: bool) -> Steps {
     // What a ring does cannot be seen. Programs do without one, as they must in most containers.
     let mut native = [load(NUMBER), case(libc::SYS_io_uring_setup as u32, &[NO_SUCH_CALL])].concat();
+    native.extend(is_logged.then(overwrites::filter).unwrap_or_default());
     native.extend(changes(false).into_iter().flat_map(|(number, then)| case(number as u32, &then)));
     let i386 = [load(NUMBER), i386_changes(), vec![ALLOW]].concat();
     [load(ARCHITECTURE), case(I386, &i386), case(NATIVE, &native), vec![ALLOW]].concat()
@@ -154,6 +156,11 @@ pub(super) fn is_look(notification: &seccomp_notif) -> bool {
     notification.data.arch == NATIVE && has_name && only_reads(notification)
 }
 
+/// Whether it is one of the [`overwrites`].
+pub(super) fn is_overwrite(notification: &seccomp_notif) -> bool {
+    notification.data.arch == NATIVE && overwrites::is_picked(notification)
+}
+
 /// See [`NO_ROOM`].
 pub(super) fn asks_for_room(notification: &seccomp_notif) -> bool {
     c_long::from(notification.data.nr) == libc::SYS_mkdirat && notification.data.args[1..3] == [0, NO_ROOM]
@@ -165,7 +172,7 @@ pub(super) fn may_change(notification: &seccomp_notif) -> bool {
     let at = match call_of(notification) {
         Some(Call::Open(Name::Path(at), _)) => at,
         Some(Call::Open(Name::At(at), _)) => at + 1,
-        _ => return true,
+        _ => return !is_overwrite(notification) || overwrites::appends(notification),
     };
     let mut start = [0u8; b"/dev/shm/".len()];
     let to = libc::iovec { iov_base: start.as_mut_ptr().cast(), iov_len: start.len() };
@@ -284,6 +291,10 @@ impl Change {
     pub fn of(notification: &seccomp_notif) -> io::Result<Option<Change>> {
         if notification.data.arch == I386 {
             return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        if is_overwrite(notification) {
+            // With `O_PATH` it counts as no new writer.
+            return Ok(overwrites::path(notification).map(|path| Change::Open(path, OFlags::WRONLY | OFlags::PATH)));
         }
         if only_reads(notification) {
             return Ok(None);

@@ -104,7 +104,7 @@ impl Destination {
         let _files = enter_out_of_turn();
         // A named pipe would wait for a reader.
         let stream = open_again(held, OFlags::WRONLY | OFlags::NONBLOCK)?;
-        rustix::fs::fcntl_setfl(&stream, OFlags::empty()).map(|()| stream)
+        rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(&stream, OFlags::empty())).map(|()| stream)
     }
 
     /// The launcher's present name for the file. None if it has none, so that nobody would see its output.

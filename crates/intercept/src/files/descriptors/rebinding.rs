@@ -58,7 +58,9 @@ impl Files {
                     self.give_back(*handle, path, *is_new)
                 }?;
                 crate::sharing::note_named(std::os::fd::AsRawFd::as_raw_fd(&file), *is_new);
-                rustix::fs::fcntl_setfl(&file, OFlags::from_bits_retain((flags & libc::O_APPEND) as u32))?;
+                rustix::io::retry_on_intr(|| {
+                    rustix::fs::fcntl_setfl(&file, OFlags::from_bits_retain((flags & libc::O_APPEND) as u32))
+                })?;
                 file
             }
             _ => return Err(Errno::ACCESS),

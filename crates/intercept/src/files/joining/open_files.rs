@@ -54,9 +54,9 @@ fn is_mapped(inode: u64) -> bool {
 fn are_duplicates(first: c_int, other: c_int) -> Result<bool> {
     let (first, other) = (borrowed(first)?, borrowed(other)?);
     let (flags, before) = (rustix::fs::fcntl_getfl(first)?, rustix::fs::fcntl_getfl(other)?);
-    rustix::fs::fcntl_setfl(first, flags ^ OFlags::NONBLOCK)?;
+    rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(first, flags ^ OFlags::NONBLOCK))?;
     let follows = rustix::fs::fcntl_getfl(other) != Ok(before);
-    rustix::fs::fcntl_setfl(first, flags).map(|()| follows)
+    rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(first, flags)).map(|()| follows)
 }
 
 /// From a line such as `lock: 1: FLOCK ADVISORY WRITE 359 00:13:11691 0 EOF`.
@@ -105,7 +105,7 @@ fn examine(numbers: &[c_int], path: Vec<u8>) -> Result<OpenFile> {
     // A shell may write there too, and shares the position no more.
     if numbers.iter().any(|it| matches!(it, 1 | 2)) && position == size {
         flags |= OFlags::APPEND;
-        rustix::fs::fcntl_setfl(file, flags)?;
+        rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(file, flags))?;
     }
     let locks = processes::read(format!("/proc/self/fdinfo/{}", numbers[0]));
     let closes = |it| borrowed(it).and_then(rustix::io::fcntl_getfd).is_ok_and(|it| it.contains(FdFlags::CLOEXEC));

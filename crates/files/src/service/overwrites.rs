@@ -1,0 +1,50 @@
+//! The calls by which a file that is open to append can lose its old bytes, of which the undo log has saved none.
+
+use std::ffi::CStr;
+use std::io::Write;
+use std::os::unix::ffi::OsStringExt;
+
+use holdfast_image_format::supervision::mark;
+use libc::{BPF_JEQ, BPF_JSET, SYS_fallocate, SYS_fcntl, SYS_pwritev2, seccomp_notif};
+use rustix::fs::{Mode, OFlags};
+
+use super::bpf::{ALLOW, NOTIFY, NUMBER, Steps, UPPER, argument, case, load, when};
+
+const RWF_NOAPPEND: u32 = 0x20;
+
+/// Picks them, and otherwise goes on with the call's number loaded. It cannot tell a file from a pipe.
+pub(super) fn filter() -> Steps {
+    let is_own = when(argument(5) + UPPER, BPF_JEQ, (mark(SYS_fcntl) >> 32) as u32, &[ALLOW]);
+    let sets_flags = [is_own, when(argument(2), BPF_JSET, libc::O_APPEND as u32, &[ALLOW]), vec![NOTIFY]].concat();
+    let picked = [
+        (SYS_fcntl, when(argument(1), BPF_JEQ, libc::F_SETFL as u32, &sets_flags)),
+        (SYS_fallocate, when(argument(1), BPF_JSET, !libc::FALLOC_FL_KEEP_SIZE as u32, &[NOTIFY])),
+        (SYS_pwritev2, when(argument(5), BPF_JSET, RWF_NOAPPEND, &[NOTIFY])),
+    ];
+    picked.map(|(number, then)| case(number as u32, &[then, load(NUMBER)].concat())).concat()
+}
+
+/// For a native call.
+pub(super) fn is_picked(call: &seccomp_notif) -> bool {
+    [SYS_fcntl, SYS_fallocate, SYS_pwritev2].contains(&call.data.nr.into())
+}
+
+/// Whether its descriptor is open to append. Allocates nothing.
+pub(super) fn appends(call: &seccomp_notif) -> bool {
+    let flags = || {
+        let (mut path, mut text) = ([0; 48], [0; 128]);
+        write!(&mut path[..], "/proc/{}/fdinfo/{}", call.pid, call.data.args[0] as i32).ok()?;
+        let file = rustix::fs::open(CStr::from_bytes_until_nul(&path).ok()?, OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let length = rustix::io::read(file, &mut text).ok()?;
+        let flags = str::from_utf8(&text[..length]).ok()?.lines().find_map(|it| it.strip_prefix("flags:"))?;
+        u32::from_str_radix(flags.trim(), 8).ok().map(OFlags::from_bits_retain)
+    };
+    flags().is_some_and(|it| it.contains(OFlags::APPEND) && it.intersects(OFlags::ACCMODE))
+}
+
+/// The name of its file, if that is open to append.
+pub(super) fn path(call: &seccomp_notif) -> Option<Vec<u8>> {
+    let overwrites = i64::from(call.data.nr) != SYS_pwritev2 || call.data.args[5] as u32 & RWF_NOAPPEND != 0;
+    let link = (overwrites && appends(call)).then(|| format!("/proc/{}/fd/{}", call.pid, call.data.args[0] as i32))?;
+    std::fs::read_link(link).ok().filter(|it| it.is_absolute() && it.is_file()).map(|it| it.into_os_string().into_vec())
+}
