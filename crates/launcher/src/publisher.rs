@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use holdfast_archive::{
     Archive, Index, RETRY_AFTER, own_settings, settings_for_machines, side_by_side, through_outages,
 };
-use holdfast_files::{FileSystems, sync_file};
+use holdfast_files::{FileService, FileSystems, sync_file};
 use holdfast_protocol::cluster::MachineSpec;
 use holdfast_protocol::launcher::archive::{Assignment, Uploads};
 use holdfast_protocol::types::manifest::Holding;
@@ -132,6 +132,7 @@ impl Publisher {
         if !checkpoint.cut.fits(uploaded.values().map(|(holding, _)| holding)) {
             return Err(io::Error::other("the ranks' checkpoints are from different times"));
         }
+        FileService::note_digests(&checkpoint.files, &self.folder.log(draft.set), &self.folder.log(draft.set - 1)).ok();
         checkpoint.write(&self.folder, draft.set)?;
         draft.file_systems.sync().map_err(io::Error::other)?;
         // A restart does not print again what came before the set.

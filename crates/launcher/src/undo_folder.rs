@@ -224,8 +224,9 @@ impl UndoFolder {
             let replaced = dry_run.replaced.iter().map(|path| path.display().to_string());
             let replaced = replaced.reduce(|all, next| all + ", " + &next).map(|paths| {
                 format!(
-                    "another file has taken the name {paths}, so the job may not get the inputs that it had. Nothing has \
-                     changed; put that right, or pass --force, which keeps and names each file that must make way"
+                    "another file has taken the name {paths}, or a copy that has lost its time, so the job may not get the \
+                     inputs that it had. Nothing has changed; put that right, or pass --force, which keeps and names each file \
+                     that must make way"
                 )
             });
             // One `--force` overrides them all, so the user must hear of them all.

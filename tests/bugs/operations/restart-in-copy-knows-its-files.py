@@ -51,7 +51,7 @@ def faults(desk, model, copier, expected):
 def scenario(desk):
     model = desk.build("model", SOURCE)
     wrong = faults(desk, model, "tar c -C old . | tar x -C new", ["replaced.in", "new.out", "renamed.out"])
-    wrong += faults(desk, model, "cp -r old/. new", ["new.out", "renamed.out"])
+    wrong += faults(desk, model, "cp -r old/. new", ["replaced.in", "new.out", "renamed.out"])
     return not wrong, "; ".join(wrong) or "only the shared files are named, and no line is lost"
 
 

@@ -329,6 +329,13 @@ impl FileService {
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
     }
 
+    /// Keeps checksums of the files that are open in a [`Self::checkpoint`], beside its `log`. That may take a while.
+    pub fn note_digests(checkpoint: &[u8], log: &Path, last_log: &Path) -> io::Result<()> {
+        let files = Snapshot::sum(&[checkpoint]).map_err(io::Error::other)?.files;
+        let open = files.identities().map(|(path, it)| ((it.size, it.inode, it.modified), path));
+        super::undo::note_open(log, last_log, open.collect())
+    }
+
     /// Fails unless a service could go on from a [`Self::checkpoint`] after the rollback of which this is the `dry_run`.
     /// Gives a file on which a rank had a lock then.
     pub fn check_rollback(dry_run: &mut DryRun, checkpoint: &[impl AsRef<[u8]>]) -> io::Result<Option<PathBuf>> {

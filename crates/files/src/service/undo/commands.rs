@@ -11,12 +11,13 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Access, OFlags, RenameFlags, access};
 use rustix::io::Errno;
 
+use super::digests::digest;
 use super::notes::{self, Note};
 use super::own_appends::Slot;
 use super::record::{Digest, Record};
 use super::watcher::Order;
 use super::{UndoLog, doubled, gone, status};
-use crate::service::paths::{Paths, Place};
+use crate::service::paths::Paths;
 use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
 use crate::wire::{FileId, Status};
@@ -63,10 +64,6 @@ pub(super) struct Unwritten {
     /// What it had when `touch` opened it, which sets only its time.
     digest: Option<Digest>,
     is_touched: bool,
-}
-
-fn digest(path: &Path) -> Option<Digest> {
-    Digest::of(&Place::exactly(path).ok()?).ok()
 }
 
 /// The commands in the log in `folder` that have changed files in ways that it cannot undo.

@@ -9,6 +9,7 @@
 mod appended;
 mod commands;
 mod copies;
+mod digests;
 mod doubled;
 mod dry_run;
 mod ends;
@@ -44,6 +45,7 @@ use super::unsynced::sync_path;
 use crate::wire::{FileId, Status};
 pub(super) use commands::{FIRST_OF_CHILDREN, Unlogged};
 pub use copies::Copies;
+pub(super) use digests::note_open;
 pub(super) use doubled::doubled_appends;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
@@ -69,6 +71,8 @@ pub struct UndoLog {
     length: File,
     last_change: File,
     originals: File,
+    /// What is left of [`digests::BUDGET`].
+    digest_budget: u64,
     /// A rank's request that changes something is under way.
     is_changing: bool,
     changed: HashMap<FileId, Changed>,
@@ -166,8 +170,9 @@ impl UndoLog {
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
         let originals = create(originals::ORIGINALS)?;
-        create(own_appends::PROOFS)?;
-        create(ends::END_PROOFS)?;
+        [own_appends::PROOFS, ends::END_PROOFS, digests::DIGESTS]
+            .into_iter()
+            .try_for_each(|it| create(it).map(drop))?;
         let ends = ends::Ends::new(folder, create(ends::ENDS)?, create(own_pages::PAGES)?);
         let stamps = stamps::Stamps::new(create(stamps::STAMPS)?)?;
         note_length(&length, 0)?;
@@ -183,6 +188,7 @@ impl UndoLog {
             length,
             last_change,
             originals,
+            digest_budget: digests::BUDGET,
             is_changing: false,
             changed,
             modes: HashSet::new(),
@@ -364,6 +370,7 @@ impl UndoLog {
             self.named.push(from);
             return Ok(());
         }
+        digests::note_renamed(&self.folder, &from, &moved, &mut self.digest_budget);
         self.append(Record::Moved { from: from.into(), to: (&to).into(), old: moved })
     }
 

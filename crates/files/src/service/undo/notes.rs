@@ -66,6 +66,11 @@ pub(super) fn take_checked<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8
     Some((holdfast_format::from_stored(body).ok().filter(|_| crc32fast::hash(body) == checksum)?, rest))
 }
 
+/// Such values, up to the first that is not sound.
+pub(super) fn all_checked<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
+    std::iter::successors(take_checked(bytes), |(_, rest)| take_checked(rest)).map(|(value, _)| value)
+}
+
 pub(super) fn write(folder: &Path, notes: &[(u64, Note)]) -> io::Result<()> {
     if notes.is_empty() {
         return Ok(());

@@ -23,9 +23,7 @@ pub(super) struct Originals(BTreeMap<(OsString, u64), Key>);
 
 impl Originals {
     pub fn read(folder: &Path) -> Originals {
-        let bytes = fs::read(folder.join(ORIGINALS)).unwrap_or_default();
-        let entries = std::iter::successors(notes::take_checked(&bytes), |(_, rest)| notes::take_checked(rest));
-        Originals(entries.map(|(entry, _)| entry).collect())
+        Originals(notes::all_checked(&fs::read(folder.join(ORIGINALS)).unwrap_or_default()).collect())
     }
 
     /// The file of the record at `offset`, which has this `name`.

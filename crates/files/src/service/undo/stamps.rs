@@ -81,8 +81,6 @@ pub(super) struct LastStamps {
     states: HashMap<Key, State>,
     /// None if the log is where it was written, and not in a copy of the job's directory.
     originals: Option<Originals>,
-    /// That copy was made without the times of modification.
-    lacks_times: bool,
     pub compared: HashSet<FileId>,
 }
 
@@ -91,18 +89,8 @@ impl LastStamps {
         let (bytes, own) = (fs::read(folder.join(STAMPS)).unwrap_or_default(), folder.join(STAMPS).metadata());
         let stamps = bytes.chunks(ROOM as usize).filter_map(notes::take_checked::<Stamp>);
         let states = HashMap::from_iter(stamps.map(|(stamp, _)| stamp));
-        let own = own.ok();
-        let is_original = own.as_ref().is_some_and(|own| states.contains_key(&key(own)));
-        let has_older_time = |own: Metadata| match (own.modified(), own.created()) {
-            (Ok(modified), Ok(born)) => modified < born,
-            _ => own.mtime() + 1 < own.ctime(),
-        };
-        LastStamps {
-            states,
-            originals: (!is_original).then(|| Originals::read(folder)),
-            lacks_times: !is_original && !own.is_some_and(has_older_time),
-            compared: HashSet::new(),
-        }
+        let is_original = own.is_ok_and(|own| states.contains_key(&key(&own)));
+        LastStamps { states, originals: (!is_original).then(|| Originals::read(folder)), compared: HashSet::new() }
     }
 
     /// By what the log knows `file`, which would have the `name` in the record at `offset`.
@@ -119,15 +107,9 @@ impl LastStamps {
             None => found.links == 1,
         }
     }
-
-    /// Whether what is `found` in the place of a file with this size and time cannot be a copy of that.
-    pub fn is_no_copy(&self, found: &Status, (size, modified): (u64, Timestamp)) -> bool {
-        let differs = found.size != size || !self.lacks_times && !is_same_time(modified, found.modified);
-        differs && (self.originals.is_none() || !found.is_folder())
-    }
 }
 
 /// `tar` and some file systems keep only whole seconds, or another unit, of the `original` time.
-fn is_same_time(original: Timestamp, found: Timestamp) -> bool {
+pub(super) fn is_same_time(original: Timestamp, found: Timestamp) -> bool {
     [1, 100, 1_000, 1_000_000_000].iter().any(|unit| (original.0, original.1 / unit * unit) == found)
 }

@@ -18,13 +18,14 @@ use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
+use super::digests::{self, Version};
 use super::ends::{Origin, OwnSizes};
 use super::notes::{Note, begins_as_noted, noted_records};
 use super::own_appends::{Proof, Slot};
 use super::own_pages::Restored;
-use super::record::{self, DATA, Record};
+use super::record::{self, DATA, Digest, Record};
 use super::rollback::{Plan, Step, permit};
-use super::stamps::LastStamps;
+use super::stamps::{LastStamps, is_same_time};
 use super::{check_unnamed, commands, disk, doubled, gone, later};
 use crate::service::identity::Identity;
 use crate::service::paths::Place;
@@ -85,6 +86,7 @@ pub struct DryRun {
     /// The names under which the job had other files than are there now.
     pub replaced: BTreeSet<PathBuf>,
     stamps: LastStamps,
+    digests: HashMap<Version, Digest>,
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
@@ -117,6 +119,7 @@ impl DryRun {
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
         self.stamps = LastStamps::read(folder);
+        self.digests.extend(digests::read(folder));
         let made = records.iter().filter(|(_, record, _)| matches!(record, Record::Absent(_)));
         self.made = made.map(|(_, record, _)| record.paths()[0].into()).collect();
         for (offset, record, note) in records.iter().rev() {
@@ -139,7 +142,7 @@ impl DryRun {
             if let (Ok(Some(found)), Entry::At(now)) = (self.status(path), self.entry(path))
                 && let Some(new) = Identity::at(now)
                 && old.is_same(&new) == Some(false)
-                && self.is_no_copy(found, (old.size, old.modified))
+                && self.is_no_copy(path, found, (old.size, old.inode, old.modified))
                 && self.originals.get(&found.id) != Some(&old.inode)
             {
                 self.replaced.insert(path.into());
@@ -298,8 +301,12 @@ impl DryRun {
         Ok(())
     }
 
-    fn is_no_copy(&self, found: Status, original: (u64, Timestamp)) -> bool {
-        self.stamps.is_no_copy(&Status { size: *self.cuts.get(&found.id).unwrap_or(&found.size), ..found }, original)
+    /// Whether what would be `found` at `path` is not known to have the bytes of that version.
+    fn is_no_copy(&self, path: &Path, found: Status, version @ (size, _, modified): Version) -> bool {
+        let has_digest = |digest| matches!(self.entry(path), Entry::At(now) if digests::digest(&now) == Some(digest));
+        let has_bytes = || size == 0 || self.digests.get(&version).copied().is_some_and(has_digest);
+        *self.cuts.get(&found.id).unwrap_or(&found.size) != size
+            || !is_same_time(modified, found.modified) && !has_bytes()
     }
 
     fn size(&self, id: FileId) -> u64 {

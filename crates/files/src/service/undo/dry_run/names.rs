@@ -11,7 +11,7 @@ use super::{DryRun, Entry, move_tree};
 use crate::service::paths::Place;
 use crate::service::undo::record::{self, Digest, Record};
 use crate::service::undo::rollback::{Step, kept_at, permit};
-use crate::service::undo::{disk, later};
+use crate::service::undo::{digests, disk, later};
 use crate::wire::Status;
 
 impl DryRun {
@@ -83,7 +83,7 @@ impl DryRun {
         if is_free || is_there || !self.has_inode(from, old.id.inode)? && self.is_taken_anew(from, to)? {
             permit(&[from, to], true, policy)?;
             // An earlier rollback may have put a copy there.
-            let differs = |it: Status| self.is_no_copy(it, (old.size, old.modified));
+            let differs = |it: Status| self.is_no_copy(to, it, digests::version(old));
             let is_replaced = !is_there && !old.is_folder() && self.status(to)?.is_some_and(differs);
             self.replaced.extend(is_replaced.then(|| to.into()));
             let is_delivered =
