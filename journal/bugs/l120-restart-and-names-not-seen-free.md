@@ -18,6 +18,14 @@ There may be needless copies: of a command's files if the launcher was killed am
 A file is copied if it had another at the job's next change or at the restart, or has no stamp. That costs two `statx` and two unsynced writes for each request that changes a file.
 The test is `tests/bugs/operations/restart-copies-edits-amid-the-run.py`.
 
-**Limits.** An edit passes for the job's while a command, a child or a direct write has the same file, or within one tick of the file system's clock. What wrapper scripts do is not undone.
+**Edits while a command or child had the file** passed for the job's too, since its stamp was taken at their end. Now it is the last time that [the watcher](../proven-appends.md) has proven:
+nobody else had opened the file for writing by then. Without a proof the stamp stays as it was, so any change costs a copy. That is so on a network file system, for direct writes,
+for what a child writes through its rank's descriptor, and for an open that does not wait, as `touch`'s. A file that the restart only removes is kept by a link, which takes no room.
+Each such open costs two more questions to the watcher. The test is `restart-copies-edits-amid-a-command.py`.
+
+**What a wrapper script did after its program** was not undone, though the restart said so: the program read the next month's input. From the program's end or crash on, the script now counts as a command.
+What it did before stays, since no restart repeats that. With an archive, each of its changes waits for the launcher. The test is `restart-undoes-rest-of-script.py`.
+
+**Limits.** Times tell no edit apart that comes within one tick of the file system's clock after the job's own write.
 
 **Attacked.** By reading, and with the review's scripts of L5, L6 and L8 to L11, which hold. Nothing was found.

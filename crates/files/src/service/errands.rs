@@ -21,6 +21,7 @@ use super::open_files::OpenFiles;
 use super::script::Script;
 use super::second_writers::Watch;
 use super::supervisor::{self, Event, Report, Terms};
+use super::undo::REST_OF_SCRIPT;
 use super::used_mounts::UsedMounts;
 use super::waiter::{Orders, Record};
 use crate::wire::script::{Cue, Progress};
@@ -45,6 +46,8 @@ pub(super) struct Errands {
     /// Likewise, where no diary names it.
     own_records: HashMap<u32, Record>,
     scripts: Waiting,
+    /// With an archive, by rank, the numbers as commands of the scripts that still have processes.
+    script_numbers: HashMap<u32, u64>,
     /// The processes of the scripts that have gone on after a crash.
     resumed: Vec<OwnedFd>,
     commands: Arc<Commands>,
@@ -115,6 +118,7 @@ impl Errands {
             records: HashMap::new(),
             own_records: HashMap::new(),
             scripts: Waiting::default(),
+            script_numbers: HashMap::new(),
             resumed: Vec::new(),
             commands,
         }
@@ -138,6 +142,7 @@ impl Errands {
     pub fn poll_event(&mut self) -> Option<(u64, Event)> {
         loop {
             let (id, event) = self.due.pop_front().or_else(|| self.events.try_recv().ok())?;
+            matches!(event, Event::Ended).then(|| self.script_numbers.retain(|_, script| *script != id));
             match self.awaited.values_mut().find(|(awaited, _)| *awaited == id) {
                 Some((_, ends)) if matches!(event, Event::Returned | Event::Ended) => ends.push(event),
                 _ => return Some((id, event)),
@@ -298,21 +303,35 @@ impl Errands {
         self.commands.groups.forget_all();
     }
 
-    pub fn start_script(&self, rank: u32, command: std::io::Result<Command>, background: Option<Background>) {
+    /// Has the undo log learn what the script of `rank` changes from now on, when its program has ended.
+    pub fn follow_rest_of_script(&self, rank: u32, files: &mut OpenFiles) {
+        let (id, log) = (self.script_numbers.get(&rank), files.undo_log.as_mut());
+        id.map(|id| files.unlogged.begin_command(log, *id, REST_OF_SCRIPT.as_bytes(), true));
+    }
+
+    pub fn start_script(&mut self, rank: u32, command: std::io::Result<Command>, files: &mut OpenFiles) {
+        let (terms, background) = (self.supervise(files, REST_OF_SCRIPT.as_bytes(), false), files.background());
+        // No restart repeats what it does before the program, or beside it, so that must stay.
+        files.unlogged.forget_command(files.undo_log.as_mut(), self.last_command);
+        self.script_numbers.extend(terms.as_ref().map(|_| (rank, self.last_command)));
         let (scripts, commands) = (self.scripts.clone(), self.commands.clone());
         self.start(rank, move || {
             let mut command = command?;
             commands.surround(rank, &mut command)?;
-            let (script, progress) = Script::start(command, rank, &commands)?;
+            let (script, progress) = Script::start(command, rank, &commands, terms)?;
             Ok(scripts.put_back(rank, script, progress, &commands, background.as_ref()))
         });
     }
 
-    pub fn cue_script(&self, rank: u32, cue: Cue, background: Option<Background>) {
+    pub fn cue_script(&self, rank: u32, cue: Cue, files: &mut OpenFiles) {
+        let (background, reporter) = (files.background(), self.reporter.clone());
+        let ending = self.script_numbers.get(&rank).copied().filter(|_| matches!(cue, Cue::Exit { .. }));
+        ending.inspect(|_| self.follow_rest_of_script(rank, files));
         let (scripts, commands) = (self.scripts.clone(), self.commands.clone());
         self.start(rank, move || {
             let mut script = scripts.take(rank).ok_or(Errno::SRCH)?;
             let progress = script.follow(&cue)?;
+            ending.map(|id| reporter.send((id, Event::Returned)));
             Ok(scripts.put_back(rank, script, progress, &commands, background.as_ref()))
         });
     }

@@ -50,6 +50,7 @@ impl FileService {
         if has_script {
             self.files.log_change(rank, &Request::Script(Cue::Exit { code }), &[]).ok();
             self.files.unsynced.is_anywhere = true;
+            self.errands.follow_rest_of_script(rank, &mut self.files);
             self.errands.resume_script(rank, code);
         }
         has_script

@@ -241,7 +241,7 @@ impl FileService {
 
     /// Answers [`Action::StartScript`].
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
-        self.errands.start_script(rank, command, self.files.background());
+        self.errands.start_script(rank, command, &mut self.files);
     }
 
     /// The next thing to do.
@@ -438,7 +438,7 @@ impl FileService {
                 self.hold_for_errand(rank, request);
                 match cue {
                     Cue::Start => self.actions.push_back(Action::StartScript { rank }),
-                    _ => self.errands.cue_script(rank, cue.clone(), self.files.background()),
+                    _ => self.errands.cue_script(rank, cue.clone(), &mut self.files),
                 }
             }
             _ => {

@@ -55,7 +55,12 @@ fn listen_in_sandbox(command: &mut Command, name: &str) -> io::Result<UnixStream
 
 impl Script {
     /// Runs `command` until it starts the MPI program or ends. Only rank 0's script reads the launcher's input.
-    pub fn start(mut command: Command, rank: u32, commands: &Commands) -> io::Result<(Script, Progress)> {
+    pub fn start(
+        mut command: Command,
+        rank: u32,
+        commands: &Commands,
+        terms: Option<supervisor::Terms>,
+    ) -> io::Result<(Script, Progress)> {
         let mut name = [0; 8];
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
@@ -63,7 +68,7 @@ impl Script {
         command.env(SOCKET_VARIABLE, &name).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.stdin(if rank == 0 { holdfast_sandbox::standard_input(&commands.policy)? } else { Stdio::null() });
         let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
-        let (mut child, groups) = (commands.spawn_supervised(rank, command, None).0?, commands.groups.clone());
+        let (mut child, groups) = (commands.spawn_supervised(rank, command, terms).0?, commands.groups.clone());
         let listener = UnixListener::from(supervisor::receive(handed_over.as_fd(), RecvFlags::DONTWAIT)?);
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let mut streams = vec![id_at_launcher(0).filter(|_| rank == 0)];

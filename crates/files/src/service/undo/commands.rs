@@ -28,6 +28,9 @@ const UNSEEN: &str = "unseen";
 /// The children of rank 0 count as the command of this number, and those of the others follow.
 pub(in crate::service) const FIRST_OF_CHILDREN: u64 = 1 << 62;
 
+/// The text of the command as which a script counts once its program has ended.
+pub(in crate::service) const REST_OF_SCRIPT: &str = "the rest of a rank's script";
+
 /// A command that still has processes.
 #[derive(Default)]
 pub(super) struct Supervised {
@@ -107,6 +110,11 @@ impl Unlogged {
         let command = Supervised { text, is_awaited, is_unseen: false, has_changed: false, appends, opened, named };
         log.map_or(&mut self.commands, |log| &mut log.commands).insert(id, command);
         Some(File::options().append(true).create(true).open(marks).map(|marks| (marks, mark)))
+    }
+
+    /// For one that has just begun. Its changes are not logged.
+    pub fn forget_command(&mut self, log: Option<&mut UndoLog>, id: u64) {
+        log.map_or(&mut self.commands, |log| &mut log.commands).remove(&id);
     }
 
     /// Only learns whether it has changed a file, which it would do again.
@@ -221,9 +229,29 @@ impl UndoLog {
         (may_open && writes).then(|| self.watcher.order(Order::Announce(path.into())));
     }
 
+    /// For before a command opens `path` for writing.
+    fn watch_stamp(&mut self, path: &Path, size: Option<u64>, flags: OFlags) -> io::Result<()> {
+        // An open that does not wait, such as that of another `touch`, would fail during the watcher's leases.
+        if flags.contains(OFlags::NONBLOCK) {
+            return self.stamps.before_unseen(path);
+        }
+        if let Some(slot) = self.stamps.watch(path)? {
+            self.watcher.order(Order::Watch(path.into(), size));
+            self.watcher.order(Order::ProveIn(path.into(), slot));
+        }
+        Ok(())
+    }
+
+    /// Ends the proofs in these `slots`. A `command` that is being followed is not among the log's.
+    fn end_proofs(&mut self, slots: Vec<Slot>, command: Option<&Supervised>) {
+        let appended = self.commands.values().chain(command).flat_map(|it| it.appends.keys());
+        self.watcher.order(Order::End(slots, appended.chain(self.stamps.watched()).map(Into::into).collect()));
+    }
+
     fn note_ends(&mut self, command: Supervised) -> io::Result<()> {
-        let needed = self.commands.values().flat_map(|it| it.appends.keys().map(Into::into)).collect();
-        self.watcher.order(Order::End(command.appends.values().flat_map(|it| it.slots.clone()).collect(), needed));
+        let mut slots = self.stamps.release(|path| !self.commands.values().any(|other| other.has_named(path)));
+        slots.extend(command.appends.values().flat_map(|it| it.slots.clone()));
+        self.end_proofs(slots, None);
         // All slots of this log are in one file.
         command.appends.values().find_map(|it| it.slots.last()).map(|slot| slot.sync());
         // What a rank has changed gets its old size back in any case.
@@ -247,8 +275,6 @@ impl UndoLog {
             let note = if file.is_touched { Note::Touched { until, modified } } else { Note::Unwritten { until } };
             notes.extend((file.openers == 0).then_some((file.records.start, note)));
         }
-        let unused = command.named.iter().filter(|path| !self.commands.values().any(|other| other.has_named(path)));
-        unused.for_each(|path| self.stamps.after_unseen(path));
         notes::write(&self.folder, &notes)?;
         self.cancel_free(command.named)
     }
@@ -313,7 +339,7 @@ impl UndoLog {
         if !may_change || appends && found.is_some() && command.appends.contains_key(&path) {
             return Ok(());
         }
-        self.stamps.before(&path, true)?;
+        self.watch_stamp(&path, found.map(|it| it.size), flags)?;
         command.named.insert(path.clone());
         let is_alone = !self.disturb_appends(&path) && !found.is_some_and(|it| is_open(it.id));
         if appends {
@@ -368,6 +394,10 @@ impl UndoLog {
             _ => {}
         }
         command.has_changed |= !matches!(change, Change::Open(..));
+        // A watch goes by the name.
+        let is_leaving = matches!(change, Change::Remove(_) | Change::Rename(..));
+        let slots = self.stamps.release(|other| is_leaving && other.starts_with(&path));
+        (!slots.is_empty()).then(|| self.end_proofs(slots, Some(command)));
         match *change {
             Change::Open(_, flags) => self
                 .before_commands_open(command, path.clone(), flags, is_open)
@@ -388,7 +418,7 @@ impl UndoLog {
                 self.before_rename(path, to, flags, false, is_open)
             }
             Change::Truncate(_, size) => {
-                self.stamps.before(&path, true).and_then(|()| self.before_change(&path, size..u64::MAX))
+                self.stamps.before_unseen(&path).and_then(|()| self.before_change(&path, size..u64::MAX))
             }
             Change::SetMode(_) => self.before_mode(&path),
         }

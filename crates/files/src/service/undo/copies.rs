@@ -56,10 +56,19 @@ impl Copies {
         self.add(place, |to| copy_tree(place, to, false))
     }
 
-    /// Leaves none of them if one fails, since the next try needs the room.
-    pub(super) fn copy_all(&mut self, mut places: impl Iterator<Item = Place>) -> io::Result<()> {
+    /// For a file that is about to lose its only name, and no byte. That takes no room.
+    fn link(&mut self, place: &Place) -> io::Result<()> {
+        let link = |to: &Path| rustix::fs::linkat(&place.folder, place.name(), CWD, to, AtFlags::empty());
+        self.add(place, |to| {
+            if link(to).is_ok() { sync_folder(&to.with_file_name("")) } else { copy_tree(place, to, false) }
+        })
+    }
+
+    /// Each comes with whether a link will do. Leaves none of them if one fails, since the next try needs the room.
+    pub(super) fn copy_all(&mut self, mut places: impl Iterator<Item = (bool, Place)>) -> io::Result<()> {
         let before = self.made.len();
-        places.try_for_each(|place| self.copy(&place)).inspect_err(|_| {
+        let keep = |(may_link, place)| if may_link { self.link(&place) } else { self.copy(&place) };
+        places.try_for_each(keep).inspect_err(|_| {
             self.made.drain(before..).for_each(|(_, copy)| _ = fs::remove_dir_all(copy.with_file_name("")));
             fs::remove_dir(&self.folder).ok();
         })

@@ -70,6 +70,6 @@ impl DryRun {
         let is_edited =
             |place: &Place| self.edited.contains(&place.path) || self.last_change.is_some_and(|it| is_later(place, it));
         let edited = self.destroyed.keys().filter_map(|now| Place::exactly(now).ok()).filter(is_edited);
-        copies.copy_all(edited)
+        copies.copy_all(edited.map(|place| (self.is_only_removed(&place.path), place)))
     }
 }

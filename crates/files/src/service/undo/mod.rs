@@ -43,7 +43,7 @@ use super::nameless::{Name, UNKNOWN_NAME};
 use super::paths::Place;
 use super::unsynced::sync_path;
 use crate::wire::{FileId, Status};
-pub(super) use commands::{FIRST_OF_CHILDREN, Unlogged};
+pub(super) use commands::{FIRST_OF_CHILDREN, REST_OF_SCRIPT, Unlogged};
 pub use copies::Copies;
 pub(super) use digests::note_open;
 pub(super) use doubled::doubled_appends;
@@ -170,11 +170,11 @@ impl UndoLog {
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
         let originals = create(originals::ORIGINALS)?;
-        [own_appends::PROOFS, ends::END_PROOFS, digests::DIGESTS]
+        [own_appends::PROOFS, ends::END_PROOFS, stamps::STAMP_PROOFS, digests::DIGESTS]
             .into_iter()
             .try_for_each(|it| create(it).map(drop))?;
         let ends = ends::Ends::new(folder, create(ends::ENDS)?, create(own_pages::PAGES)?);
-        let stamps = stamps::Stamps::new(create(stamps::STAMPS)?)?;
+        let stamps = stamps::Stamps::new(folder, create(stamps::STAMPS)?)?;
         note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;

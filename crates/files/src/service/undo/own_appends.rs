@@ -62,7 +62,7 @@ impl Slot {
         self.open(OFlags::WRONLY)?.sync_data()
     }
 
-    fn write(&self, proof: Proof) -> io::Result<()> {
+    pub fn write(&self, proof: Proof) -> io::Result<()> {
         self.open(OFlags::WRONLY)?.write_all_at(&notes::with_checksum(&proof), self.1)
     }
 

@@ -45,14 +45,11 @@ impl UndoLog {
             Request::Write { .. } | Request::Resize { .. } | Request::SetTimes { .. } => open(),
             Request::Link { to, .. } => paths.writable(to, false),
             Request::Lend { .. } | Request::Grant { .. } => {
-                return open().map_or(Ok(()), |it| self.stamps.before(&it, true));
-            }
-            Request::Close { .. } if self.commands.is_empty() => {
-                open().inspect(|it| self.stamps.after_unseen(it)).and(None)
+                return open().map_or(Ok(()), |it| self.stamps.before_unseen(&it));
             }
             _ => None,
         };
-        self.stamping.iter().try_for_each(|path| self.stamps.before(path, false))
+        self.stamping.iter().try_for_each(|path| self.stamps.before(path))
     }
 
     fn log_request(
@@ -117,7 +114,7 @@ impl UndoLog {
             (Request::Run { command, .. } | Request::OpenFilter { command, .. }, _) => {
                 self.before_command(String::from_utf8_lossy(command).into())
             }
-            (Request::Script(Cue::Exit { .. }), _) => self.before_command("the rest of a rank's script".into()),
+            (Request::Script(Cue::Exit { .. }), _) => self.before_command(super::REST_OF_SCRIPT.into()),
             _ => Ok(()),
         }
     }
@@ -134,7 +131,7 @@ impl UndoLog {
                 Some(created) => {
                     self.changed.insert(created.id, Changed { is_new: true, ..Changed::default() });
                     originals::note(&self.originals, (&path, self.log.1), &path);
-                    (self.stamping.as_ref() != Some(&path)).then(|| self.stamps.before(&path, true));
+                    (self.stamping.as_ref() != Some(&path)).then(|| self.stamps.after_unseen_creation(&path));
                 }
                 None if self.commands.values().any(|command| command.has_named(&path)) => self.creating.push(path),
                 None => {}

@@ -393,6 +393,12 @@ impl DryRun {
         }
     }
 
+    /// For one of those that would be destroyed.
+    pub(super) fn is_only_removed(&self, now: &Path) -> bool {
+        let is_changed = |id| self.cuts.contains_key(&id) || self.restored.contains_key(&id);
+        super::status(now).is_some_and(|it| it.links == 1 && !is_changed(it.id))
+    }
+
     fn is_gone(&self, path: &Path) -> bool {
         path.ancestors().any(|it| self.gone.contains(it))
     }
