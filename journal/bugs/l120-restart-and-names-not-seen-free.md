@@ -19,7 +19,7 @@ A file is copied if it had another at the job's next change or at the restart, o
 The test is `tests/bugs/operations/restart-copies-edits-amid-the-run.py`.
 
 **Edits while a command or child had the file** passed for the job's too, since its stamp was taken at their end. Now it is the last time that [the watcher](../proven-appends.md) has proven:
-nobody else had opened the file for writing by then. Without a proof the stamp stays as it was, so any change costs a copy. That is so on a network file system, for direct writes,
+nobody else had opened the file for writing by then. Without a proof the stamp stays as it was, so any change costs a copy. That is so on a network file system,
 for what a child writes through its rank's descriptor, and for an open that does not wait, as `touch`'s. A file that the restart only removes is kept by a link, which takes no room.
 Each such open costs two more questions to the watcher. The test is `restart-copies-edits-amid-a-command.py`.
 

@@ -5,4 +5,4 @@
 - **Cause.** The relay first looked at the pool when a signal came, through the addresses of the launch.
 - **Fix.** The session keeps a list of the seats' addresses current. The relay asks those too, as does the fetch of a job's description.
 - **Test.** `tests/bugs/process/signal-needs-named-agent.py`.
-- **Still open.** `holdfast keep-locks` asks only the named agents, and lets its locks go ten minutes after the last has gone. `attach` then refuses.
+- **Second fix.** `holdfast keep-locks` asked only the named agents too. It now follows the pool from its start, and so knows the seats (`tests/bugs/operations/keeper-needs-named-agent.py`). That costs one request a second.

@@ -2,7 +2,9 @@
 //!
 //! It is executed afresh, so that no thread, lock or open file of the old job's session is left.
 
+use std::collections::BTreeSet;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
@@ -35,6 +37,15 @@ pub fn count(earlier: &mut Vec<u64>, set: u64) -> Result<()> {
     );
     earlier.push(set);
     Ok(())
+}
+
+/// Of the pairs of a signal and its milliseconds since the Unix epoch, the signals that came after the `set`'s time.
+pub fn signals_since(pairs: &[u64], set: Duration) -> Vec<i32> {
+    let (later, earlier): (Vec<&[u64; 2]>, _) =
+        pairs.as_chunks().0.iter().partition(|[_, time]| Duration::from_millis(*time) > set);
+    let names = BTreeSet::from_iter(earlier.iter().filter_map(|it| signal_hook::low_level::signal_name(it[0] as i32)));
+    names.iter().for_each(|name| say(format!("if a {name} came while that set was being taken, send it again")));
+    later.iter().map(|[signal, _]| *signal as i32).collect()
 }
 
 /// How a launcher has left its job.
@@ -81,10 +92,12 @@ impl AutoRestart<'_> {
         command.args(self.pool.iter().chain(seats).map(|address| format!("--pool={address}")));
         command.args(self.machines.map(|count| format!("--machines={count}")));
         command.args(self.earlier.iter().map(|set| format!("--failed-from={set}")));
+        let signals = crate::signal_relay::history();
+        command.args(signals.iter().map(|(signal, time)| format!("--signalled={signal},{}", time.as_millis())));
         for (option, path) in [("--token-file", self.token.token_file.as_deref()), ("--events", self.events)] {
             command.args(path.into_iter().flat_map(|path| [option.as_ref(), path.as_os_str()]));
         }
-        Err(stop_signals::exec(command.arg(archive.to_string())))
+        Err(stop_signals::exec(command.arg(archive.to_string()), self.pool.is_empty()))
             .context("cannot run `holdfast restart`; run it yourself")
     }
 }

@@ -33,7 +33,7 @@ impl Description {
     pub fn changes_of_environment(&self) -> Vec<(OsString, Option<OsString>)> {
         let launched = loop {
             match self.program() {
-                Ok(program) => break &program.environment,
+                Ok(program) => break program.jobs_environment(),
                 Err(_) => std::thread::sleep(ASK_AGAIN),
             }
         };

@@ -175,6 +175,10 @@ impl JobFolder {
         self.path().join("events")
     }
 
+    pub fn signals(&self) -> PathBuf {
+        self.path().join("signals")
+    }
+
     pub fn diary(&self) -> PathBuf {
         self.path().join("diary")
     }
@@ -314,7 +318,7 @@ impl JobFolder {
     pub fn retire(&self) {
         let (_guard, from) = (holdfast_launcher::fence::Guard::enter(), self.path());
         holdfast_files::release_kept_locks(from);
-        ["diary", "replies", "keeper", holdfast_files::MOUNTS_FILE]
+        ["diary", "replies", "keeper", "signals", holdfast_files::MOUNTS_FILE]
             .iter()
             .for_each(|name| _ = fs::remove_file(from.join(name)));
         holdfast_files::end_recorded_commands(from);

@@ -15,7 +15,7 @@ use holdfast_launcher::event::Record;
 use holdfast_launcher::fence::TAKEN_OVER;
 use holdfast_launcher::{Parting, RankCommand, Remote, SeatAddresses, Session, Settings, Sink, Task, UndoFolder};
 use holdfast_protocol::cluster::{Ending, JobSpec, Pool, Protect};
-use holdfast_protocol::{Lane, LogSnapshot, Offset, Rank, Stream};
+use holdfast_protocol::{Lane, LogSnapshot, MachineId, Offset, Rank, Stream};
 use holdfast_sandbox::{Access, Policy};
 use holdfast_wire::Program;
 use signal_hook::consts::{SIGALRM, SIGHUP, SIGINT, SIGTERM, SIGUSR2};
@@ -193,7 +193,7 @@ impl Launch {
         let submitter = spec(&task, &log_snapshot.pool).map(|spec| spec.submitter);
         let keeper = submitter.map(|submitter| keeper::terms(&contact, submitter));
         let lasting = LastingContact { named: contact.clone(), seats: seats.clone() };
-        let ranks = signal_relay::start(lasting.clone(), submitter);
+        let ranks = start_relay(&task, &lasting, submitter, output.folder.as_ref());
         let (rank_command, command_hooks) = hooks(Description { known, submitter, contact: lasting }, ranks.clone());
         let Contact { addresses, secret } = contact;
         let Output { mut stdout, stderr, folder, incomplete, .. } = output;
@@ -251,6 +251,19 @@ impl Launch {
             parting => Ok((tell_parting(parting, &pool, stopped_by == Some(MAKE_WAY.as_raw())), None)),
         }
     }
+}
+
+fn start_relay(
+    task: &Task,
+    contact: &LastingContact,
+    submitter: Option<MachineId>,
+    folder: Option<&JobFolder>,
+) -> Sender<Addressed> {
+    let ranks = signal_relay::start(contact.clone(), submitter, folder.map(JobFolder::signals));
+    if let Task::Restart(_, legacy) = task {
+        legacy.signals.iter().for_each(|signal| _ = ranks.send((*signal, None)));
+    }
+    ranks
 }
 
 fn take_signals(owns_pool: bool) -> Result<Signals> {

@@ -1,13 +1,17 @@
 //! Passes signals on to a job's ranks, as `mpiexec` does.
 //!
 //! A rank may be moving, or be lost before it has recorded a signal. So the machines are told again for as long as this launcher
-//! runs, and a rank knows by the stamp how many it has missed.
+//! runs, and a rank knows by the stamp how many it has missed. The next launcher finds the stamps among the job's records.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant, SystemTime};
 
 use holdfast_files::wire::script::TERMINATING;
+use holdfast_launcher::{frames, records};
 use holdfast_protocol::cluster::Pool;
 use holdfast_protocol::{MachineId, Rank};
 use holdfast_shm::Mail;
@@ -24,15 +28,35 @@ const TELL_AGAIN: Duration = Duration::from_secs(2);
 /// A signal, and its rank unless it is for all.
 pub type Addressed = (i32, Option<u32>);
 
-/// For the job of this submitter. The relay ends when the sender is dropped.
-pub fn start(contact: LastingContact, submitter: Option<MachineId>) -> Sender<Addressed> {
+static HISTORY: Mutex<Vec<(i32, Duration)>> = Mutex::new(Vec::new());
+const HISTORY_MAX: usize = 1000;
+
+/// The last signals for all ranks, each with its time since the Unix epoch.
+pub fn history() -> Vec<(i32, Duration)> {
+    let all = HISTORY.lock().expect("a panic aborts");
+    all[all.len().saturating_sub(HISTORY_MAX)..].into()
+}
+
+/// For the job of this submitter, which may have a `record` of stamps. The relay ends when the sender is dropped.
+pub fn start(contact: LastingContact, submitter: Option<MachineId>, record: Option<PathBuf>) -> Sender<Addressed> {
     let (sender, signals) = channel();
-    std::thread::spawn(move || relay(&contact, submitter, &signals));
+    std::thread::spawn(move || relay(&contact, submitter, &signals, record.as_deref()));
     sender
 }
 
-fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Receiver<Addressed>) {
-    let (mut stamps, mut sight) = (BTreeMap::<Addressed, u64>::new(), None::<Sight>);
+type Stamps = BTreeMap<Addressed, u64>;
+
+fn read(record: &Path) -> Option<Stamps> {
+    holdfast_wire::decode(&frames::read(&records::open(record, File::options().read(true)).ok()?, &mut 0).ok()??)
+}
+
+fn write(record: &Path, stamps: &Stamps) -> std::io::Result<()> {
+    let file = records::open(record, File::options().write(true).create(true))?;
+    frames::write(&file, 0, &holdfast_wire::encode(stamps)).and_then(|_| file.sync_all())
+}
+
+fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Receiver<Addressed>, record: Option<&Path>) {
+    let (mut stamps, mut sight) = (record.and_then(read).unwrap_or_default(), None::<Sight>);
     let mut hung_up_at = None::<Instant>;
     loop {
         let received = signals.recv_timeout(TELL_AGAIN);
@@ -47,6 +71,7 @@ fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Recei
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 stamps.entry((signal, None)).or_insert(now.as_millis() as u64 / 100 * Mail::STAMPS);
                 *stamps.entry(addressed).or_default() += 1;
+                HISTORY.lock().expect("a panic aborts").extend(addressed.1.is_none().then_some((signal, now)));
             }
             Err(RecvTimeoutError::Timeout) if stamps.is_empty() => continue,
             Err(RecvTimeoutError::Timeout) => {}
@@ -62,6 +87,7 @@ fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Recei
             terminate(contact, &sight.pool, submitter, rank, signal);
         }
         sight.iter().for_each(|sight| tell(contact, &sight.pool, submitter, &stamps));
+        record.filter(|_| received.is_ok()).map(|record| write(record, &stamps));
     }
 }
 
@@ -72,7 +98,7 @@ fn terminate(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, rank:
     request(address, &contact.secret, &Request::Terminate(*id, rank, signal), TIMEOUT).ok().map(drop)
 }
 
-fn tell(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, stamps: &BTreeMap<Addressed, u64>) {
+fn tell(contact: &Contact, pool: &Pool, submitter: Option<MachineId>, stamps: &Stamps) {
     let Some((id, job)) = pool.jobs.iter().rfind(|(_, job)| Some(job.spec.submitter) == submitter) else { return };
     for (_, member) in pool.members.live.iter().filter(|(machine, _)| !job.posts.hosted_by(**machine).is_empty()) {
         let (address, secret) = (member.spec.address.clone(), contact.secret.clone());

@@ -1,11 +1,11 @@
-//! Loses no Ctrl-C or SIGTERM while one launcher executes the next (journal/bugs/a61-ctrl-c-between-launchers.md).
+//! Loses no signal while one launcher executes the next (journal/bugs/a61-ctrl-c-between-launchers.md).
 
 use std::ffi::{c_int, c_void};
 use std::io;
 use std::mem::MaybeUninit;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
@@ -14,11 +14,15 @@ use rustix::fs::{Mode, OFlags, RawDir};
 use crate::job_folder::MAKES_WAY_AT_ONCE;
 
 const STOPPING: [c_int; 2] = [libc::SIGINT, libc::SIGTERM];
+/// Those that must not end a launcher between two sessions. The last is one only on a named pool.
+const HELD: [c_int; 3] = [libc::SIGUSR1, libc::SIGQUIT, libc::SIGHUP];
 /// A thread that takes no signal for so long, as on a mount that hangs, is left to the `exec`.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The last that has come since the session began, or 0.
 static RECEIVED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
+/// Whether each of the [`HELD`] ones has come before the session.
+static IS_DUE: LazyLock<[Arc<AtomicBool>; 3]> = LazyLock::new(Default::default);
 
 /// For the start of a session. One may come too late to stop that, and must then prevent the next.
 pub fn remember() -> io::Result<()> {
@@ -26,7 +30,8 @@ pub fn remember() -> io::Result<()> {
         signal_hook::flag::register_usize(signal, RECEIVED.clone(), signal as usize)?;
     }
     change_actions(|action| action.sa_mask = set_of(&STOPPING));
-    Ok(())
+    let mut due = HELD.into_iter().zip(&*IS_DUE).filter(|(_, is_due)| is_due.load(SeqCst));
+    due.try_for_each(|(signal, _)| signal_hook::low_level::raise(signal))
 }
 
 /// The launcher's, if one has come.
@@ -34,19 +39,23 @@ pub fn exit_code() -> Option<i32> {
     Some(RECEIVED.load(SeqCst) as i32).filter(|signal| *signal > 0).map(|signal| 128 + signal)
 }
 
-/// For the next launcher. Until its session begins, the signals that [`exec`] has blocked end it.
+/// For the next launcher. Until its session begins, the signals that [`exec`] has blocked end it, or are held.
 pub fn heed_blocked() -> io::Result<()> {
     let blocked = mask(libc::SIG_BLOCK, &[]);
     // SAFETY: the set is valid.
-    for signal in STOPPING.into_iter().filter(|it| unsafe { libc::sigismember(&blocked, *it) } == 1) {
-        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, MAKES_WAY_AT_ONCE.clone())?;
+    for signal in STOPPING.into_iter().chain(HELD).filter(|it| unsafe { libc::sigismember(&blocked, *it) } == 1) {
+        match HELD.iter().position(|held| *held == signal) {
+            Some(index) => signal_hook::flag::register(signal, IS_DUE[index].clone())?,
+            None => signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, MAKES_WAY_AT_ONCE.clone())?,
+        };
         mask(libc::SIG_UNBLOCK, &[signal]);
     }
     Ok(())
 }
 
 /// A blocked signal stays pending across an `exec`, unless another thread takes it first. So those end beforehand.
-pub fn exec(command: &mut Command) -> io::Error {
+pub fn exec(command: &mut Command, owns_pool: bool) -> io::Error {
+    mask(libc::SIG_BLOCK, &HELD[..HELD.len() - usize::from(owns_pool)]);
     let prepare = || {
         mask(libc::SIG_BLOCK, &STOPPING);
         change_actions(|action| (action.sa_sigaction, action.sa_flags) = (end as *const () as usize, libc::SA_SIGINFO));
@@ -54,7 +63,9 @@ pub fn exec(command: &mut Command) -> io::Error {
         while signal_other_threads()? && began.elapsed() < PATIENCE {
             std::thread::sleep(Duration::from_millis(1));
         }
-        exit_code().into_iter().for_each(|code| signal_hook::low_level::exit(code));
+        if let Some(code) = exit_code() {
+            signal_hook::low_level::exit(code);
+        }
         Ok(())
     };
     // SAFETY: the closure neither allocates nor locks, so it needs nothing that an ended thread has held.

@@ -28,10 +28,11 @@ pub const SIGNALS: [(i64, usize); 6] = [
 
 /// The calls that open or change a file.
 #[rustfmt::skip]
-const CHANGES: [i64; 23] = [
+const CHANGES: [i64; 27] = [
     SYS_open, SYS_openat, SYS_openat2, SYS_creat, SYS_mkdir, SYS_mkdirat, SYS_mknod, SYS_mknodat, SYS_symlink,
     SYS_symlinkat, SYS_link, SYS_linkat, SYS_rename, SYS_renameat, SYS_renameat2, SYS_unlink, SYS_unlinkat, SYS_rmdir,
-    SYS_truncate, SYS_ftruncate, SYS_chmod, SYS_fchmodat, SYS_fcntl,
+    SYS_truncate, SYS_ftruncate, SYS_chmod, SYS_fchmodat, SYS_fcntl, SYS_utime, SYS_utimes, SYS_futimesat,
+    SYS_utimensat,
 ];
 
 /// Whether the supervisor needs to hear of this call only where it bypasses the library.

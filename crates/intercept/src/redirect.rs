@@ -261,7 +261,8 @@ pub(crate) fn install_for_writes() {
         c"kill", c"tgkill", c"open", c"openat", c"creat", c"truncate", c"mkdir", c"mkdirat", c"mknodat", c"rmdir",
         c"unlink", c"unlinkat", c"rename", c"renameat", c"renameat2", c"link", c"linkat", c"symlink", c"symlinkat",
         c"chmod", c"stat", c"lstat", c"fstatat", c"__xstat", c"__lxstat", c"__fxstatat", c"statx", c"access",
-        c"faccessat", c"readlink", c"readlinkat", c"fchmodat", c"execve", c"fcntl",
+        c"faccessat", c"readlink", c"readlinkat", c"fchmodat", c"execve", c"fcntl", c"utime", c"utimes", c"utimensat",
+        c"lutimes", c"futimesat",
     ];
     let all = on_descriptors().into_iter().chain(on_names()).chain(on_processes());
     redirect(&Vec::from_iter(all.filter(|(names, _)| wanted.contains(&names[0])))).ok();

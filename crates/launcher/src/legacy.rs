@@ -44,6 +44,10 @@ pub struct Legacy {
     pub named_archives: Option<Vec<holdfast_wire::Place>>,
     /// The user has started this launcher by `holdfast run`, and it has restarted the job by itself.
     pub continues_run: bool,
+    /// That of a set, since the Unix epoch.
+    pub time: std::time::Duration,
+    /// Those that the ranks had got after the set, and are to get again.
+    pub signals: Vec<i32>,
     sound_length: u64,
     is_forced: bool,
     pub(crate) relied_on: Reliance,
@@ -122,9 +126,9 @@ impl Legacy {
 
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
-        let Checkpoint { cut, replies, files, checksums, .. } = Checkpoint::read(folder, set)?;
+        let Checkpoint { cut, replies, files, checksums, time } = Checkpoint::read(folder, set)?;
         // A restart checks the files before it rolls them back.
-        let mut legacy = Legacy { files: vec![files], is_forced: true, ..Legacy::default() };
+        let mut legacy = Legacy { files: vec![files], is_forced: true, time, ..Legacy::default() };
         // Only the values: epochs begin again, so a new process could pass for the one that has written those bytes.
         legacy.add_checksums(crate::diary::list(&checksums));
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));

@@ -229,8 +229,12 @@ impl UndoFolder {
                      that must make way"
                 )
             });
+            let lost = dry_run.lost_temporary.map(|path| {
+                let path = path.display();
+                format!("the job's temporary file {path} is gone. Nothing has changed; put it back, or pass --force")
+            });
             // One `--force` overrides them all, so the user must hear of them all.
-            Ok([unseen, shared, lapsed, replaced]
+            Ok([unseen, shared, lapsed, replaced, lost]
                 .into_iter()
                 .flatten()
                 .reduce(|all, next| format!("{all}. Also, {next}")))

@@ -54,7 +54,7 @@ macro_rules! interpose {
 interpose!(retry_change => mkdir mkdirat mknod mknodat __xmknod __xmknodat mkfifo mkfifoat symlink symlinkat link linkat);
 interpose!(retry_change => rename renameat renameat2);
 interpose!(retry => unlink unlinkat rmdir remove chmod lchmod fchmodat);
-interpose!(retry => truncate truncate64 ftruncate ftruncate64);
+interpose!(retry => truncate truncate64 ftruncate ftruncate64 utime utimes lutimes futimesat utimensat);
 interpose!(retry => faccessat __xstat __xstat64 __lxstat __lxstat64 __fxstatat __fxstatat64);
 interpose!(retry => shmget shmat shmctl msgget msgctl semget semctl);
 interpose!(retry_open => open open64 __open_2 __open64_2 creat creat64);

@@ -7,7 +7,10 @@ use std::collections::BTreeSet;
 use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 
-use crate::{ArchiveTerms, StagedFile};
+use crate::{ArchiveTerms, StagedFile, StoreSettings};
+
+/// Begins the names in [`Program::environment`] that no process of the job gets.
+const FOR_AGENTS: &str = "HOLDFAST_STORE_";
 
 /// Of each command line, so many bytes are in a summary.
 const COMMAND_SHOWN: usize = 1024;
@@ -104,7 +107,26 @@ impl Program {
 
     /// The environment of an app's ranks, before Holdfast adds to it.
     pub fn environment_of(&self, app: &App) -> Environment {
-        self.environment.clone().into_iter().chain(app.variables.clone()).collect()
+        self.jobs_environment().into_iter().chain(app.variables.clone()).collect()
+    }
+
+    /// Without what is only for agents.
+    pub fn jobs_environment(&self) -> Environment {
+        let all = self.environment.clone().into_iter();
+        all.filter(|(name, _)| !name.as_encoded_bytes().starts_with(FOR_AGENTS.as_bytes())).collect()
+    }
+
+    /// Those by which agents read the set of a restart.
+    pub fn store_settings(&self) -> StoreSettings {
+        let named = |(name, value): (&OsString, &OsString)| {
+            Some((name.to_str()?.strip_prefix(FOR_AGENTS)?.into(), value.to_str()?.into()))
+        };
+        StoreSettings(self.environment.iter().filter_map(named).collect())
+    }
+
+    /// Sets them.
+    pub fn set_store_settings(&mut self, StoreSettings(settings): StoreSettings) {
+        self.environment.extend(settings.iter().map(|(name, it)| (format!("{FOR_AGENTS}{name}").into(), it.into())));
     }
 
     /// Where an app's ranks start.

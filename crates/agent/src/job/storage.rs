@@ -1,6 +1,6 @@
 //! A job's parcels in the blob store, and its records on disk.
 
-use holdfast_archive::{Archive, Unpacked, settings_in, through_outages};
+use holdfast_archive::{Archive, Unpacked, through_outages};
 use holdfast_net::{Base, Checksum, Mapping, Origin, Place, PullError, Pulled, Source};
 use holdfast_protocol::cluster::MachineSpec;
 use holdfast_protocol::io::host::{Record, Report, Storage, TransferError};
@@ -117,7 +117,7 @@ fn unarchive(runnable: Option<&Arc<Runnable>>, rank: Rank) -> io::Result<Unpacke
     let program = runnable.prepare(true).map_err(io::Error::other)?;
     let named = program.archive.as_ref().and_then(|terms| Some((&terms.place, terms.seed?)));
     let (place, number) = named.ok_or_else(|| io::Error::other("the job names none"))?;
-    let archive = Archive::open(place, &settings_in(program.environment.clone()))?;
+    let archive = Archive::open(place, &program.store_settings())?;
     let create = || Ok(memfd_create("holdfast-parcel", MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING)?.into());
     let mut unpacked = archive.set(number).unpack(rank, create)?;
     if program.archive.as_ref().is_some_and(|terms| terms.unchecked) {

@@ -1,4 +1,4 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use holdfast_launcher::{Legacy, Task, UndoFolder, records};
@@ -7,7 +7,7 @@ use holdfast_protocol::cluster::{JobSpec, LauncherState, Pool, Protect};
 use holdfast_sandbox::{Access, Grants, Policy};
 use holdfast_wire::{Place, Program};
 
-use crate::auto_restart::AutoRestart;
+use crate::auto_restart::{AutoRestart, is_failed_replay};
 use crate::confinement::{self, Confinement};
 use crate::console::say;
 use crate::contact::{PoolOptions, Sight};
@@ -16,6 +16,8 @@ use crate::launch::{Launch, Output, Telling};
 
 /// How long a standby gives a launcher to answer, once the pool says that it is silent.
 const LAST_CHANCE: Duration = Duration::from_secs(1);
+/// A restart first checks every byte of its set, and the pool does not hear if it gives up.
+const RESTART_TIME: Duration = Duration::from_secs(600);
 
 /// Become a job's launcher: print the output that no launcher has printed, follow it, and exit with its code
 ///
@@ -47,7 +49,7 @@ pub struct Attach {
 }
 
 impl Attach {
-    pub fn run(self) -> Result<i32> {
+    pub fn run(mut self) -> Result<i32> {
         let contact = self.pool.contact()?;
         let mut sight = contact.look()?;
         let (id, job) = sight.job(self.job.as_deref())?;
@@ -69,7 +71,9 @@ impl Attach {
         if self.standby
             && let Some(code) = stand_by(&mut sight, id)
         {
-            return Ok(code);
+            let Some(next) = await_restart(&mut sight, id) else { return Ok(code) };
+            self.job = Some(next.to_string());
+            return self.run();
         }
         folder.take_over(self.force || self.standby).with_context(cannot)?;
         let (diary, is_recorded) = (folder.diary(), folder.grants().is_some());
@@ -132,4 +136,27 @@ fn stand_by(sight: &mut Sight, id: JobId) -> Option<i32> {
             ending => return Some(ending.and_then(Option::as_ref).map_or(1, |ending| ending.code)),
         }
     }
+}
+
+/// The job as which this one goes on, if `--auto-restart` is to follow its end.
+fn await_restart(sight: &mut Sight, id: JobId) -> Option<JobId> {
+    let archive = |spec: &JobSpec| {
+        holdfast_wire::decode::<Program>(&spec.program)?
+            .archive
+            .filter(|terms| terms.auto_restart)
+            .map(|terms| terms.id)
+    };
+    let ended = sight.pool.jobs.get(&id).filter(|job| job.ending.as_ref().is_some_and(is_failed_replay))?;
+    let (wanted, began) = (archive(&ended.spec)?, Instant::now());
+    say(format!("a replay of job {id} has failed; waiting ten minutes at most for its restart"));
+    while began.elapsed() < RESTART_TIME {
+        if let Some((next, _)) =
+            sight.pool.jobs.iter().find(|(next, job)| **next > id && archive(&job.spec) == Some(wanted))
+        {
+            return Some(*next);
+        }
+        std::thread::sleep(LAST_CHANCE / 4);
+        sight.refresh().ok();
+    }
+    None
 }

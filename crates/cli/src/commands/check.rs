@@ -5,7 +5,7 @@ use anyhow::Result;
 use super::plan;
 use crate::console::{print, say};
 use crate::job_options::JobOptions;
-use crate::trial::{Trial, Verdict};
+use crate::trial::{NoCopy, Trial, Verdict};
 use crate::units::seconds;
 
 /// Find out whether a program is safe to run, and what protecting it costs
@@ -27,8 +27,16 @@ pub struct Check {
 impl Check {
     pub fn run(self) -> Result<ExitCode> {
         let program = self.job.program()?;
-        let mut trial = Trial::new(self.job, program)?;
-        let (text, code) = match trial.judge(&self.ignore, |step| say(step))? {
+        let judged =
+            Trial::new(self.job, program).and_then(|mut it| Ok((it.judge(&self.ignore, |step| say(step))?, it)));
+        let (verdict, trial) = match judged {
+            Err(error) if error.is::<NoCopy>() => {
+                say(format_args!("{error:#}"));
+                return Ok(ExitCode::from(3));
+            }
+            judged => judged?,
+        };
+        let (text, code) = match verdict {
             Verdict::Safe(why) => (format!("Safe to run: {why}"), 0),
             Verdict::Unsafe(why) => (format!("Not safe to run: {why}"), 1),
             Verdict::Unknown(why) => (format!("Cannot tell: {why}"), 3),

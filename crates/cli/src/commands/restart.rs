@@ -5,13 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use holdfast_archive::{Archive, Index, own_settings, settings_for_machines, side_by_side, through_outages};
+use holdfast_archive::{
+    Archive, Index, own_settings, settings_for_machines, settings_in, side_by_side, through_outages,
+};
 use holdfast_files::{COMMANDS_FOLDER, end_recorded_commands};
 use holdfast_launcher::{Legacy, RollbackNotices, Task, UndoFolder, records};
 use holdfast_protocol::cluster::JobSpec;
 use holdfast_protocol::{Lane, MachineId, Rank};
 use holdfast_sandbox::{Access, Grants, Policy, resolved};
-use holdfast_wire::{CheckOrder, Object, Place, Program, Request, request};
+use holdfast_wire::{CheckOrder, Object, Place, Program, Request, StoreSettings, request};
 
 use crate::auto_restart::{self, AutoRestart};
 use crate::confinement::{self, Confinement};
@@ -21,7 +23,7 @@ use crate::job_folder::{JobFolder, Syncing};
 use crate::job_options::MACHINES_TO_SAVE;
 use crate::launch::{Launch, Output, Telling};
 use crate::local::pool::{LocalPool, Shape};
-use crate::spool::{Reader, Spool};
+use crate::spool::{Reader, Spool, Unshown};
 use crate::{archived_jobs, archiving, earlier_release};
 
 const CHECKED_AT_ONCE: usize = 256;
@@ -70,6 +72,9 @@ pub struct Restart {
     /// The sets that earlier automatic restarts have gone back to
     #[arg(long, hide = true)]
     failed_from: Vec<u64>,
+    /// The signals that the last launcher has passed on, each followed by its time
+    #[arg(long, hide = true, value_delimiter = ',')]
+    signalled: Vec<u64>,
     /// This goes on from a `holdfast run`, whose Ctrl-C cancels the job
     #[arg(long, hide = true)]
     as_run: bool,
@@ -110,16 +115,8 @@ impl Restart {
         let (archive, progress) = (Archive::open(&self.archive, &own_settings())?, self.telling.progress()?);
         let (format, folder) = find_undo_folder(&archive)?;
         let recorded = self.recorded_grants(&folder)?;
-        if format < holdfast_format::FORMAT {
-            self.refuse_upgraded_pool(format)?;
-        }
-        // A named pool's agents bring their own library.
-        let needs_library = self.pool.is_empty() || self.release.is_some();
-        if format < holdfast_format::FORMAT || needs_library && earlier_release::has_another_library(&folder)? {
-            let grants = Grants([recorded.clone().unwrap_or_default().0, self.confinement.grants()?.0].concat());
-            earlier_release::restart(format, self.release.as_deref(), &self.archive, &folder, grants)?;
-        }
-        let (spec, mut program) = archiving::read_job(&folder)?;
+        self.turn_to_its_release(format, &folder, &recorded)?;
+        let (mut spec, mut program) = archiving::read_job(&folder)?;
         ensure!(
             self.force || !program.allows_unsupervised,
             "the job has run with --allow-unsupervised, so what its children have done to files may stay, and be done again; \
@@ -135,6 +132,9 @@ impl Restart {
             earlier.context("it is not known whether the old job still runs; if it does not, pass --force")?;
         refuse_while_it_runs(&mut sight, earlier)?;
         ensure!(lock.is_some() || self.force, STILL_RUNS);
+        if local.is_some() {
+            spec.min_machines = spec.min_machines.min(sight.pool.members.live.len() as u32);
+        }
         let data_folders = confinement::data_folders(&sight.pool).into_iter().filter(|_| local.is_none());
         grants
             .0
@@ -160,7 +160,8 @@ impl Restart {
         let spec = JobSpec { submitter, seeded: true, program: holdfast_wire::encode(&program).into(), ..spec };
         // Held until the job has its new owner, so that nobody attaches to the old one meanwhile.
         let check = || self.check_rollback(&folder, set, &legacy, &policy);
-        let _records = earlier.map(|it| self.finish_old_output(&folder, it, &program, &legacy, check)).transpose()?;
+        let finished = earlier.map(|it| self.finish_old_output(&folder, it, &program, &legacy, check));
+        let (_records, unshown) = finished.transpose()?.unwrap_or_default();
         program.archive.iter().try_for_each(|terms| folder.set_owner(submitter, terms, &legacy.printed))?;
         earlier.inspect(|earlier| Spool::remove(&folder.spool(*earlier)));
         crate::hidden_paths::hide_from_other_jobs(&folder.0);
@@ -170,10 +171,26 @@ impl Restart {
             (policy, Output::direct(Outlet::Stdout, Outlet::Stderr))
         } else {
             let records = JobFolder::create(&spec, &grants, self.sync_files)?;
+            unshown.put_before(&records.spool(Lane::Stdout), self.sync_files)?;
             (records.policy(&grants, &self.token)?, Output::spooled(records, true)?)
         };
+        legacy.signals = auto_restart::signals_since(&self.signalled, legacy.time);
         let task = Task::Restart(spec, legacy);
         Ok((local, Launch { contact, log_snapshot: sight.log_snapshot(), task, policy, output, progress }))
+    }
+
+    /// Returns only if that is this one.
+    fn turn_to_its_release(&self, format: u8, folder: &UndoFolder, recorded: &Option<Grants>) -> Result<()> {
+        if format < holdfast_format::FORMAT {
+            self.refuse_upgraded_pool(format)?;
+        }
+        // A named pool's agents bring their own library.
+        let needs_library = self.pool.is_empty() || self.release.is_some();
+        if format < holdfast_format::FORMAT || needs_library && earlier_release::has_another_library(folder)? {
+            let grants = Grants([recorded.clone().unwrap_or_default().0, self.confinement.grants()?.0].concat());
+            earlier_release::restart(format, self.release.as_deref(), &self.archive, folder, grants)?;
+        }
+        Ok(())
     }
 
     fn check_rollback(&self, folder: &UndoFolder, set: u64, legacy: &Legacy, policy: &Policy) -> Result<()> {
@@ -193,7 +210,7 @@ impl Restart {
         program: &Program,
         legacy: &Legacy,
         check: impl Fn() -> Result<()>,
-    ) -> Result<Option<Output>> {
+    ) -> Result<(Option<Output>, Unshown)> {
         let records = JobFolder::of_stopped_job(earlier, &program.directory, self.force).context(STILL_RUNS)?;
         let spool = records.as_ref().map_or_else(|| folder.spool(earlier), |records| records.spool(Lane::Stdout));
         // On a local pool their records lie beside the undo log.
@@ -210,10 +227,12 @@ impl Restart {
             let mut reader = Reader::open(&spool)?;
             folder.note_spooled(legacy, std::iter::from_fn(|| reader.next_chunk().transpose()))?;
         }
+        let is_incomplete = output.as_ref().is_some_and(|output| output.code(0) != 0);
+        let unshown = is_incomplete.then(|| Unshown::of(&spool)).transpose()?.unwrap_or_default();
         output.iter().for_each(Output::retire);
         end_recorded_commands(&folder.0);
         has_commands.then(check).transpose()?;
-        Ok(output)
+        Ok((output, unshown))
     }
 
     /// An earlier release cannot talk to agents that answer this one.
@@ -304,7 +323,10 @@ impl Restart {
         }
         if matches!(self.archive, Place::Bucket { .. }) {
             program.environment.retain(|name, _| !name.as_encoded_bytes().starts_with(b"AWS_"));
-            program.environment.extend(own_settings().0.into_iter().map(|(name, value)| (name.into(), value.into())));
+            let StoreSettings(given) = settings_in(std::env::vars_os());
+            program.environment.extend(given.into_iter().map(|(name, value)| (name.into(), value.into())));
+            // Those may come from `~/.aws`, which the job may not read.
+            program.set_store_settings(own_settings());
         }
     }
 }

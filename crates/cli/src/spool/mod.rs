@@ -5,6 +5,7 @@
 
 mod cursor;
 mod shelter;
+mod unshown;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -20,6 +21,8 @@ use holdfast_launcher::fence::Guard;
 use holdfast_launcher::{Chunk, Retry, Sink, frames, records};
 
 use self::cursor::{Cursor, doubt};
+pub use self::unshown::Unshown;
+use self::unshown::earlier_of;
 use crate::console::{Outlet, say};
 use crate::job_folder::Syncing;
 
@@ -83,6 +86,9 @@ impl Spool {
         syncing: Syncing,
         broken: Arc<AtomicBool>,
     ) -> io::Result<(Spool, BTreeMap<u32, u64>)> {
+        let earlier = Some(earlier_of(path)).filter(|it| it.exists());
+        let outlet =
+            earlier.map_or(Ok(outlet), |it| Spool::open(&it, outlet, syncing, broken.clone()).map(|it| it.0.outlet))?;
         let (_guard, sync) = (Guard::enter(), syncing != Syncing::Never);
         let file = records::open_synced(path, File::options().write(true).create(true), sync)?;
         let (cursor, doubtful, writing) = Cursor::open(&path.with_extension("shown"), syncing)?;

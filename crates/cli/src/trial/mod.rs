@@ -38,6 +38,16 @@ pub enum Verdict {
     Unknown(String),
 }
 
+/// The context of an error that says nothing of the program.
+#[derive(Debug)]
+pub struct NoCopy;
+
+impl std::fmt::Display for NoCopy {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        out.write_str("cannot tell whether the program is safe")
+    }
+}
+
 pub struct Trial {
     job: JobOptions,
     program: Program,
@@ -74,6 +84,7 @@ impl Trial {
             let made = directory.parent().and_then(|parent| private_folder(prefix, parent).ok());
             made.map_or_else(|| private_folder(prefix, &std::env::temp_dir()), Ok)
                 .context("cannot make a folder for the runs")
+                .context(NoCopy)
         };
         Ok(Trial {
             folder: beside("holdfast-check-")?,
@@ -180,7 +191,7 @@ impl Trial {
     fn attempt(&self, name: &str, job: &JobOptions, harm: Option<Harm>) -> Result<Attempt> {
         let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
-        let (mut program, links) = workplace::prepare(&self.program, workplace, self.outside.path())?;
+        let (mut program, links) = workplace::prepare(&self.program, workplace, self.outside.path()).context(NoCopy)?;
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(self.input_at)).ok();
         program.environment.insert("PWD".into(), workplace.into());

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::FileService;
 use super::children::ChildNews;
-use super::claims::Start;
+use super::claims::{ELSEWHERE, Start};
 use super::second_writers::{Effect, effects, modified};
 use super::supervised_rank::SupervisedRank;
 use super::system_calls::Change;
@@ -81,7 +81,7 @@ impl FileService {
         ChildEffect { mut name, effect, root: (root, theirs) }: ChildEffect,
     ) {
         if identity(&root) != theirs {
-            name.extend(format!(" on its machine ({theirs})").bytes());
+            name.extend(format!("{ELSEWHERE}{theirs})").bytes());
         }
         if let Err(what) = self.files.judge(rank, Path::new(OsStr::from_bytes(&name)), effect) {
             self.stop(format!("a child of rank {rank} {what}"));

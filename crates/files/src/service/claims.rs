@@ -34,6 +34,17 @@ pub(super) struct Claim {
     alias: Option<Vec<u8>>,
 }
 
+impl Claim {
+    /// Whether the job has written a file of this computer's under that `name`, and has not removed it.
+    pub fn has_file(&self, name: &[u8]) -> bool {
+        let is_elsewhere = name.windows(ELSEWHERE.len()).any(|it| it == ELSEWHERE.as_bytes());
+        self.is_held && !is_elsewhere && self.writers.values().any(|it| *it != Start::Emptied)
+    }
+}
+
+/// Follows the name of a child's file that is not the launcher's computer's.
+pub(super) const ELSEWHERE: &str = " on its machine (";
+
 #[derive(Default)]
 pub(super) struct Claims {
     pub by_name: HashMap<Vec<u8>, Claim>,

@@ -368,6 +368,7 @@ impl FileService {
                     if Some(doubt) == last_name && change.is_done() == Some(true) =>
                 {
                     (*kind == Kind::Frees).then(|| files.remove_folder(renamed_to.as_ref().unwrap_or(path)));
+                    (*kind == Kind::Frees).then(|| files.forget_claim(path));
                     renamed_to.iter().for_each(|to| files.rename(path.as_ref(), to.as_ref()));
                     self.lasting_doubts.insert(*rank, Doubt::Done(*rank));
                 }

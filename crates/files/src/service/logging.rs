@@ -5,8 +5,9 @@ use std::io;
 use rustix::io::{Errno, Result};
 
 use super::nameless::{Name, UNKNOWN_NAME};
-use super::open_files::OpenFiles;
+use super::open_files::{OpenFiles, Opened};
 use super::paths::errno;
+use super::undo::FIRST_OF_CHILDREN;
 use super::unsynced::is_outage;
 use crate::wire::Request;
 use crate::wire::script::Cue;
@@ -47,6 +48,9 @@ impl OpenFiles {
         let name = || opened.map_or(Ok(Name::None), |opened| self.name_of(opened));
         let file = opened.map(|opened| (&opened.file, &name as _));
         let logged = log.before((request, later), file, &self.paths, |id| self.has_writer(id));
+        let lent = opened.filter(|it| it.writable && matches!(request, Request::Lend { .. }));
+        let mut note = |it: &Opened| log.note_writer(FIRST_OF_CHILDREN + u64::from(rank), &it.file.metadata()?);
+        let logged = logged.and_then(|()| lent.map_or(Ok(()), &mut note));
         self.undo_log = Some(log);
         logged
     }

@@ -38,7 +38,6 @@ mod nameless;
 mod offers;
 mod open_files;
 mod ordering;
-mod overwrites;
 mod paths;
 mod rank_filter;
 mod rank_folders;

@@ -42,7 +42,7 @@ pub(super) fn filter(is_restored: bool, has_archive: bool) -> Steps {
     let others = I386_OTHERS.map(|(number, _)| case(number, &[NOTIFY])).concat();
     let i386 = [refused.clone(), system_calls::i386_changes(), others, vec![ALLOW]].concat();
     let mut steps = [load(ARCHITECTURE), case(I386, &i386), refused].concat();
-    steps.extend(has_archive.then(super::overwrites::filter).unwrap_or_default());
+    steps.extend(has_archive.then(system_calls::overwrites::filter).unwrap_or_default());
     if !is_restored {
         steps.extend(allow_static_reads());
     }

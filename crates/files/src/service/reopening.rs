@@ -1,7 +1,7 @@
 //! The open files as a later launcher needs them: by name, since it may be on another computer.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -133,6 +133,13 @@ impl Closed {
         )
     }
 
+    /// The temporary files that the job has written and not removed, and whether a reboot or another computer may explain their loss.
+    pub fn temporary_files(&self) -> (impl Iterator<Item = &Path>, bool) {
+        let written = self.claims.iter().filter(|(name, claim)| claim.as_ref().is_some_and(|it| it.has_file(name)));
+        let is_other_boot = self.origin.as_ref().is_some_and(|(boot, _)| *boot != crate::boot_id());
+        (written.map(|(name, _)| OsStr::from_bytes(name).as_ref()), is_other_boot)
+    }
+
     /// The path of a file on which a rank has a lock.
     pub fn locked_file(&self) -> Option<&Path> {
         let is_locked = |id| self.files.get(id).is_some_and(|usage| usage.locks.all().next().is_some());
@@ -151,6 +158,11 @@ impl Closed {
         entered.for_each(|handle| handle.source = Source::Kept);
     }
 
+    /// Likewise for a temporary file that has lost its name.
+    pub fn forget_claim(&mut self, path: &OsString) {
+        self.claims.remove(path.as_bytes());
+    }
+
     /// Follows a renaming that was carried out and not recorded.
     pub fn rename(&mut self, from: &Path, to: &Path) {
         for handle in self.handles.values_mut().flatten() {
@@ -166,6 +178,7 @@ impl OpenFiles {
     pub fn reopen(&mut self, mut closed: Closed) -> Result<BTreeSet<String>, String> {
         self.find_renamed_folders(&mut closed);
         let (mut unnamed, mut notices, mut made) = (HashMap::new(), BTreeSet::new(), HashSet::new());
+        notices.extend(self.miss_temporary_files(&mut closed)?);
         for (key, handle) in closed.handles.into_iter().filter_map(|(key, handle)| Some((key, handle?))) {
             let ClosedHandle { id, ref path, flags, is_empty, source, .. } = handle;
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
@@ -224,6 +237,19 @@ impl OpenFiles {
         mapped.for_each(|(id, file)| self.restore_unfollowed(id, file));
         self.remove_unused_kept();
         Ok(notices)
+    }
+
+    /// Tells once of the closed ones that are gone. During the same boot, it is likely that another program has taken them.
+    fn miss_temporary_files(&mut self, closed: &mut Closed) -> Result<Option<String>, String> {
+        let ((all, is_other_boot), open) = (closed.temporary_files(), HashSet::<_>::from_iter(closed.needed_paths()));
+        let lost = all.filter(|it| !open.contains(it) && it.symlink_metadata().is_err());
+        let lost = BTreeSet::from_iter(lost.map(|it| it.as_os_str().as_bytes().to_vec()));
+        let Some(first) = lost.first().map(|it| String::from_utf8_lossy(it)) else { return Ok(None) };
+        let more = if lost.len() > 1 { format!(", like {} more", lost.len() - 1) } else { String::new() };
+        let doubt = format!("the job's temporary file {first} is gone{more}");
+        closed.claims.retain(|name, _| !lost.contains(name));
+        self.unrecorded.claims.extend(lost);
+        self.go_on_despite(doubt, "put it back", !is_other_boot).map(Some)
     }
 
     /// A descriptor keeps its access although the file's mode forbids that, so the owner gets the permission for a moment.
@@ -327,7 +353,7 @@ impl OpenFiles {
     pub fn take_changes(&mut self) -> Closed {
         let Unrecorded { handles, files, claims, unfollowed, .. } = std::mem::take(&mut self.unrecorded);
         let unfollowed = unfollowed.into_iter().map(|id| (id, self.unfollowed.files.get(&id).cloned())).collect();
-        let origin = handles.iter().next().and_then(|_| self.origin());
+        let origin = (!handles.is_empty() || !claims.is_empty()).then(|| self.origin()).flatten();
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
         let claims = claims.iter().map(|name| (name.clone(), self.claims.by_name.get(name).cloned())).collect();
         Closed {
@@ -354,6 +380,7 @@ impl OpenFiles {
     pub fn closed_for_rollback(&self) -> io::Result<Closed> {
         let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
         let mut closed = self.closed();
+        closed.origin.get_or_insert_with(|| (crate::boot_id(), 0));
         closed.unfollowed.values_mut().flatten().for_each(super::unfollowed::MappedFile::forget_state);
         for (key, handle) in closed.handles.iter_mut().filter_map(|(key, handle)| Some((key, handle.as_mut()?))) {
             let file = &self.handles[key].file;
@@ -397,8 +424,11 @@ fn open_copy(kept: &Path, paths: &Paths, first: &mut Option<File>) -> io::Result
         if !is_copy && [&kept, &draft].iter().any(|place| paths.access(&place.path) != Access::Write) {
             return Err(rustix::io::Errno::ACCESS.into());
         }
-        let (mut original, mut copy) = (kept.open_plain(OFlags::RDONLY)?, draft.create()?);
-        fs::unlinkat(&draft.folder, draft.name(), AtFlags::empty())?;
+        let removed = || draft.create().inspect(|_| _ = fs::unlinkat(&draft.folder, draft.name(), AtFlags::empty()));
+        // Only a file that was made so can be linked to a name later.
+        let linkable = fs::openat(&kept.folder, ".", OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::RUSR);
+        let (mut original, mut copy) =
+            (kept.open_plain(OFlags::RDONLY)?, linkable.map(File::from).or_else(|_| removed())?);
         io::copy(&mut original, &mut copy)?;
         copy.set_permissions(original.metadata()?.permissions())?;
         *first = Some(copy);

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender, channel};
 
-use holdfast_sandbox::{TemporaryFolders, Tmp, resolved};
+use holdfast_sandbox::{TemporaryFolders, resolved};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +58,8 @@ impl Watch {
     fn admit(&self, rank: u32, mut change: Change) -> Option<Change> {
         if let Some(own) = RankFolders::of(&self.folders, rank) {
             own.translate_change(&mut change);
-        } else if !effects(&self.folders, &change).is_empty() {
+        }
+        if !effects(&self.folders, &change).is_empty() {
             return self.ask(rank, Ok(change));
         }
         Some(change)
@@ -191,7 +192,6 @@ impl FileService {
             )
         };
         let change = match *request {
-            _ if folders.declared == Some(Tmp::Rank) => return Vec::new(),
             Request::Write { handle, offset, .. } => return through(handle, offset.map_or(Start::Anywhere, Start::At)),
             Request::Writer(WriterFact::Appends(handle)) => return through(handle, Start::Anywhere),
             Request::Writer(WriterFact::Shares(handle)) => return through(handle, Start::Together),

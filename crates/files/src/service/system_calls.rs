@@ -1,5 +1,7 @@
 //! The system calls by which a command or child changes files: the seccomp filter that picks them, and what each is about to do.
 
+pub(super) mod overwrites;
+
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
@@ -12,7 +14,6 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
 use super::bpf::{ALLOW, ARCHITECTURE, NO_SUCH_CALL, NOTIFY, NUMBER, Steps, case, load, only_if};
-use super::overwrites;
 
 pub(super) const NATIVE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
 pub(super) const WRITING: u32 = (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) as u32;
@@ -114,6 +115,14 @@ const CALLS: &[(c_long, Call)] = &[
     (libc::SYS_chmod, Call::SetMode(Name::Path(0))),
 ];
 
+/// Those that set times by name, which are picked only for an archive.
+const TIMES: [(c_long, Name); 4] = [
+    (libc::SYS_utime, Name::Path(0)),
+    (libc::SYS_utimes, Name::Path(0)),
+    (libc::SYS_futimesat, Name::At(0)),
+    (libc::SYS_utimensat, Name::At(0)),
+];
+
 /// Those calls, each with the steps that pick it. A signal can interrupt any that is picked, so opens that only read are left out
 /// unless they are wanted.
 pub(super) fn changes(with_reads: bool) -> Vec<(c_long, Steps)> {
@@ -172,7 +181,7 @@ pub(super) fn may_change(notification: &seccomp_notif) -> bool {
     let at = match call_of(notification) {
         Some(Call::Open(Name::Path(at), _)) => at,
         Some(Call::Open(Name::At(at), _)) => at + 1,
-        _ => return !is_overwrite(notification) || overwrites::appends(notification),
+        _ => return !is_overwrite(notification) || overwrites::may_change(notification),
     };
     let mut start = [0u8; b"/dev/shm/".len()];
     let to = libc::iovec { iov_base: start.as_mut_ptr().cast(), iov_len: start.len() };
@@ -293,8 +302,7 @@ impl Change {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         if is_overwrite(notification) {
-            // With `O_PATH` it counts as no new writer.
-            return Ok(overwrites::path(notification).map(|path| Change::Open(path, OFlags::WRONLY | OFlags::PATH)));
+            return overwrites::change(notification);
         }
         if only_reads(notification) {
             return Ok(None);

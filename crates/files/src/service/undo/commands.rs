@@ -153,8 +153,12 @@ impl UndoLog {
         let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
         self.note_change();
         self.watcher.order(Order::Prove);
+        matches!(event, Event::Ended).then(|| self.writers.end(id));
         let is_seen = match event {
-            Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
+            Event::Changes(change, _) => {
+                self.before_commands_change(&mut command, change, paths, is_open).is_ok()
+                    && self.note_childs_open(id, change, paths).is_ok()
+            }
             Event::Refused(_) | Event::NoRoom(_) => true,
             Event::Unseen => false,
             Event::Returned => (command.is_awaited = false, true).1,
@@ -164,6 +168,17 @@ impl UndoLog {
         let noted = if is_seen { Ok(()) } else { self.note_unseen(&mut command) };
         self.commands.insert(id, command);
         noted
+    }
+
+    fn note_childs_open(&mut self, id: u64, change: &Change, paths: &Paths) -> io::Result<()> {
+        let (FIRST_OF_CHILDREN.., Change::Open(name, _)) = (id, change) else { return Ok(()) };
+        paths.writable(name, true).and_then(|path| path.metadata().ok()).map_or(Ok(()), |it| self.note_writer(id, &it))
+    }
+
+    /// For before the `children` of a rank get a descriptor by which they may write `file`. A new one is removed anyway.
+    pub(in crate::service) fn note_writer(&mut self, children: u64, file: &fs::Metadata) -> io::Result<()> {
+        let is_new = self.changed.get(&FileId { device: file.dev(), inode: file.ino() }).is_some_and(|it| it.is_new);
+        if is_new || !file.is_file() { Ok(()) } else { self.writers.add(children, file) }
     }
 
     /// Whether a command that it follows has processes left, other than `these`.

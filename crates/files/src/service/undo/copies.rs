@@ -57,7 +57,7 @@ impl Copies {
     }
 
     /// For a file that is about to lose its only name, and no byte. That takes no room.
-    fn link(&mut self, place: &Place) -> io::Result<()> {
+    pub(super) fn link(&mut self, place: &Place) -> io::Result<()> {
         let link = |to: &Path| rustix::fs::linkat(&place.folder, place.name(), CWD, to, AtFlags::empty());
         self.add(place, |to| {
             if link(to).is_ok() { sync_folder(&to.with_file_name("")) } else { copy_tree(place, to, false) }

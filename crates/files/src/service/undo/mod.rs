@@ -13,6 +13,7 @@ mod digests;
 mod doubled;
 mod dry_run;
 mod ends;
+mod fences;
 mod gone;
 mod later;
 mod made;
@@ -96,6 +97,7 @@ pub struct UndoLog {
     watcher: watcher::Watcher,
     ends: ends::Ends,
     stamps: stamps::Stamps,
+    writers: fences::Writers,
     /// The file whose time the request under way may change.
     stamping: Option<PathBuf>,
     /// The times of birth of the files that the other fields know by their inode numbers.
@@ -175,6 +177,7 @@ impl UndoLog {
             .try_for_each(|it| create(it).map(drop))?;
         let ends = ends::Ends::new(folder, create(ends::ENDS)?, create(own_pages::PAGES)?);
         let stamps = stamps::Stamps::new(folder, create(stamps::STAMPS)?)?;
+        let writers = fences::Writers::new(create(fences::WRITERS)?);
         note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
@@ -204,6 +207,7 @@ impl UndoLog {
             watcher: Default::default(),
             ends,
             stamps,
+            writers,
             stamping: None,
             births: HashMap::new(),
             unwritten: HashMap::new(),

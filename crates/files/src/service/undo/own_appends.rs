@@ -155,8 +155,7 @@ impl Watches {
     }
 
     fn add(&mut self, path: &Path, size: Option<u64>) -> Option<()> {
-        let is_local = |place| rustix::fs::statfs(place).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)));
-        let folder = path.parent().filter(|folder| is_local(if size.is_some() { path } else { *folder }))?;
+        let folder = path.parent().filter(|folder| is_local(if size.is_some() { path } else { folder }))?;
         let watch = Some(add_watch(&self.inotify, folder)?);
         let (announced, slots) = ((0, Instant::now()), Vec::new());
         // Earlier events are not its own, and no writer comes during the lease.
@@ -274,8 +273,17 @@ impl Watched {
     }
 }
 
+fn is_local(path: &Path) -> bool {
+    rustix::fs::statfs(path).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)))
+}
+
+/// Whether it is proven that nobody has the file open for writing.
+pub(super) fn has_no_writer(path: &Path) -> bool {
+    is_local(path) && Lease::open(path).is_some_and(|it| it.take(libc::F_RDLCK))
+}
+
 fn add_watch(inotify: &OwnedFd, path: &Path) -> Option<i32> {
-    let events = WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::CLOSE | WatchFlags::MOVED_TO;
+    let events = WatchFlags::OPEN | WatchFlags::MODIFY | WatchFlags::ATTRIB | WatchFlags::CLOSE | WatchFlags::MOVED_TO;
     inotify::add_watch(inotify, path, events | WatchFlags::EXCL_UNLINK | WatchFlags::DONT_FOLLOW).ok()
 }
 

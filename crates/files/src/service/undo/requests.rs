@@ -44,7 +44,7 @@ impl UndoLog {
             Request::SetTimes { target: Target::Path { path, follow }, .. } => paths.writable(path, follow),
             Request::Write { .. } | Request::Resize { .. } | Request::SetTimes { .. } => open(),
             Request::Link { to, .. } => paths.writable(to, false),
-            Request::Lend { .. } | Request::Grant { .. } => {
+            Request::Lend { .. } => {
                 return open().map_or(Ok(()), |it| self.stamps.before_unseen(&it));
             }
             _ => None,

@@ -30,6 +30,8 @@ use crate::wire::{FileId, Timestamp};
 pub(super) enum Step {
     /// What has that name moves to the folder of copies.
     SetAside,
+    /// Likewise, and a copy takes its place.
+    Fence,
     Remove,
     RemoveFolder,
     /// Its folder, which is to go too, becomes writable.
@@ -86,6 +88,9 @@ impl Plan {
 
     fn take(&mut self, folder: &Path, record: &Record, step: Step, copies: &mut Copies) -> io::Result<()> {
         let place = &Place::exactly(record.paths()[0])?;
+        if step == Step::Fence {
+            return self.fence(place, copies);
+        }
         let found = place.stat().map(disk::status).ok();
         let destroys = match record {
             Record::Attributes(_, old) => {
@@ -119,15 +124,26 @@ impl Plan {
         Ok(place.sync_folder()?)
     }
 
+    /// The old file is kept, since it may be another program that goes on writing there.
+    fn fence(&mut self, place: &Place, copies: &mut Copies) -> io::Result<()> {
+        let part = self.copy_beside(place, place)?;
+        copies.link(place)?;
+        rustix::fs::renameat(&part.folder, part.name(), &place.folder, place.name())?;
+        Ok(place.sync_folder()?)
+    }
+
+    fn copy_beside(&mut self, file: &Place, place: &Place) -> io::Result<Place> {
+        let part = Place { folder: place.folder.try_clone()?, path: place.path.with_added_extension("holdfast-part") };
+        copy(file.open_plain(OFlags::RDONLY)?, &part).inspect_err(|_| _ = remove(&part))?;
+        self.expected.insert(disk::status(part.stat()?).id, None);
+        Ok(part)
+    }
+
     /// Gives a kept file its name again, which it may have on another file system.
     fn put_back(&mut self, kept: &Place, place: &Place) -> io::Result<()> {
         match rename(kept, place) {
             Err(Errno::XDEV) => {
-                let path = place.path.with_added_extension("holdfast-part");
-                let part = Place { folder: place.folder.try_clone()?, path };
-                copy(kept.open_plain(OFlags::RDONLY)?, &part)?;
-                self.expected.insert(disk::status(part.stat()?).id, None);
-                rename(&part, place)?;
+                rename(&self.copy_beside(kept, place)?, place)?;
                 place.sync_folder()?;
                 remove(kept)
             }

@@ -19,14 +19,14 @@ use rustix::fs::FileType;
 use rustix::io::Errno;
 
 use super::digests::{self, Version};
-use super::ends::{Origin, OwnSizes};
+use super::ends::{Key, Origin, OwnSizes};
 use super::notes::{Note, begins_as_noted, noted_records};
 use super::own_appends::{Proof, Slot};
 use super::own_pages::Restored;
 use super::record::{self, DATA, Digest, Record};
 use super::rollback::{Plan, Step, permit};
 use super::stamps::{LastStamps, is_same_time};
-use super::{check_unnamed, commands, disk, doubled, gone, later};
+use super::{check_unnamed, commands, disk, doubled, fences, gone, later};
 use crate::service::identity::Identity;
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
@@ -85,7 +85,11 @@ pub struct DryRun {
     pub(super) edited: HashSet<PathBuf>,
     /// The names under which the job had other files than are there now.
     pub replaced: BTreeSet<PathBuf>,
+    /// A closed temporary file of the job's that is missing after a reboot, or on another computer.
+    pub lost_temporary: Option<PathBuf>,
     stamps: LastStamps,
+    /// The files that children may still have open, until their fences are planned.
+    unfenced: HashSet<Key>,
     digests: HashMap<Version, Digest>,
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
@@ -120,6 +124,7 @@ impl DryRun {
         self.unseen.extend(commands::unseen(folder, &records));
         self.stamps = LastStamps::read(folder);
         self.digests.extend(digests::read(folder));
+        self.unfenced = fences::unended(folder);
         let made = records.iter().filter(|(_, record, _)| matches!(record, Record::Absent(_)));
         self.made = made.map(|(_, record, _)| record.paths()[0].into()).collect();
         for (offset, record, note) in records.iter().rev() {
@@ -148,6 +153,9 @@ impl DryRun {
                 self.replaced.insert(path.into());
             }
         }
+        let (temporary, is_other_boot) = open.temporary_files();
+        let lost = temporary.filter(|path| is_other_boot && self.kind(path).is_ok_and(|kind| kind.is_none()));
+        self.lost_temporary = lost.min().map(Path::to_owned);
         for path in open.needed_paths() {
             if self.kind(path).is_ok_and(|kind| kind.is_none()) {
                 self.missing.insert(path.into(), ());
@@ -224,6 +232,7 @@ impl DryRun {
         permit(&paths, false, policy)?;
         self.compare_end((folder, offset), path, record)?;
         self.compare_stamp(offset, path, record)?;
+        self.fence(path, record);
         match record {
             Record::Absent(_) => self.remove(path)?,
             Record::Attributes(_, old) if found != Some(FileType::from_raw_mode(old.mode)) => self.miss(path),

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use holdfast_sandbox::Policy;
@@ -11,7 +12,7 @@ use super::{DryRun, Entry, move_tree};
 use crate::service::paths::Place;
 use crate::service::undo::record::{self, Digest, Record};
 use crate::service::undo::rollback::{Step, kept_at, permit};
-use crate::service::undo::{digests, disk, later};
+use crate::service::undo::{digests, disk, ends, later, own_appends};
 use crate::wire::Status;
 
 impl DryRun {
@@ -42,6 +43,25 @@ impl DryRun {
         }
         self.relinked = matches!(record, Record::Linked { .. }).then(|| path.into());
         Ok(())
+    }
+
+    /// Plans that before the first of a file's old bytes go back.
+    pub(super) fn fence(&mut self, path: &Path, record: &Record) {
+        if let Record::Attributes(..) | Record::Contents { .. } | Record::Appending { from: Some(_), .. } = record
+            && let Entry::At(now) = self.entry(path)
+            && let Ok(file) = now.symlink_metadata()
+            && self.unfenced.remove(&ends::key(&file))
+            && !own_appends::has_no_writer(&now)
+        {
+            if file.nlink() == 1
+                && file.uid() == rustix::process::geteuid().as_raw()
+                && self.expect_writable(path).is_ok()
+            {
+                self.steps.push(Step::Fence);
+            } else {
+                self.unseen.push(format!("a child that may still write {}", path.display()));
+            }
+        }
     }
 
     fn put_back(&mut self, kept: &Place, record: &Record, policy: &Policy) -> io::Result<()> {

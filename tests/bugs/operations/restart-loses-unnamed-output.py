@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+# Bug A103.
+"""A file of O_TMPFILE gets its name by `linkat` once it is whole, also after `restart` (P45, P1). --control does not restart."""
+from desk import CONTROL, PRELUDE, Missed, main
+
+SOURCE = PRELUDE + r'''
+static void model(char **argv) {
+    char name[64];
+    int file = rank ? -1 : open(".", O_TMPFILE | O_WRONLY, 0644);
+    if (!rank) write(file, "result\n", 7);
+    say(file < 0 ? "unsupported" : "written");
+    await("end");
+    sprintf(name, "/proc/self/fd/%d", file);
+    if (!rank && linkat(AT_FDCWD, name, AT_FDCWD, "out", AT_SYMLINK_FOLLOW)) perror("linkat");
+}
+'''
+
+
+def scenario(desk):
+    archive = desk.root / "archive"
+    job = desk.start("run", "-n", 2, "--checkpoint-every", "1s", "--archive", archive, "--archive-every", "1s", desk.build("model", SOURCE))
+    job.until_printed("written")
+    job.until_archived(2)
+    if not CONTROL:
+        job.stop()
+        job = desk.start("restart", archive)
+    (desk.work / "end").touch()
+    if job.wait() != 0:
+        raise Missed(f"code {job.code()}: {job.said()}")
+    out = desk.work / "out"
+    return out.exists() and out.read_text() == "result\n", f"code 0, out exists: {out.exists()}; {job.said(3)}"
+
+
+main(scenario)
