@@ -11,12 +11,13 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{Access, OFlags, RenameFlags, access};
 use rustix::io::Errno;
 
+use super::digests::digest;
 use super::notes::{self, Note};
 use super::own_appends::Slot;
 use super::record::{Digest, Record};
 use super::watcher::Order;
 use super::{UndoLog, doubled, gone, status};
-use crate::service::paths::{Paths, Place};
+use crate::service::paths::Paths;
 use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
 use crate::wire::{FileId, Status};
@@ -26,6 +27,9 @@ const UNSEEN: &str = "unseen";
 
 /// The children of rank 0 count as the command of this number, and those of the others follow.
 pub(in crate::service) const FIRST_OF_CHILDREN: u64 = 1 << 62;
+
+/// The text of the command as which a script counts once its program has ended.
+pub(in crate::service) const REST_OF_SCRIPT: &str = "the rest of a rank's script";
 
 /// A command that still has processes.
 #[derive(Default)]
@@ -63,10 +67,6 @@ pub(super) struct Unwritten {
     /// What it had when `touch` opened it, which sets only its time.
     digest: Option<Digest>,
     is_touched: bool,
-}
-
-fn digest(path: &Path) -> Option<Digest> {
-    Digest::of(&Place::exactly(path).ok()?).ok()
 }
 
 /// The commands in the log in `folder` that have changed files in ways that it cannot undo.
@@ -112,6 +112,11 @@ impl Unlogged {
         Some(File::options().append(true).create(true).open(marks).map(|marks| (marks, mark)))
     }
 
+    /// For one that has just begun. Its changes are not logged.
+    pub fn forget_command(&mut self, log: Option<&mut UndoLog>, id: u64) {
+        log.map_or(&mut self.commands, |log| &mut log.commands).remove(&id);
+    }
+
     /// Only learns whether it has changed a file, which it would do again.
     pub fn follow_command(&mut self, id: u64, event: &Event) {
         let Some(command) = self.commands.get_mut(&id) else { return };
@@ -148,8 +153,12 @@ impl UndoLog {
         let Some(mut command) = self.commands.remove(&id) else { return Ok(()) };
         self.note_change();
         self.watcher.order(Order::Prove);
+        matches!(event, Event::Ended).then(|| self.writers.end(id));
         let is_seen = match event {
-            Event::Changes(change, _) => self.before_commands_change(&mut command, change, paths, is_open).is_ok(),
+            Event::Changes(change, _) => {
+                self.before_commands_change(&mut command, change, paths, is_open).is_ok()
+                    && self.note_childs_open(id, change, paths).is_ok()
+            }
             Event::Refused(_) | Event::NoRoom(_) => true,
             Event::Unseen => false,
             Event::Returned => (command.is_awaited = false, true).1,
@@ -159,6 +168,17 @@ impl UndoLog {
         let noted = if is_seen { Ok(()) } else { self.note_unseen(&mut command) };
         self.commands.insert(id, command);
         noted
+    }
+
+    fn note_childs_open(&mut self, id: u64, change: &Change, paths: &Paths) -> io::Result<()> {
+        let (FIRST_OF_CHILDREN.., Change::Open(name, _)) = (id, change) else { return Ok(()) };
+        paths.writable(name, true).and_then(|path| path.metadata().ok()).map_or(Ok(()), |it| self.note_writer(id, &it))
+    }
+
+    /// For before the `children` of a rank get a descriptor by which they may write `file`. A new one is removed anyway.
+    pub(in crate::service) fn note_writer(&mut self, children: u64, file: &fs::Metadata) -> io::Result<()> {
+        let is_new = self.changed.get(&FileId { device: file.dev(), inode: file.ino() }).is_some_and(|it| it.is_new);
+        if is_new || !file.is_file() { Ok(()) } else { self.writers.add(children, file) }
     }
 
     /// Whether a command that it follows has processes left, other than `these`.
@@ -224,9 +244,29 @@ impl UndoLog {
         (may_open && writes).then(|| self.watcher.order(Order::Announce(path.into())));
     }
 
+    /// For before a command opens `path` for writing.
+    fn watch_stamp(&mut self, path: &Path, size: Option<u64>, flags: OFlags) -> io::Result<()> {
+        // An open that does not wait, such as that of another `touch`, would fail during the watcher's leases.
+        if flags.contains(OFlags::NONBLOCK) {
+            return self.stamps.before_unseen(path);
+        }
+        if let Some(slot) = self.stamps.watch(path)? {
+            self.watcher.order(Order::Watch(path.into(), size));
+            self.watcher.order(Order::ProveIn(path.into(), slot));
+        }
+        Ok(())
+    }
+
+    /// Ends the proofs in these `slots`. A `command` that is being followed is not among the log's.
+    fn end_proofs(&mut self, slots: Vec<Slot>, command: Option<&Supervised>) {
+        let appended = self.commands.values().chain(command).flat_map(|it| it.appends.keys());
+        self.watcher.order(Order::End(slots, appended.chain(self.stamps.watched()).map(Into::into).collect()));
+    }
+
     fn note_ends(&mut self, command: Supervised) -> io::Result<()> {
-        let needed = self.commands.values().flat_map(|it| it.appends.keys().map(Into::into)).collect();
-        self.watcher.order(Order::End(command.appends.values().flat_map(|it| it.slots.clone()).collect(), needed));
+        let mut slots = self.stamps.release(|path| !self.commands.values().any(|other| other.has_named(path)));
+        slots.extend(command.appends.values().flat_map(|it| it.slots.clone()));
+        self.end_proofs(slots, None);
         // All slots of this log are in one file.
         command.appends.values().find_map(|it| it.slots.last()).map(|slot| slot.sync());
         // What a rank has changed gets its old size back in any case.
@@ -250,8 +290,6 @@ impl UndoLog {
             let note = if file.is_touched { Note::Touched { until, modified } } else { Note::Unwritten { until } };
             notes.extend((file.openers == 0).then_some((file.records.start, note)));
         }
-        let unused = command.named.iter().filter(|path| !self.commands.values().any(|other| other.has_named(path)));
-        unused.for_each(|path| self.stamps.after_unseen(path));
         notes::write(&self.folder, &notes)?;
         self.cancel_free(command.named)
     }
@@ -316,7 +354,7 @@ impl UndoLog {
         if !may_change || appends && found.is_some() && command.appends.contains_key(&path) {
             return Ok(());
         }
-        self.stamps.before(&path, true)?;
+        self.watch_stamp(&path, found.map(|it| it.size), flags)?;
         command.named.insert(path.clone());
         let is_alone = !self.disturb_appends(&path) && !found.is_some_and(|it| is_open(it.id));
         if appends {
@@ -371,6 +409,10 @@ impl UndoLog {
             _ => {}
         }
         command.has_changed |= !matches!(change, Change::Open(..));
+        // A watch goes by the name.
+        let is_leaving = matches!(change, Change::Remove(_) | Change::Rename(..));
+        let slots = self.stamps.release(|other| is_leaving && other.starts_with(&path));
+        (!slots.is_empty()).then(|| self.end_proofs(slots, Some(command)));
         match *change {
             Change::Open(_, flags) => self
                 .before_commands_open(command, path.clone(), flags, is_open)
@@ -391,7 +433,7 @@ impl UndoLog {
                 self.before_rename(path, to, flags, false, is_open)
             }
             Change::Truncate(_, size) => {
-                self.stamps.before(&path, true).and_then(|()| self.before_change(&path, size..u64::MAX))
+                self.stamps.before_unseen(&path).and_then(|()| self.before_change(&path, size..u64::MAX))
             }
             Change::SetMode(_) => self.before_mode(&path),
         }
