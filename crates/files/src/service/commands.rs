@@ -25,6 +25,7 @@ use super::full_disk::FullDisk;
 use super::late_output::{LateOutput, ON_DISK};
 use super::rank_folders::RankFolders;
 use super::script::Script;
+use super::script_locks::ScriptLocks;
 use super::script_signals::ScriptSignals;
 use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
@@ -59,6 +60,7 @@ pub(super) struct Commands {
     has_left: Arc<AtomicBool>,
     pub full_disk: FullDisk,
     pub signals: ScriptSignals,
+    pub locks: ScriptLocks,
     filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
@@ -97,6 +99,7 @@ impl Commands {
             has_left: Arc::default(),
             full_disk: FullDisk::default(),
             signals: ScriptSignals::default(),
+            locks: ScriptLocks::default(),
             filters,
             waited: Mutex::new(Some(HashSet::new())),
             background,
@@ -225,7 +228,7 @@ impl Commands {
         (terms, orders): (Option<Terms>, Option<&Orders>),
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
-        let making = Some(self.policy.clone());
+        let (making, is_logged) = (Some(self.policy.clone()), terms.is_some());
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
         let answer = |event| {
             if let Event::Changes(_, logged) = event {
@@ -257,7 +260,7 @@ impl Commands {
             // Its directory may exist only in the sandbox, which enters it.
             command.current_dir("/");
         }
-        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
+        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy, is_logged).ok());
         self.policy.retry_library.iter().filter(|_| supervisor.is_some()).for_each(|it| preload(&mut command, it));
         let child = spawn(&mut command);
         drop(command);

@@ -1,5 +1,6 @@
 //! The files that ranks have open: who uses each, and who owns it.
 
+mod executables;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -40,6 +41,7 @@ pub(super) struct OpenFiles {
     pub claims: Claims,
     pub aliases: Aliases,
     pub locking: Locking,
+    pub executables: executables::Executables,
     pub mappings: Mappings,
     pub unfollowed: super::unfollowed::Unfollowed,
     pub undo_log: Option<UndoLog>,
@@ -125,6 +127,7 @@ impl OpenFiles {
             claims: Claims::default(),
             aliases: Aliases::default(),
             locking: Locking::default(),
+            executables: Default::default(),
             mappings: Mappings::default(),
             unfollowed: Default::default(),
             undo_log: None,
@@ -180,6 +183,13 @@ impl OpenFiles {
     }
 
     /// A command or a script may have changed any file.
+    pub fn after_command(&mut self) {
+        self.doubt_paths();
+        self.doubt_contents();
+        self.keep_all_nameless();
+        self.undo_log.iter_mut().for_each(UndoLog::after_command);
+    }
+
     pub fn doubt_contents(&mut self) {
         self.files.values_mut().for_each(|usage| usage.changes += 1);
         self.unrecorded.files.extend(self.files.keys());
@@ -445,6 +455,7 @@ impl OpenFiles {
                 }
             }
         }
+        opened.writable.then(|| self.executables.note_closed(|| opened.path()));
         self.unsynced.close((rank, handle), opened, self.syncs);
     }
 }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use holdfast_image_format::supervision::{LOADER, LOOKS, POSITIONED, SIGNALS, mark};
+use holdfast_image_format::supervision::{LOADER, LOOKS, POSITIONED, SIGNALS, STATUS_CHANGES, mark};
 use libc::{BPF_JEQ, BPF_JGE, BPF_JSET, c_long, seccomp_notif};
 
 use super::bpf::*;
@@ -31,7 +31,7 @@ const ELF_HEADER: u32 = 64;
 const WRAPPER_BYTES: u64 = 32;
 
 /// It picks reads too, by which children come to depend on installed files.
-pub(super) fn filter(is_restored: bool) -> Steps {
+pub(super) fn filter(is_restored: bool, has_archive: bool) -> Steps {
     // What a ring does cannot be seen. Programs do without one, as they must in most containers.
     let refused = [
         load(NUMBER),
@@ -42,6 +42,7 @@ pub(super) fn filter(is_restored: bool) -> Steps {
     let others = I386_OTHERS.map(|(number, _)| case(number, &[NOTIFY])).concat();
     let i386 = [refused.clone(), system_calls::i386_changes(), others, vec![ALLOW]].concat();
     let mut steps = [load(ARCHITECTURE), case(I386, &i386), refused].concat();
+    steps.extend(has_archive.then(system_calls::overwrites::filter).unwrap_or_default());
     if !is_restored {
         steps.extend(allow_static_reads());
     }
@@ -50,6 +51,7 @@ pub(super) fn filter(is_restored: bool) -> Steps {
     picked.extend(SIGNALS.map(|(number, at)| (number, programs_signal(at))));
     picked.extend(POSITIONED.map(|number| (number, positioned(number))));
     picked.extend(LOOKS.map(|(number, _)| (number, look(number))));
+    picked.extend(STATUS_CHANGES.into_iter().filter(|_| is_restored).map(|number| (number, vec![NOTIFY])));
     for (number, then) in picked {
         let marked = when(argument(5) + UPPER, BPF_JEQ, (mark(number) >> 32) as u32, &[ALLOW]);
         assert_ne!(mark(number), 0, "call {number} has a mark");

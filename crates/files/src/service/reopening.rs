@@ -1,7 +1,7 @@
 //! The open files as a later launcher needs them: by name, since it may be on another computer.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::AsRawFd;
@@ -19,6 +19,7 @@ use super::disk;
 use super::identity::{Identity, born};
 use super::nameless::{Name, UNKNOWN_NAME, is_nameless, is_regular};
 use super::open_files::{Key, OpenFiles, Opened, Usage};
+use super::other_openers::open_anew;
 use super::paths::{Paths, Place};
 use super::undo;
 use crate::wire::{AS_ENTERED, FileId, Timestamp};
@@ -133,6 +134,13 @@ impl Closed {
         )
     }
 
+    /// The temporary files that the job has written and not removed, and whether a reboot or another computer may explain their loss.
+    pub fn temporary_files(&self) -> (impl Iterator<Item = &Path>, bool) {
+        let written = self.claims.iter().filter(|(name, claim)| claim.as_ref().is_some_and(|it| it.has_file(name)));
+        let is_other_boot = self.origin.as_ref().is_some_and(|(boot, _)| *boot != crate::boot_id());
+        (written.map(|(name, _)| OsStr::from_bytes(name).as_ref()), is_other_boot)
+    }
+
     /// The path of a file on which a rank has a lock.
     pub fn locked_file(&self) -> Option<&Path> {
         let is_locked = |id| self.files.get(id).is_some_and(|usage| usage.locks.all().next().is_some());
@@ -151,6 +159,11 @@ impl Closed {
         entered.for_each(|handle| handle.source = Source::Kept);
     }
 
+    /// Likewise for a temporary file that has lost its name.
+    pub fn forget_claim(&mut self, path: &OsString) {
+        self.claims.remove(path.as_bytes());
+    }
+
     /// Follows a renaming that was carried out and not recorded.
     pub fn rename(&mut self, from: &Path, to: &Path) {
         for handle in self.handles.values_mut().flatten() {
@@ -166,6 +179,7 @@ impl OpenFiles {
     pub fn reopen(&mut self, mut closed: Closed) -> Result<BTreeSet<String>, String> {
         self.find_renamed_folders(&mut closed);
         let (mut unnamed, mut notices, mut made) = (HashMap::new(), BTreeSet::new(), HashSet::new());
+        notices.extend(self.miss_temporary_files(&mut closed)?);
         for (key, handle) in closed.handles.into_iter().filter_map(|(key, handle)| Some((key, handle?))) {
             let ClosedHandle { id, ref path, flags, is_empty, source, .. } = handle;
             let (name, flags) = (path.to_string_lossy().into_owned(), OFlags::from_bits_retain(flags));
@@ -189,6 +203,7 @@ impl OpenFiles {
                 (_, Source::Unnamed) => open_copy(path.as_ref(), &self.paths, unnamed.entry(id).or_default())
                     .map(|it| (it, true))
                     .map_err(super::paths::errno),
+                _ if let Some(pinned) = self.open_pinned(&handle, flags) => pinned,
                 _ if handle.is_entered() => {
                     let found = self.paths.open(path.as_bytes(), AS_ENTERED, Mode::empty());
                     self.paths.refusal = None;
@@ -224,6 +239,30 @@ impl OpenFiles {
         mapped.for_each(|(id, file)| self.restore_unfollowed(id, file));
         self.remove_unused_kept();
         Ok(notices)
+    }
+
+    /// None unless the keeper has the file, and its name no longer leads there. The records may be forged, so the policy still counts.
+    fn open_pinned(&self, handle: &ClosedHandle, flags: OFlags) -> Option<rustix::io::Result<(File, bool)>> {
+        let Source::Same(inode) = handle.source else { return None };
+        let is_it = |found: io::Result<Metadata>| found.is_ok_and(|it| !handle.is_another(&it));
+        let file = self.locking.pinned(inode).find(|it| is_it(it.metadata()))?;
+        let access = self.paths.access(&std::fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())).ok()?);
+        let needed = if flags.intersects(OFlags::WRONLY | OFlags::RDWR) { Access::Write } else { Access::Read };
+        (access >= needed && !is_it(Path::new(&handle.path).symlink_metadata()))
+            .then(|| open_anew(file, flags).map(|file| (file, access == Access::Write)))
+    }
+
+    /// Tells once of the closed ones that are gone. During the same boot, it is likely that another program has taken them.
+    fn miss_temporary_files(&mut self, closed: &mut Closed) -> Result<Option<String>, String> {
+        let ((all, is_other_boot), open) = (closed.temporary_files(), HashSet::<_>::from_iter(closed.needed_paths()));
+        let lost = all.filter(|it| !open.contains(it) && it.symlink_metadata().is_err());
+        let lost = BTreeSet::from_iter(lost.map(|it| it.as_os_str().as_bytes().to_vec()));
+        let Some(first) = lost.first().map(|it| String::from_utf8_lossy(it)) else { return Ok(None) };
+        let more = if lost.len() > 1 { format!(", like {} more", lost.len() - 1) } else { String::new() };
+        let doubt = format!("the job's temporary file {first} is gone{more}");
+        closed.claims.retain(|name, _| !lost.contains(name));
+        self.unrecorded.claims.extend(lost);
+        self.go_on_despite(doubt, "put it back", !is_other_boot).map(Some)
     }
 
     /// A descriptor keeps its access although the file's mode forbids that, so the owner gets the permission for a moment.
@@ -302,13 +341,17 @@ impl OpenFiles {
     }
 
     fn closed_handle(&self, key: &Key) -> Option<ClosedHandle> {
-        let Opened { file, id, real_id, .. } = self.handles.get(key)?;
+        let opened @ Opened { file, id, real_id, linked_to, .. } = self.handles.get(key)?;
+        let path = match linked_to.as_ref().map(|_| self.name_of(opened)) {
+            Some(Ok(Name::At(path))) => path,
+            _ => opened.path(),
+        };
         let flags = fs::fcntl_getfl(file).unwrap_or(OFlags::RDONLY).bits();
         let is_kept = self.kept.contains(id) || is_nameless(file) && !is_regular(file);
         let source = if is_kept { Source::Kept } else { Source::Same(real_id.inode) };
         Some(ClosedHandle {
             id: *id,
-            path: self.handles[key].path().into(),
+            path: path.into(),
             flags,
             is_empty: self.size(*key) == Some(0),
             source,
@@ -327,7 +370,7 @@ impl OpenFiles {
     pub fn take_changes(&mut self) -> Closed {
         let Unrecorded { handles, files, claims, unfollowed, .. } = std::mem::take(&mut self.unrecorded);
         let unfollowed = unfollowed.into_iter().map(|id| (id, self.unfollowed.files.get(&id).cloned())).collect();
-        let origin = handles.iter().next().and_then(|_| self.origin());
+        let origin = (!handles.is_empty() || !claims.is_empty()).then(|| self.origin()).flatten();
         let files = files.into_iter().filter_map(|id| Some((id, self.files.get(&id)?.clone()))).collect();
         let claims = claims.iter().map(|name| (name.clone(), self.claims.by_name.get(name).cloned())).collect();
         Closed {
@@ -354,6 +397,7 @@ impl OpenFiles {
     pub fn closed_for_rollback(&self) -> io::Result<Closed> {
         let folder = self.undo_log.as_ref().ok_or(io::Error::other("there is no undo log"))?.folder();
         let mut closed = self.closed();
+        closed.origin.get_or_insert_with(|| (crate::boot_id(), 0));
         closed.unfollowed.values_mut().flatten().for_each(super::unfollowed::MappedFile::forget_state);
         for (key, handle) in closed.handles.iter_mut().filter_map(|(key, handle)| Some((key, handle.as_mut()?))) {
             let file = &self.handles[key].file;
@@ -397,8 +441,11 @@ fn open_copy(kept: &Path, paths: &Paths, first: &mut Option<File>) -> io::Result
         if !is_copy && [&kept, &draft].iter().any(|place| paths.access(&place.path) != Access::Write) {
             return Err(rustix::io::Errno::ACCESS.into());
         }
-        let (mut original, mut copy) = (kept.open_plain(OFlags::RDONLY)?, draft.create()?);
-        fs::unlinkat(&draft.folder, draft.name(), AtFlags::empty())?;
+        let removed = || draft.create().inspect(|_| _ = fs::unlinkat(&draft.folder, draft.name(), AtFlags::empty()));
+        // Only a file that was made so can be linked to a name later.
+        let linkable = fs::openat(&kept.folder, ".", OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC, Mode::RUSR);
+        let (mut original, mut copy) =
+            (kept.open_plain(OFlags::RDONLY)?, linkable.map(File::from).or_else(|_| removed())?);
         io::copy(&mut original, &mut copy)?;
         copy.set_permissions(original.metadata()?.permissions())?;
         *first = Some(copy);

@@ -55,7 +55,12 @@ fn listen_in_sandbox(command: &mut Command, name: &str) -> io::Result<UnixStream
 
 impl Script {
     /// Runs `command` until it starts the MPI program or ends. Only rank 0's script reads the launcher's input.
-    pub fn start(mut command: Command, rank: u32, commands: &Commands) -> io::Result<(Script, Progress)> {
+    pub fn start(
+        mut command: Command,
+        rank: u32,
+        commands: &Commands,
+        terms: Option<supervisor::Terms>,
+    ) -> io::Result<(Script, Progress)> {
         let mut name = [0; 8];
         rustix::rand::getrandom(&mut name, rustix::rand::GetRandomFlags::empty())?;
         let name = format!("holdfast-script-{:016x}", u64::from_le_bytes(name));
@@ -63,7 +68,7 @@ impl Script {
         command.env(SOCKET_VARIABLE, &name).stdout(Stdio::piped()).stderr(Stdio::piped());
         command.stdin(if rank == 0 { holdfast_sandbox::standard_input(&commands.policy)? } else { Stdio::null() });
         let folder = command.get_current_dir().map(PathBuf::from).unwrap_or_default();
-        let (mut child, groups) = (commands.spawn_supervised(rank, command, None).0?, commands.groups.clone());
+        let (mut child, groups) = (commands.spawn_supervised(rank, command, terms).0?, commands.groups.clone());
         let listener = UnixListener::from(supervisor::receive(handed_over.as_fd(), RecvFlags::DONTWAIT)?);
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let mut streams = vec![id_at_launcher(0).filter(|_| rank == 0)];
@@ -74,7 +79,9 @@ impl Script {
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
             Script { name, child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
-        let reached = script.await_program(listener, &streams, |signals, pid| {
+        let shell = Pid::from_child(&script.child);
+        let gather = |pid, descriptors: &mut [_]| commands.locks.gather(rank, pid, descriptors, pid != shell);
+        let reached = script.await_program(listener, &streams, gather, |signals, pid| {
             commands.signals.follow(signals, rank, is_under_timeout(pid))
         })?;
         let progress = script.progress(reached);
@@ -130,6 +137,7 @@ impl Script {
         &mut self,
         listener: UnixListener,
         streams: &[Option<FileId>],
+        gather_locks: impl FnOnce(Pid, &mut [(i32, Origin)]),
         relay: impl FnOnce(OwnedFd, Pid) -> io::Result<()>,
     ) -> io::Result<Reached> {
         let ended = self.pidfd.try_clone()?;
@@ -154,7 +162,8 @@ impl Script {
             let limit = invocation.stack_limit.map_or("unlimited".into(), |bytes| (bytes >> 10).to_string());
             invocation.environment.push(format!("{}={limit}", script::STACK_VARIABLE).into_bytes().into());
         }
-        let descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
+        let mut descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
+        gather_locks(pid, &mut descriptors);
         let masks =
             disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
         let is_needed = descriptors.iter().any(|(_, it)| matches!(it, Origin::Pipe { .. } | Origin::SharedFile { .. }));
