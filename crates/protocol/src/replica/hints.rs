@@ -27,6 +27,8 @@ pub(crate) const SILENCE: Millis = 3_000;
 /// So many successors on the ring of ids are told, beside the machines that have the same ranks.
 const NEIGHBOURS: usize = 32;
 const INTRODUCERS: usize = 5;
+/// A disk that has not completed a write in this time is taken for one that cannot write.
+const HUNG_AFTER: Millis = 8_000;
 
 #[derive(Default)]
 pub(super) struct Handoff {
@@ -36,6 +38,9 @@ pub(super) struct Handoff {
     /// How often each rank has been handed off.
     tries: BTreeMap<Rank, usize>,
     leaving_since: Option<Millis>,
+    /// The write that the disk is at, and since when.
+    write: Option<(u64, Millis)>,
+    is_hung: bool,
     /// Whether a rank might be short of a copy if it left. None until it has listened to the others.
     is_needed: Option<bool>,
     /// The write that has its last hint.
@@ -91,6 +96,9 @@ impl ReplicaStore {
         is_leaving: bool,
     ) {
         self.handoff.leaving_since = is_leaving.then(|| self.handoff.leaving_since.unwrap_or(context.now));
+        let (last, now) = (self.handoff.write, context.now);
+        self.handoff.write = self.awaited_write().map(|write| last.filter(|it| it.0 == write).unwrap_or((write, now)));
+        self.handoff.is_hung = self.handoff.write.is_some_and(|(_, since)| now >= since + HUNG_AFTER);
         if !self.tell_stock(context, host) {
             return;
         }
@@ -138,7 +146,7 @@ impl ReplicaStore {
     }
 
     fn is_lasting(&self) -> bool {
-        self.can_write() && self.handoff.leaving_since.is_none()
+        self.can_write() && !self.handoff.is_hung && self.handoff.leaving_since.is_none()
     }
 
     /// The machines that have lately said that they have copies.

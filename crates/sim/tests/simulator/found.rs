@@ -114,3 +114,17 @@ fn full_logs_get_more_room_while_an_unverified_replay_holds_a_generation_up() {
         scenario
     });
 }
+
+/// Bug K120. Expected to fail.
+#[test]
+#[should_panic(expected = "but goes back to 0")]
+fn holders_that_return_after_a_damaged_own_copy_was_tried_spare_the_job_a_halt() {
+    assert_eq!(run(&Scenario::random(1_500_103_443), false).violation, None);
+}
+
+/// Bug K120. Expected to fail.
+#[test]
+#[should_panic(expected = "but goes back to 0")]
+fn a_job_without_determinants_does_not_halt_just_after_a_global_rollback() {
+    assert_eq!(run(&Scenario::random(1_500_306_158), false).violation, None);
+}

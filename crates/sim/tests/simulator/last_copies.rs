@@ -116,3 +116,14 @@ fn a_hung_disk_holds_up_no_repair_of_a_rank_that_cannot_start() {
         scenario
     });
 }
+
+/// Bug K105.
+#[test]
+fn a_hung_disk_passes_for_no_copy_without_a_majority() {
+    completes(|seed| {
+        without_majority(seed, 4)
+            .with(At(8_000), Burst(vec![StallDisk(Any(3), 90_000), Destroy(Any(0)), Destroy(Any(1))]))
+            .with(At(10_000), Burst(vec![Join; 3]))
+            .with(At(50_000), Burst(vec![Destroy(Any(0)), Destroy(Any(1))]))
+    });
+}
