@@ -4,30 +4,22 @@
 import sys
 
 sys.dont_write_bytecode = True
-from rig import main, need, sh, within
+from hanging import give_disk, hung_disk
+from rig import main, need, within
 
 
 def scenario(pool):
-    memory, device = pool.folder / "memory", pool.folder / "device"
-    pool.tmpfs(memory, "2g")
-    for below, root, size in (memory, device, "2G"), (device, pool.folder / "m0", "900M"):
-        root.mkdir()
-        sh("mkfs.ext4", "-q", "-E", "lazy_journal_init=1,assume_storage_prezeroed=1", below / "image", size)
-        sh("mount", "-o", "loop", below / "image", root)
-        pool.mounts.append(root)
+    give_disk(pool, "m0")
     pool.found(5, slots=1, options=["--patience", "10s"])
     need("five coordinators", lambda: len(pool.seats()) == 5)
     spare = pool.add()
     need("the spare", lambda: len(pool.machines()) == 6)
-    sh("fsfreeze", "-f", device)
-    try:
+    with hung_disk(pool, "m0"):
         # Its etcd hangs only once it has something to write.
         others = [spare, pool.add()]
         need("m0 to resign", lambda: (seats := pool.seats()) and "m0" not in seats, 120)
         # An invitation lapses after 30 s.
         return within(27, lambda: set(others) & set(pool.seats())), f"the seats are {pool.seats()}"
-    finally:
-        sh("fsfreeze", "-u", device)
 
 
 main(scenario)

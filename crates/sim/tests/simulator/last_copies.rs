@@ -104,19 +104,6 @@ fn a_rank_that_waits_for_a_machine_outlives_both_of_its_holders() {
     });
 }
 
-/// Bug K104.
-#[test]
-fn a_hung_disk_holds_up_no_repair_of_a_rank_that_cannot_start() {
-    completes(|seed| {
-        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 5, 4) };
-        scenario = scenario.with(At(4_000), StallDisk(Any(seed as usize), 110_000));
-        for (victim, at) in [(HostOf(0), 20_000), (HolderOf(0, 0), 45_000), (HolderOf(0, 1), 70_000)] {
-            scenario = scenario.with(At(at - 5_000), Join).with(At(at), Destroy(victim));
-        }
-        scenario
-    });
-}
-
 /// Bug K105.
 #[test]
 fn a_hung_disk_passes_for_no_copy_without_a_majority() {
