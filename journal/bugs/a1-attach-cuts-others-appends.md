@@ -14,4 +14,7 @@
 
 **Why no record closes that after a power cut.** The write and a record of it cannot be made in one step. In one history the launcher appends, the bytes reach the disk, and the power fails. In another the power fails just before the write,
 and another program appends the same bytes. The successor finds the same records and the same file, which does not say who wrote it. It must append in the second history and must not in the first.
-A name is alike: "never made" leaves what "made, and removed by another" does. Only a refusal is right in both, and every job that shares nothing would then need `--force` whenever a launcher is lost amid an append.
+Only a refusal is right in both, and every job that shares nothing would then need `--force` whenever a launcher is lost amid an append.
+
+**That argument does not hold for names.** A launcher could make a draft, record it, and rename it into place. The draft's absence would then prove that the name was made. That is not done yet: each new file would take
+its own syncs, others would see the drafts, and NFS cannot rename without replacing. `attach-makes-removed-name-again.py` is expected to fail.

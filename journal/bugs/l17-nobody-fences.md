@@ -22,6 +22,16 @@ The signal was not tried in ranks, where the program owns the handlers and the m
 **Why no fix closes it.** A writer checks its right, and then writes. It may stand still in between for any time, in its own code or in a kernel, so only the storage can refuse the write. Of a POSIX file system
 that can be asked only by moving the file from under the descriptor, which takes a running process that reaches the file. The open cases are just those that have none. Without direct writes the launcher would be that writer.
 
+**Why a successor cannot fence a cut-off launcher's kernel.** That argument does not cover a launcher on a network file system, since its successor does reach the files. Assume only POSIX calls, and no control of the server.
+
+1. The server applies a write to the file that its handle names, from whichever client it comes. So a successor can void a late write only by taking the name from that file.
+2. In one history, the cut-off computer has an old write for the file. In another it has none, and a program on a third computer has the file open, and later appends and syncs.
+3. No call shows another client's descriptors or cache, so the successor does the same in both.
+4. If it leaves the file, the old write lands in the first history. If it puts a copy there, the other program's confirmed bytes are lost in the second, which is [A1](a1-attach-cuts-others-appends.md).
+
+A late removal or rename goes by its folder's handle, so the same holds for the job's directory and whoever works in it. Only waiting is right in both histories, and `attach` does so without `--force` or `--standby`.
+A server that can evict a client, as Lustre's and CephFS's can, closes the gap from outside.
+
 **Tried, and taken out.** Each direct write ran under a timer that had the kernel kill the rank at the lease's end, and none began in the lease's second half. The script then passed.
 But the kernel cannot tell a rank that has yet to write from one that is writing, or has just written. A pause of 5 s amid the writes ended a job under `--protect none` with code 137.
 Where each process's first write took 5 s, a healthy rank was killed 9 times, and 5.6 s became 47 s. Slow disks and pauses are far more common than this bug, and after a crash nobody waits for the lease anyway.

@@ -3,8 +3,9 @@
 """A job has lost its launcher and the one agent that this was given. Once it is cancelled from elsewhere, its lock must go."""
 import fcntl
 import signal
+import subprocess
 
-from desk import PRELUDE, Missed, main, within
+from desk import HOLDFAST, PRELUDE, Missed, main, need, within
 
 SOURCE = PRELUDE + 'static void model(char **argv) { flock(open("lock", O_CREAT | O_RDWR, 0600), 2), say("locked"), await("end"); }'
 
@@ -28,7 +29,8 @@ def scenario(desk):
     if is_free(desk.work / "lock"):
         raise Missed("nobody keeps the lock")
     desk.env["HOLDFAST_STATE_DIR"] = str(desk.root / "elsewhere")
-    within(60, lambda: desk.ask("cancel", pool, 1).returncode == 0)
+    elsewhere = ["unshare", "-rm", "sh", "-c", 'mount -t tmpfs empty "$0" && exec "$@"', desk.work, HOLDFAST, "cancel", pool, "1"]
+    need("the cancellation", lambda: subprocess.run(elsewhere, env=desk.env, check=False).returncode == 0)
     freed = within(60, lambda: is_free(desk.work / "lock"))
     return freed, f"the lock is free: {freed}"
 
