@@ -5,7 +5,7 @@ Each of these programs ran under MPICH, and failed or was misjudged here. The te
 | Problem | Rule | Not taken |
 | --- | --- | --- |
 | A reduction with automatic arrays overflowed our second stack of 64 MiB | The second stacks grow down, so the kernel applies `ulimit -s` | Running callbacks on the program's stack would leave our pointers there, and so in its padding. A huge fixed mapping costs old kernels a scan in each snapshot |
-| An exception from a callback left the library on the program's stack for good | `switch` has a personality routine, which gives the stack back. A `longjmp` still does not | |
+| An exception from a callback left the library on the program's stack for good | `switch` has a personality routine, which gives the stack back. So does [a `longjmp`](bugs/i122-longjmp-keeps-librarys-stack.md) | |
 | Our timing arithmetic raised `FE_INEXACT` | `switch` masks it, and puts flag and mask back. A program that has raised it already pays one `stmxcsr` a call | Masking everything would hide an overflow in a reduction from `-ffpe-trap` |
 | `ulimit -v` barred the arena's 1 TiB | The arena maps a quarter of the limit, and the budgets shrink to fit | Mapping on demand would need a check at each block, in each process |
 | AddressSanitizer refused to start, and its `memcpy` refused a snapshot | We export its default options, and copy with `rep movsb` | |

@@ -13,7 +13,8 @@ glibc is that new and lacks the stub stops, and names the version.
 
 That left a wait by the program's own instruction. So the sender now reads `/proc/self/task/*/syscall` just before the signal, which carries the number
 and a digest of the registers. The code is read only for a thread that has lain down since. Failing that, it is taken to be in its last wait if all its registers are as then.
-If the call is still unknown, it fails with `EINTR`. That race of microseconds is **open**, since [replaying the rank instead](i74-checkpoint-kills-rank.md) did more harm.
+If the call is still unknown, it fails with `EINTR`. That race of microseconds is **open**, since [replaying the rank instead](i74-checkpoint-kills-rank.md) did more harm
+(`checkpoint-cuts-wait-just-begun.py`, expected to fail). Only a stopped thread can be looked at without a race, as [after a pause](i71-pause-cuts-waits.md), and a stop at each checkpoint would send the program a `SIGCONT`.
 
 Waits whose limit the kernel forgets (`sigtimedwait`, `epoll_wait`, `semtimedop`, `io_getevents`) were cut short even through libc, as were `semop`, `msgrcv` and `msgsnd`.
 They are resumed too: the first kind from a stub of ours, with the time that is left.

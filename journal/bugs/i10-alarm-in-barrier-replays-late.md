@@ -8,3 +8,4 @@
 - **Test.** `tests/bugs/process/alarm-in-barrier-replays-late.py`.
 - **Cost.** A handler waits for up to 1 s while the first thread is at a barrier, a lock or a join. After such a wait, signals are handled at once for 10 s,
   so that a program whose threads wait for the handler loses a tenth of its time at most. Those signals replay as badly as before.
+- **Open.** So does a signal amid a wait of over 1 s that the replay need not make (`alarm-in-long-wait-replays-late.py`, expected to fail). The ends of such waits would have to be points, which was not tried.

@@ -19,5 +19,14 @@ So whoever opens one takes a `flock`, which its maker looks for.
 
 **Cost.** A rank that keeps such a segment to itself is not saved either, and replays from its last checkpoint before that.
 
-**Left,** from reading the code. What passes through shared memory is not recorded, as stderr says, so the replay of one such rank need not find the other's memory again.
-A file that is passed by `sendmmsg`, or before the process joins, is not noted.
+## A replay
+
+**How it showed.** One of two such ranks was killed after `shm_unlink`. Its replay made a new segment, and the sum was 1 for 2, with code 0.
+
+**Fix.** A rank locks a byte of `/dev/shm` for each file that it maps there, and records the file's identity (`crates/intercept/src/segments.rs`). A replay that gets another file stops the job
+and names it, if another rank has the first one's lock or had it then. Descriptors that pass by `sendmmsg` or `recvmmsg` are noted too, which has no test.
+
+**Test.** `tests/bugs/process/replay-splits-shared-memory.py`.
+
+**Left.** A replay that does find the same memory repeats its stores there, and reads newer values. Stderr says that shared memory is not recorded.
+A stop for that too was rejected: it would end the jobs that only share a table or a lock, which replay today.

@@ -7,4 +7,4 @@
 - **Fix.** In a program or library that has a `WAIT`, such a `WRITE` is done before it returns. The first case then went through 14 kills without a second try.
 - **Test.** `tests/bugs/process/command-races-asynchronous-write.py`.
 - **Cost.** Formatting no longer overlaps the computation, and an error is reported by the `WRITE`, not by the `WAIT`.
-- **Left,** from reading the code. A `WRITE` with `ID=`, an asynchronous `READ`, a static libgfortran and code that is loaded later still have the race.
+- **Left,** from reading the code. An asynchronous `READ`, a static libgfortran and code that is loaded later still have the race.

@@ -1,7 +1,12 @@
-# I72: a reader of a mapped file in `/dev/shm` misses its neighbour's stores
+# I72: a reader of a file in `/dev/shm` missed its neighbour's stores
 
 - **Found by** independent testing of the fix of I4.
-- **How it shows.** One rank maps the file to write, and another opens it `O_RDONLY` and maps it. That one never sees a store, and is saved and moved. The code is 0.
-- **Cause,** not confirmed by a change. Only a descriptor that is open for update becomes the kernel's. The reader gets a copy through the launcher.
-- **Tried in vain.** Noting every opening in `/dev/shm` as shared. The reader was still saved.
-- **Open.** `tests/bugs/process/reader-of-shm-file-stays-stale.py` shows it.
+- **How it showed.** One rank mapped the file to write, and another mapped it to read. That one never saw a store, and the code was 0.
+- **Cause.** Only a writable mapping became the kernel's. The reader had a copy from the launcher, and stores change none of a file's times there.
+- **Fix.** A rank tells the launcher of such a mapping, and of `shm_open` for update. While the kernel refuses a lease on that file, each view says so, and no cache of it holds
+  (`files/src/service/open_files/stores.rs`). A reader then maps the machine's file, also in place of a copy that it has already.
+  If its machine lacks the name, it copies the file after each message; or, if the stores go to another file than the launcher's, the job stops and names it.
+- **Tried in vain.** Noting every opening in `/dev/shm` as shared: the reader never opens the machine's file.
+- **Rejected, untried.** The lease alone, since the launcher itself keeps closed files open until it has synced them.
+- **Test.** `tests/bugs/process/reader-of-shm-file-stays-stale.py`, in nine arrangements.
+- **Cost.** Such a reader is not saved until it unmaps the file. A mapping that is made after the writer's has gone is still a copy, and is saved.

@@ -8,4 +8,5 @@
 - **Rejected, untried.** A fresh value for each place in the program would make a record of each reading in a tight loop with two places.
 - **Test.** `tests/bugs/process/cycle-counter-differs-after-spin.py`. Debian's `libomp` 14 also went through two losses, with both wait policies. TBB was not run.
 - **Cost.** Where a replay spins for longer than the first run, the counter may step back after the loop.
-- **Left,** from reading the code. A place that is passed again within 20 µs, with a spinning wait of the program's own in between, still counts its turns.
+- **Open.** After a burst of 4,096 readings, a place that is passed again within 20 µs still counts the turns of a spinning wait in between (`cycle-counter-differs-around-short-spin.py`, expected to fail).
+  Giving each place a stride of its own was rejected, untried: past the last record, differences could then be negative.

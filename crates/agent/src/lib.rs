@@ -22,6 +22,7 @@ mod log;
 mod mailbox;
 mod migration;
 mod patience;
+mod paused_waits;
 mod promptness;
 mod record_file;
 mod runnable;

@@ -51,6 +51,11 @@ macro_rules! if_defined {
     }};
 }
 
+/// Where in a `pthread_t` glibc caches the thread's id, as it tells debuggers. None before 2.34. A signal handler may ask.
+pub fn tid_offset() -> Option<u32> {
+    if_defined!("_thread_db_pthread_tid", [u32; 3]).map(|[_bits, _count, offset]| offset)
+}
+
 /// Where glibc keeps each thread's restartable-sequence area, from the thread pointer, and how much of it is in use. None
 /// if it registered none, as before 2.35. A signal handler may ask.
 pub fn rseq_area() -> Option<(isize, u32)> {

@@ -5,7 +5,8 @@ fn number(bytes: &[u8], offset: usize, width: usize) -> Option<usize> {
     Some(field.iter().rev().fold(0, |value, &byte| value << 8 | usize::from(byte)))
 }
 
-pub(crate) fn build_id(file: &[u8]) -> Option<&[u8]> {
+/// The build id of an ELF file that begins with these bytes.
+pub fn build_id(file: &[u8]) -> Option<&[u8]> {
     const PROGRAM_HEADER_SIZE: usize = 56;
     const PT_NOTE: usize = 4;
     if !file.starts_with(b"\x7fELF\x02\x01") {

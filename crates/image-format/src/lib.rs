@@ -13,9 +13,10 @@ mod identity;
 pub mod kernel;
 mod records;
 pub mod retrying;
+pub mod stop_signal;
 pub mod supervision;
 
 pub use decode::{Image, Malformed};
-pub use elf::exported_functions;
+pub use elf::{build_id, exported_functions};
 pub use identity::{SAMPLE_LENGTH, identity, sample_identity};
 pub use records::{Backing, Descriptor, Header, MAGIC, Origin, Record, Region, Resume, Run, Source, SourceKind, Span};

@@ -120,13 +120,12 @@ pub fn save(draft: &mut Draft, provided: &[RawFd]) -> Result<(), Failure> {
 
 impl Saver<'_, '_> {
     fn origin(&mut self, open: &Open, name: &mut [u8]) -> Result<(Origin, u64), Failure> {
-        // A standard stream may be /dev/null, which does not make every /dev/null that stream.
-        let may_be_stream = open.number < 3 || !open.is_stateless_device();
-        let stream = may_be_stream.then(|| inheritance::stream_at(open.number, &open.status)).flatten();
+        // /dev/null is opened anew, since the restorer's may lack the access that this one has.
+        let stream = (!open.is_stateless_device()).then(|| inheritance::stream_at(open.number, &open.status)).flatten();
         if self.provided.contains(&open.number) {
             return Ok((Origin::Provided, 0));
         }
-        if let Some(stream) = stream.filter(|&stream| stream == open.number as u64 || !open.is_stateless_device()) {
+        if let Some(stream) = stream {
             return Ok((Origin::Stream, stream));
         }
         let mut in_place =

@@ -45,6 +45,7 @@ pub use crate::error::Error;
 use crate::error::{Context, Failure};
 pub use crate::inheritance::replace_stream;
 use crate::scratch::Scratch;
+pub use crate::threads::handle_stop_signal;
 pub use crate::threads::interrupted::is_waiting;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
 pub use crate::threads::pending::{note_blocked_signal, note_caught_signal};
@@ -113,6 +114,7 @@ pub fn detach_from_files(staged: &std::path::Path) -> Result<(), Error> {
 
 fn capture_still(standstill: &Standstill, buffer: BorrowedFd, exclusions: &Exclusions) -> Result<Capture, Failure> {
     standstill.refuse_nameless_waits()?;
+    threads::find_cache()?;
     // A timer that falls due between the two would be in the image both as a timer and as a signal.
     let mut pending = standstill.note_pending_signals()?;
     let attributes = loop {

@@ -208,7 +208,10 @@ impl Saver<'_, '_> {
             refuse("System V shared memory")
         } else if mapping.shared && is_segment(name) && (is_nameless || !is_writable) {
             refuse("POSIX shared memory")
-        } else if mapping.shared && is_nameless && crate::sharing::is_shared((mapping.device, mapping.inode)) {
+        } else if mapping.shared
+            && (is_nameless || !is_writable && name.starts_with(b"/dev/shm/"))
+            && crate::sharing::is_shared((mapping.device, mapping.inode))
+        {
             refuse("memory that another process may share")
         } else if is_nameless && name != b"/[aio] (deleted)" {
             if mapping.shared { self.shared_nameless(mapping) } else { self.copy(mapping, pages) }

@@ -31,20 +31,29 @@ static RELEASED: AtomicU64 = AtomicU64::new(0);
 static KEY: OnceLock<libc::pthread_key_t> = OnceLock::new();
 
 // The top of the calling thread's second stack; 0 while it is on that stack, or has none. `thread_local!` could not be
-// reached without a call, which would write to the program's stack. Then come the `return_address` and `callers_frame`.
+// reached without a call, which would write to the program's stack. Then come the `return_address`, the `callers_frame`,
+// and the top once more.
 global_asm!(
     ".pushsection .tbss,\"awT\",@nobits",
     ".globl holdfast_second_stack",
     ".hidden holdfast_second_stack",
     ".type holdfast_second_stack, @tls_object",
     ".balign 8",
-    "holdfast_second_stack: .zero 24",
+    "holdfast_second_stack: .zero 32",
     ".popsection",
 );
 
 fn set_top(top: usize) {
     // SAFETY: the variable is this thread's own.
     unsafe { asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov fs:[{0}], {1}", out(reg) _, in(reg) top) }
+}
+
+fn assign(top: usize) {
+    set_top(top);
+    // SAFETY: the variable is this thread's own.
+    unsafe {
+        asm!("mov {0}, [rip + holdfast_second_stack@GOTTPOFF]", "mov fs:[{0} + 24], {1}", out(reg) _, in(reg) top)
+    }
 }
 
 /// Where in the program the entry point that this thread is in was called from, or 0 if it has no second stack.
@@ -105,7 +114,7 @@ fn install(size: usize, top: Option<usize>) {
         if map(top - size, size, flags | libc::MAP_GROWSDOWN).is_ok() {
             let stack = libc::stack_t { ss_sp: signals as _, ss_flags: 0, ss_size: SIGNAL_STACK };
             let _ = syscall!(libc::SYS_sigaltstack, &raw const stack, 0);
-            set_top(top);
+            assign(top);
         }
     }
 }
@@ -118,7 +127,7 @@ pub(crate) fn ended_threads() -> u64 {
 extern "C" fn release(signals: *mut c_void) {
     RELEASED.fetch_add(1, SeqCst);
     crate::threads::rename_robust_mutexes();
-    set_top(0);
+    assign(0);
     let none = libc::stack_t { ss_sp: std::ptr::null_mut(), ss_flags: libc::SS_DISABLE, ss_size: 0 };
     // SAFETY: the thread is ending on its first stack, and neither calls nor signals will use the others again.
     unsafe {
@@ -262,6 +271,23 @@ extern "C" fn unwound(_version: i32, actions: i32, _class: u64, _exception: usiz
         set_top(unsafe { _Unwind_GetGR(frame, 12) });
     }
     CONTINUE_UNWIND
+}
+
+/// Jumps to libc's `longjmp`, in `rax`. It gives the second stack back if that leads to one of the entry point's callers.
+///
+/// # Safety
+/// As for `longjmp`.
+#[unsafe(naked)]
+pub unsafe extern "C" fn jump_out() {
+    naked_asm!(
+        // glibc scrambles the stack pointer in a `jmp_buf` so. Any other way would give a value that is out of range.
+        "mov rcx, [rdi + 48]; ror rcx, 17; xor rcx, fs:[0x30]",
+        "mov rdx, [rip + holdfast_second_stack@GOTTPOFF]",
+        "sub rcx, fs:[rdx + 16]; cmp rcx, {depth}; jae 2f",
+        "mov rcx, fs:[rdx + 24]; mov fs:[rdx], rcx",
+        "2: jmp rax",
+        depth = const THREAD_STACK,
+    )
 }
 
 /// A result of an entry point.

@@ -190,8 +190,12 @@ interpose! {
             files::report(|| files::SHARED_MEMORY_NOTICE.into());
         }
         children::note_other_channel();
-        let _suspended = files::enter();
-        real(name, flags, mode)
+        let suspended = files::enter();
+        let result = usize::try_from(real(name, flags, mode)).map_err(|_| crate::kernel::last_error());
+        if let Some(mut files) = suspended.filter(|_| flags & libc::O_ACCMODE == libc::O_RDWR && !is_private) {
+            files.announce_segment(std::ffi::CStr::from_ptr(name).to_bytes());
+        }
+        crate::kernel::returned(result) as c_int
     };
 
     fn shm_unlink(name: *const c_char) -> c_int = |real| {

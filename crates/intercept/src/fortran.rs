@@ -10,20 +10,24 @@ use crate::loaded;
 /// Among the flags with which a statement's description begins.
 const HAS_ID: u32 = 1 << 16;
 const HAS_ASYNCHRONOUS: u32 = 1 << 18;
+/// Where that has the address of the `ID`. Compiled programs put it there, so it is part of `libgfortran.so.5`'s interface.
+const ID_AT: usize = 144;
 
 static BEGIN_WRITE: AtomicUsize = AtomicUsize::new(0);
 
-/// Leaves nothing on the program's stack. A synchronous statement would not set an `ID`.
+/// Leaves nothing on the program's stack. An `ID` gets 0, which a `WAIT` takes for a transfer that is over.
 ///
 /// # Safety
 /// As for `_gfortran_st_write`.
 #[unsafe(naked)]
 unsafe extern "C" fn begin_write(flags: *mut u32) {
     std::arch::naked_asm!(
-        "test dword ptr [rdi], {has_id}; jnz 2f",
         "btr dword ptr [rdi], {asynchronous}",
+        "btr dword ptr [rdi], {has_id}; jnc 2f",
+        "mov rax, [rdi + {id}]; mov dword ptr [rax], 0",
         "2: jmp [rip + {real}]",
-        has_id = const HAS_ID, asynchronous = const HAS_ASYNCHRONOUS.trailing_zeros(), real = sym BEGIN_WRITE,
+        has_id = const HAS_ID.trailing_zeros(), id = const ID_AT,
+        asynchronous = const HAS_ASYNCHRONOUS.trailing_zeros(), real = sym BEGIN_WRITE,
     )
 }
 

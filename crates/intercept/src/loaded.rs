@@ -11,8 +11,22 @@ pub(crate) const DT_STRTAB: u64 = 5;
 const DT_SYMTAB: u64 = 6;
 pub(crate) const DT_SONAME: u64 = 14;
 
+/// The loader's `struct r_debug`.
+#[repr(C)]
+pub(crate) struct Rendezvous {
+    _version: usize,
+    pub first_map: usize,
+    /// An empty function, which the loader calls before and after it changes its list.
+    pub breakpoint: *const u8,
+    pub is_changing: libc::c_int,
+}
+
+unsafe extern "C" {
+    pub(crate) static mut _r_debug: Rendezvous;
+}
+
 /// Calls `test` with each object and its headers until it holds, and says whether it did.
-fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) -> bool {
+pub(crate) fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) -> bool) -> bool {
     /// # Safety
     /// `object` must be as the loader gives it, and `test` must point to the closure.
     unsafe extern "C" fn visit(object: *mut dl_phdr_info, _: usize, test: *mut c_void) -> c_int {

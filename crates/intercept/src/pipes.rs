@@ -43,16 +43,17 @@ unsafe fn write_rest(pipe: BorrowedFd, pieces: &[iovec], mut written: usize) -> 
     if !may_wait || !rustix::fs::fcntl_getfl(pipe).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK)) {
         return written;
     }
-    let mut end = 0;
-    for piece in pieces {
-        end += piece.iov_len;
-        while written < end {
-            // SAFETY: the caller says so.
-            let bytes = unsafe { std::slice::from_raw_parts(piece.iov_base.cast(), piece.iov_len) };
-            let rest = &bytes[bytes.len() - (end - written)..];
-            let Ok(more @ 1..) = retry_on_intr(|| rustix::io::write(pipe, rest)) else { return written };
-            written += more;
-        }
+    while let Some(piece) = next_piece(pieces, written) {
+        // SAFETY: the caller says so.
+        let rest = unsafe { std::slice::from_raw_parts(piece.iov_base.cast(), piece.iov_len) };
+        let Ok(more @ 1..) = retry_on_intr(|| rustix::io::write(pipe, rest)) else { break };
+        written += more;
     }
     written
+}
+
+/// What is left of the first piece that is not within so many bytes.
+pub(crate) fn next_piece(pieces: &[iovec], mut done: usize) -> Option<iovec> {
+    let piece = pieces.iter().find(|piece| done.checked_sub(piece.iov_len).map(|rest| done = rest).is_none())?;
+    Some(iovec { iov_base: piece.iov_base.wrapping_byte_add(done), iov_len: piece.iov_len - done })
 }

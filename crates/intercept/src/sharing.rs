@@ -25,12 +25,13 @@ static NEW: Mutex<Vec<(FileId, CString, u64)>> = Mutex::new(Vec::new());
 /// # Safety
 /// The arguments must be those of the call.
 #[inline]
-pub(crate) unsafe fn note_result(number: c_long, [first, second, third, ..]: Arguments, result: usize) {
+pub(crate) unsafe fn note_result(number: c_long, arguments @ [first, second, third, ..]: Arguments, result: usize) {
     // SAFETY: it is given only what the call takes for a path.
     let path = |address: usize| unsafe { CStr::from_ptr(address as _) };
     match number {
         libc::SYS_open => note_open(path(first), second as c_int, result as c_int),
         libc::SYS_openat => note_open(path(second), third as c_int, result as c_int),
+        libc::SYS_mmap => crate::segments::note_mapping(arguments),
         // So libc names a new semaphore.
         libc::SYS_link if from_program() && path(second).to_bytes().starts_with(SEMAPHORES) => {
             note_new(path(second).into())
@@ -113,7 +114,7 @@ fn status(descriptor: c_int) -> Option<rustix::fs::Stat> {
     rustix::fs::fstat(borrowed(descriptor)).ok()
 }
 
-fn note_passed(descriptor: c_int) {
+pub(crate) fn note_passed(descriptor: c_int) {
     status(descriptor).inspect(|status| note_shared((status.st_dev, status.st_ino)));
 }
 
@@ -121,7 +122,7 @@ fn note_passed(descriptor: c_int) {
 ///
 /// # Safety
 /// Unless that is negative, the kernel must just have accepted or filled the message.
-unsafe fn note_rights(message: *const msghdr, result: isize) -> isize {
+pub(crate) unsafe fn note_rights(message: *const msghdr, result: isize) -> isize {
     // SAFETY: so its control data are well formed.
     unsafe {
         let mut next = if result < 0 { std::ptr::null_mut() } else { libc::CMSG_FIRSTHDR(message) };
@@ -141,10 +142,4 @@ interpose! {
         before_removing_semaphore(name);
         real(name)
     };
-
-    fn sendmsg(socket: c_int, message: *const msghdr, flags: c_int) -> isize =
-        |real| note_rights(message, real(socket, message, flags));
-
-    fn recvmsg(socket: c_int, message: *mut msghdr, flags: c_int) -> isize =
-        |real| note_rights(message, real(socket, message, flags));
 }

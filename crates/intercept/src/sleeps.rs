@@ -1,4 +1,4 @@
-//! Sleeps and pauses, which a signal ends in a replay just if it did at first; and the waits that a pause would end.
+//! Sleeps and pauses, which a signal ends in a replay just if it did at first; and the waits that a scheduler's suspension would end.
 //!
 //! They stay on the program's stack, since a handler runs within them and may never return.
 
@@ -148,7 +148,7 @@ fn programs_time() -> i64 {
     unsafe { aside!(i64, if from_program() { unrecorded(libc::CLOCK_MONOTONIC).unwrap_or(-1) } else { -1 }) }
 }
 
-/// For the waits that Linux fails after `SIGSTOP`, by which a job pauses. `wait` is given what is left of the `limit`, if it is repeated.
+/// For the waits that Linux fails after a `SIGSTOP` that is not the agent's. `wait` is given what is left of the `limit`, if it is repeated.
 fn through_pauses(limit: Option<i64>, wait: impl Fn(Option<i64>) -> c_int) -> c_int {
     let (began, before) = (if limit == Some(0) { -1 } else { programs_time() }, handled());
     let mut result = wait(None);
@@ -206,24 +206,4 @@ unsafe extern "C" fn epoll_pwait(set: c_int, events: usize, count: c_int, limit:
 unsafe extern "C" fn epoll_wait(set: c_int, events: usize, count: c_int, limit: c_int) -> c_int {
     // SAFETY: the caller says so.
     unsafe { epoll_pwait(set, events, count, limit, 0) }
-}
-
-/// A checkpoint or a pause would end `MSG_WAITALL` with the bytes that have come so far.
-/// `receive` is `recv`, from that offset on.
-pub(crate) fn receive_all(socket: c_int, length: usize, flags: c_int, receive: impl Fn(usize) -> isize) -> isize {
-    use rustix::net::{SocketType, sockopt};
-    let waits_for_all = || {
-        // SAFETY: it has just given bytes.
-        let socket = unsafe { std::os::fd::BorrowedFd::borrow_raw(socket) };
-        flags & !libc::MSG_NOSIGNAL == libc::MSG_WAITALL
-            && from_program()
-            && sockopt::socket_type(socket) == Ok(SocketType::STREAM)
-            && sockopt::socket_timeout(socket, sockopt::Timeout::Recv) == Ok(None)
-    };
-    let (before, mut done) = (handled(), receive(0));
-    while (1..length as isize).contains(&done) && handled() == before && waits_for_all() {
-        let more @ 1.. = receive(done as usize) else { break };
-        done += more;
-    }
-    done
 }

@@ -73,6 +73,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         stack::use_second_stacks();
         crate::cycle_counter::install();
     }
+    holdfast_rank::handle_stop_signal();
     holdfast_rank::set_hooks(Hooks {
         before_attach,
         after_attach,
@@ -223,7 +224,9 @@ fn after_attach(world: World) {
     wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));
-    if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
+    if let Err(problem) =
+        redirect::install().and_then(|()| openmp::install()).and_then(|()| crate::library_ids::find_place())
+    {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
     crate::fortran::install();

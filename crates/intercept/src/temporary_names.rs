@@ -51,3 +51,17 @@ interpose! {
         if into.is_null() { real(into) } else { recorded(into, || real(into)) }
     };
 }
+
+interpose! {
+    // Before glibc 2.33, `sem_open` names its new file by this, and tries again if that exists. It must look like a semaphore's.
+    fn __mktemp(name: *mut c_char) -> *mut c_char = |real| {
+        let is_semaphore = CStr::from_ptr(name) == c"/dev/shm/XXXXXX" && from_program();
+        if !is_semaphore {
+            return real(name);
+        }
+        let draw = crate::random::mix(crate::clocks::real_time_of_day()) as usize;
+        let ending = [b's', b'e', b'm', b'.', b"#%+,=@^~"[draw % 8], b'a' + (draw / 8 % 26) as u8];
+        name.add(b"/dev/shm/".len()).cast::<[u8; 6]>().write(ending);
+        name
+    };
+}

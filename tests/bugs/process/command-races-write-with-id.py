@@ -1,17 +1,20 @@
 #!/usr/bin/env -S python3 -B
-# Bug I90. Expected to fail.
+# Bug I90.
 """As I50, for an asynchronous WRITE that has an ID."""
 from harness import Job, build, fresh, main
 
 SOURCE = """
 use mpi
 real(8), asynchronous :: field(20000) = 1
+logical :: is_pending
+integer :: id = 1000
 call mpi_init(i)
 open(10, file='field', asynchronous='yes')
 do i = 1, 3
   write(10, '(f9.1)', asynchronous='yes', id=id) field
   call execute_command_line('wc -l <field')
-  wait(10)
+  inquire(10, id=id, pending=is_pending)
+  wait(10, id=id)
 end do
 call mpi_finalize(i)
 end

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug I71.
-"""A pause must not end a thread's `sigtimedwait`, `sigwaitinfo` or `epoll_wait`."""
+"""A pause must not end any of the waits that Linux fails after SIGSTOP."""
 from pathlib import Path
 
 from harness import Job, Pool, build, fresh, main
@@ -8,7 +8,7 @@ from harness import Job, Pool, build, fresh, main
 
 def test(folder):
     pool = Pool(folder, 3, 1)
-    job = Job(fresh(folder, "job"), "-n", 1, build(folder, "waits_in_threads.c", "-pthread"), "others", pool=pool)
+    job = Job(fresh(folder, "job"), "-n", 1, build(folder, "waits_in_threads.c", "-pthread"), "all", pool=pool)
     job.until("some steps", lambda: job.stdout.count("step") > 10)
     number, status = job.until_event("accepted")["job"], Path(f"/proc/{job.where(0)['pid']}/status")
     pool.ask("suspend", number).check_returncode()

@@ -118,6 +118,8 @@ pub(super) struct Process {
     pub usual_niceness: Option<i32>,
     /// It is not frozen until it has answered the request for a snapshot.
     pub runs_to_snapshot: bool,
+    /// When it was stopped for a pause.
+    pub stopped_at: std::cell::Cell<Option<Instant>>,
     pub finalized: bool,
     pub call_sites: super::call_sites::CallSites,
     pub abort: Option<(i32, String)>,
@@ -203,7 +205,12 @@ impl Process {
     pub fn freeze(&self, frozen: bool) {
         let is_restoring = self.pid.is_none() && self.image.is_some();
         if let (State::Alive { child, .. }, false) = (&self.state, is_restoring) {
-            signal_group(child, if frozen && !self.runs_to_snapshot { Signal::STOP } else { Signal::CONT });
+            if frozen && !self.runs_to_snapshot {
+                self.stopped_at.set(self.stopped_at.get().or_else(|| Some(Instant::now())));
+                return signal_group(child, Signal::STOP);
+            }
+            self.stopped_at.take().inspect(|since| crate::paused_waits::resume(child.pid.as_raw_pid(), *since));
+            signal_group(child, Signal::CONT);
         }
     }
 

@@ -116,6 +116,7 @@ impl Job {
             pid: None,
             usual_niceness: None,
             runs_to_snapshot: false,
+            stopped_at: Default::default(),
             finalized: false,
             abort: None,
             unfit: None,

@@ -5,7 +5,7 @@ use rustix::io::{Errno, Result};
 
 use super::pages::{PAGE, Pages};
 use super::{Client, Link};
-use crate::wire::{Answer, FileId, Handle, Lock, LockFamily, LockMode, Request, Status, View};
+use crate::wire::{Answer, FileId, Handle, Lock, LockFamily, LockMode, Request, Status, Stores, View};
 
 /// What comes with an open, and the least that a read fetches. Each fetch that follows the last is four times larger.
 const FETCH_MIN: u64 = 128 << 10;
@@ -46,6 +46,7 @@ pub(super) struct Cached {
     /// A handle through which the rank has changed this shared file since its last view.
     unsettled: Option<Handle>,
     has_other_writer: bool,
+    stores: Option<Stores>,
     /// How many views have found it changed by others.
     changes: u64,
     ever_read: bool,
@@ -200,6 +201,11 @@ impl<L: Link> Client<L> {
     /// At the last view: a count that rises when others change the file, and whether another rank had it open for writing.
     pub fn others_at(&mut self, handle: Handle) -> (u64, bool) {
         (self.cached(handle).changes, self.cached(handle).has_other_writer)
+    }
+
+    /// What the last view has said of ranks that have the file as shared memory.
+    pub fn stores_to(&mut self, handle: Handle) -> Option<Stores> {
+        self.cached(handle).stores
     }
 
     /// `fstat`. Only the launcher knows the time of a write.
@@ -388,7 +394,7 @@ impl<L: Link> Client<L> {
         cached.pages.fill(offset, &view.bytes);
         (cached.status, cached.is_touched) = (view.status, false);
         (cached.shared, cached.has_other_writer) = (view.shared, view.has_other_writer);
-        cached.viewed_at = Some(heard);
+        (cached.viewed_at, cached.stores) = (Some(heard), view.stores);
         cached.unsettled = None;
         (cached.repeats, cached.returns) = (0, 0);
     }

@@ -1,5 +1,6 @@
 //! The files that ranks have open: who uses each, and who owns it.
 
+mod stores;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -311,6 +312,7 @@ impl OpenFiles {
             Request::Writer(ref fact) => Ok(self.note_writer_fact(rank, fact)),
             Request::Unfollowed { handle, copied } => self.add_unfollowed((rank, handle), copied),
             Request::Unmapped { id } => Ok(self.remove_unfollowed(rank, id)),
+            Request::Stores { target, to } => self.note_stores(rank, target, to),
             Request::Mask => disk::mask(),
             Request::Path { handle } => match self.name_of(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?) {
                 Ok(Name::At(path)) if self.paths.access(&path) > Access::Hidden => {

@@ -13,7 +13,7 @@ use crate::wire::supervisor::{F_SETSIG, LOCAL};
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// The kernel grants a lease only while no other open file could write there.
-fn has_no_other_writer(file: &File) -> bool {
+pub(super) fn has_no_other_writer(file: &File) -> bool {
     // A writer that comes during the lease raises a signal, and this one is ignored.
     rustix::fs::fstatfs(file).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)))
         && control(file, F_SETSIG, libc::SIGURG) == 0

@@ -66,6 +66,12 @@ impl Unfollowed {
         self.files.insert(id, MappedFile { state: file.state.or_else(|| file.look()), ..file });
     }
 
+    /// Only that rank's own mappings can follow its stores.
+    pub fn note_stores(&mut self, rank: u32, id: FileId) {
+        let is_left = |file: &MappedFile| file.mappings.iter().any(|it| *it != (rank, true));
+        self.changed = self.changed.or(self.files.get(&id).is_some_and(is_left).then_some(id));
+    }
+
     /// A file that has changed under its mappings.
     fn find_change(&mut self) -> Option<&MappedFile> {
         let (taken, mut suspects) = (self.taken.take(), Vec::from_iter(self.unwatched.iter().copied()));

@@ -263,6 +263,12 @@ pub enum Request<'a> {
     Unmapped {
         id: FileId,
     },
+    /// The rank may store to this file in `/dev/shm` through a mapping: to the launcher's own, or to one that has taken its place.
+    Stores {
+        #[serde(borrow)]
+        target: Target<'a>,
+        to: Stores,
+    },
     /// One-way: what the launcher must know to judge a second writer of a temporary file.
     Writer(WriterFact<'a>),
     /// A child may get this file to write. Answered by a [`supervisor::LentFile`]. An undo log saves it from `logged_from` on.
@@ -414,10 +420,21 @@ pub struct View {
     pub shared: bool,
     /// Another rank has it open for writing.
     pub has_other_writer: bool,
+    /// A rank has it as shared memory.
+    pub stores: Option<Stores>,
     /// Where the last append through this handle ended.
     pub appended_to: u64,
     /// What was asked for, cut short only by the end of the file.
     pub bytes: ByteBuf,
+}
+
+/// Where the stores go that a rank makes through its mapping of a file in `/dev/shm`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stores {
+    /// To the launcher's file, whose times do not show them.
+    InPlace,
+    /// To another, on the rank's machine.
+    Elsewhere,
 }
 
 /// A file on any computer that has it. Its number alone could be used again.

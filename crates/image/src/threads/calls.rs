@@ -1,14 +1,14 @@
-//! Which system call a signal has made fail. The kernel does not tell the handler.
+//! Which system call a signal has made fail.
 //!
-//! It does tell another thread, while the call sleeps. So the sender looks, and the signal carries what it saw. Only for a thread
-//! that has lain down since is the number sought in the code, or else taken from its last wait, if all registers are as then.
+//! Its sender has looked. Only for a thread that has lain down since is the number sought in the code, or else taken from its
+//! last wait, if all registers are as then.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
-use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use holdfast_image_format::stop_signal::Sighting;
 use libc::{REG_R8, REG_R9, REG_R10, REG_R12, REG_RBP, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
 use crate::procfs::{self, NumberedPath};
@@ -28,72 +28,34 @@ thread_local! {
     static LAST: Cell<Sighting> = const { Cell::new(Sighting::NONE) };
 }
 
-/// What a thread was doing just before it was sent a signal.
-#[repr(C)]
-#[derive(Clone, Copy, Default, PartialEq)]
-pub struct Sighting {
-    number: i32,
-    /// Of the arguments, the stack pointer and the place.
-    digest: u32,
+/// One that mostly sleeps is seldom awake for several looks.
+pub fn look_at(tid: i32) -> Sighting {
+    let look = |_| Sighting::parse(procfs::read(NumberedPath::of_thread(tid, "syscall").get(), &mut [0; 256]).ok()?);
+    (0..4).find_map(look).map_or(Sighting::NONE, |(seen, _)| seen)
 }
 
-impl Sighting {
-    /// Nobody has looked, or the kernel does not say.
-    pub const NONE: Sighting = Sighting { number: -2, digest: 0 };
-    const IN_NO_CALL: Sighting = Sighting { number: -1, digest: 0 };
-
-    /// One that mostly sleeps is seldom awake for several looks.
-    pub fn of(tid: i32) -> Sighting {
-        (0..4).map(|_| Sighting::look(tid)).find(|seen| *seen != Sighting::IN_NO_CALL).unwrap_or(Sighting::IN_NO_CALL)
-    }
-
-    fn look(tid: i32) -> Sighting {
-        let mut buffer = [0; 256];
-        let Ok(line) = procfs::read(NumberedPath::of_thread(tid, "syscall").get(), &mut buffer) else {
-            return Sighting::NONE;
-        };
-        str::from_utf8(line).ok().and_then(Sighting::parse).unwrap_or(Sighting::IN_NO_CALL)
-    }
-
-    fn parse(line: &str) -> Option<Sighting> {
-        let (mut fields, mut words) = (line.split_ascii_whitespace(), [0; 8]);
-        let number = fields.next()?.parse().ok()?;
-        for word in &mut words {
-            *word = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()? as i64;
+/// The number of the call that the calling thread has just left.
+///
+/// # Safety
+/// The registers must be those with which it did.
+pub unsafe fn number(seen: Sighting, registers: &Registers) -> Option<i64> {
+    let words = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RSP, REG_RIP].map(|it| registers[it as usize]);
+    let last = LAST.get().number_if_same(words);
+    // SAFETY: the caller's promise.
+    let in_code = || unsafe { number_in_code(registers) };
+    let number = match seen.number_if_same(words) {
+        restart @ Some(libc::SYS_restart_syscall) => {
+            let nameless = restart.filter(|_| is_programs_code(registers[REG_RIP as usize]));
+            last.or_else(in_code).or(nameless)?
         }
-        Some(Sighting { number, digest: digest(words) })
-    }
-
-    /// The number of the call that the calling thread has just left.
-    ///
-    /// # Safety
-    /// The registers must be those with which it did.
-    pub unsafe fn number(self, registers: &Registers) -> Option<i64> {
-        let shown = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RSP, REG_RIP];
-        let digest = digest(shown.map(|name| registers[name as usize]));
-        let if_same = |seen: Sighting| (seen.number >= 0 && seen.digest == digest).then_some(i64::from(seen.number));
-        // SAFETY: the caller's promise.
-        let in_code = || unsafe { number_in_code(registers) };
-        let number = match if_same(self) {
-            restart @ Some(libc::SYS_restart_syscall) => {
-                let nameless = restart.filter(|_| is_programs_code(registers[REG_RIP as usize]));
-                if_same(LAST.get()).or_else(in_code).or(nameless)?
-            }
-            seen => seen.or_else(in_code).or(if_same(LAST.get()))?,
-        };
-        LAST.set(Sighting { number: number as i32, digest });
-        Some(number)
-    }
-}
-
-fn digest(words: [i64; 8]) -> u32 {
-    let mut hasher = DefaultHasher::new();
-    words.hash(&mut hasher);
-    hasher.finish() as u32
+        seen => seen.or_else(in_code).or(last)?,
+    };
+    LAST.set(Sighting::new(number as i32, words));
+    Some(number)
 }
 
 /// # Safety
-/// As for [`Sighting::number`].
+/// As for [`number`].
 unsafe fn number_in_code(registers: &Registers) -> Option<i64> {
     let register = |name: i32| registers[name as usize];
     // SAFETY: this is code that the thread has just run.

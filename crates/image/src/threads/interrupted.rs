@@ -5,14 +5,14 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+use holdfast_image_format::stop_signal::{Forgotten, Sighting};
+use holdfast_image_format::syscall;
 use libc::{REG_EFL, REG_R8, REG_R10, REG_RAX, REG_RBP, REG_RBX, REG_RCX, REG_RDI, REG_RDX, REG_RIP, REG_RSI, REG_RSP};
 
-use super::calls::{Registers, SYSCALL, Sighting};
+use super::calls::{self, Registers, SYSCALL};
 use super::frame;
 use super::mask::swap_mask;
 use super::time_limit::{self, Limit};
-
-const SYS_IO_PGETEVENTS: i64 = 333;
 
 /// How many threads are in the stop signal's handler.
 static IN_HANDLER: AtomicU32 = AtomicU32::new(0);
@@ -78,7 +78,7 @@ impl Failed {
             return Some(Failed { number, was_resumed: true });
         }
         // SAFETY: the thread has just left a call.
-        Some(Failed { number: unsafe { seen.number(registers) }?, was_resumed: false })
+        Some(Failed { number: unsafe { calls::number(seen, registers) }?, was_resumed: false })
     }
 
     /// Whether the kernel has resumed it after a `SIGSTOP`, before it was ever seen. It can go on, but not begin again.
@@ -88,26 +88,36 @@ impl Failed {
 
     fn wait(self, registers: &Registers) -> Option<Wait> {
         let register = |name: i32| registers[name as usize];
-        let limited_at = |name| if register(name) == 0 { Wait::Repeatable } else { Wait::Limited(Limit::At(name)) };
-        let on_socket = |option| Limit::of_socket(register(REG_RDI), option).map(Wait::Limited);
         Some(match self.number {
             libc::SYS_clock_nanosleep if register(REG_RSI) as i32 & libc::TIMER_ABSTIME != 0 => Wait::Repeatable,
             libc::SYS_clock_nanosleep | libc::SYS_nanosleep | libc::SYS_poll | libc::SYS_futex => Wait::Remembered,
             libc::SYS_restart_syscall => Wait::Remembered,
             libc::SYS_select | libc::SYS_pselect6 | libc::SYS_ppoll => Wait::Repeatable,
             libc::SYS_pause | libc::SYS_rt_sigsuspend => Wait::Repeatable,
-            libc::SYS_semop | libc::SYS_msgrcv | libc::SYS_msgsnd => Wait::Repeatable,
-            libc::SYS_epoll_wait | libc::SYS_epoll_pwait if (register(REG_R10) as i32) < 0 => Wait::Repeatable,
-            libc::SYS_epoll_wait | libc::SYS_epoll_pwait => Wait::Limited(Limit::Milliseconds),
-            libc::SYS_rt_sigtimedwait => limited_at(REG_RDX),
-            libc::SYS_epoll_pwait2 | libc::SYS_semtimedop => limited_at(REG_R10),
-            libc::SYS_io_getevents | SYS_IO_PGETEVENTS => limited_at(REG_R8),
-            libc::SYS_read | libc::SYS_readv | libc::SYS_recvfrom | libc::SYS_recvmsg => on_socket(libc::SO_RCVTIMEO)?,
-            libc::SYS_recvmmsg | libc::SYS_accept | libc::SYS_accept4 => on_socket(libc::SO_RCVTIMEO)?,
-            libc::SYS_write | libc::SYS_writev | libc::SYS_sendto | libc::SYS_sendmsg => on_socket(libc::SO_SNDTIMEO)?,
-            _ => return None,
+            libc::SYS_msgrcv | libc::SYS_msgsnd => Wait::Repeatable,
+            number => match Forgotten::of(number)? {
+                Forgotten::Milliseconds if register(REG_R10) as i32 >= 0 => Wait::Limited(Limit::Milliseconds),
+                Forgotten::At(name) if register(name) != 0 => Wait::Limited(Limit::At(name)),
+                Forgotten::OfSocket(option) => Wait::Limited(Limit::of_socket(register(REG_RDI), option)?),
+                _ => Wait::Repeatable,
+            },
         })
     }
+}
+
+/// Whether one of the program's handlers may run as this one returns, and so would have ended the wait anyway.
+///
+/// # Safety
+/// `interrupted` must be the context of the handler that is running.
+pub unsafe fn is_handler_due(interrupted: *mut libc::ucontext_t) -> bool {
+    let mut pending = 0_u64;
+    // SAFETY: the caller's promise, and the kernel writes one set.
+    let blocked = unsafe {
+        let _ = syscall!(libc::SYS_rt_sigpending, &raw mut pending, 8);
+        (&raw const (*interrupted).uc_sigmask).cast::<u64>().read()
+    };
+    let mut due = (1..32).chain(34..=64).filter(|signal| (pending & !blocked) >> (signal - 1) & 1 != 0);
+    due.any(|signal| crate::attributes::Action::get(signal).handler > libc::SIG_IGN)
 }
 
 /// Whether the signal has found the thread asleep in a system call, which has failed or is to be made again.

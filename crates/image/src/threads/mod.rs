@@ -16,18 +16,18 @@ pub mod scheduling;
 mod tids;
 mod time_limit;
 
-pub(crate) use tids::rename_robust_mutexes;
 pub use tids::{NAME_CLOCK, revived_clock};
+pub(crate) use tids::{find_cache, rename_robust_mutexes};
 
 use std::ffi::c_void;
-use std::sync::atomic::{AtomicI32, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
+use holdfast_image_format::stop_signal::{self, AFTER_PAUSE, Request, STOP_SIGNAL};
 use holdfast_image_format::{Resume, syscall};
 use rustix::io::Errno;
 
 use self::attendance::{ATTENDANCE, Entry, Stage};
-use self::calls::Sighting;
 use self::interrupted::Failed;
 use self::mask::SignalMask;
 use self::own_state::OwnState;
@@ -36,13 +36,11 @@ use crate::attributes::Action;
 use crate::error::{Context, Failure};
 use crate::{context, give_up, procfs, stack};
 
-/// glibc keeps this signal for `setuid`, and leaves it out of every mask that a program sets. So it reaches threads
-/// that block all signals, and takes none away from the program.
-const STOP_SIGNAL: i32 = 33;
 /// A thread in the kernel, reading from a slow disk say, takes its signal only afterwards.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RECHECK: Duration = Duration::from_millis(2);
 
+static IS_HANDLED: AtomicBool = AtomicBool::new(false);
 static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 /// A stopped thread whose wait [has no name](Failed::is_nameless), or zero.
 static IN_NAMELESS_WAIT: AtomicI32 = AtomicI32::new(0);
@@ -68,7 +66,7 @@ impl Standstill {
         let standstill = Standstill { own: ATTENDANCE.begin_round(rustix::thread::gettid().as_raw_pid()), _mask };
         // A thread may start another before it stops, and a listing may skip one while others end.
         while thread_count()? != ATTENDANCE.present().count() {
-            install_handler();
+            handle_stop_signal();
             let mut asked = Ok(());
             procfs::each_number(c"/proc/self/task", |tid| asked = asked.and_then(|()| ask_to_stop(tid)))
                 .to("list threads")?;
@@ -129,8 +127,10 @@ fn thread_count() -> Result<usize, Failure> {
     Ok(crate::marked::stat(c"/proc/self/task").to("count threads")?.st_nlink as usize - 2)
 }
 
-fn install_handler() {
+/// Has this process resume the waits that a snapshot or a pause ends. glibc replaces the handler as it starts its first thread.
+pub fn handle_stop_signal() {
     let (old, handler) = (Action::get(STOP_SIGNAL), on_stop_signal as *const () as usize);
+    IS_HANDLED.store(true, SeqCst);
     if old.handler != handler {
         GLIBC_HANDLER.store(old.handler, SeqCst);
         handle_signal(STOP_SIGNAL, handler, libc::SA_ONSTACK);
@@ -145,30 +145,12 @@ fn handle_signal(signal: i32, handler: usize, flags: i32) {
     unsafe { Action { handler, flags, restorer, mask: u64::MAX }.set(signal) };
 }
 
-/// `siginfo_t`, as `sigqueue` fills it.
-#[repr(C)]
-#[derive(Default)]
-struct Request {
-    signal: i32,
-    errno: i32,
-    code: i32,
-    padding: i32,
-    /// In place of the sender.
-    seen: Sighting,
-    entry: u32,
-    round: u32,
-    unused: [u64; 12],
-}
-
 fn ask_to_stop(tid: i32) -> Result<(), Failure> {
     if ATTENDANCE.present().any(|entry| entry.tid() == tid) {
         return Ok(());
     }
     let (entry, round) = ATTENDANCE.add(tid).ok_or(Errno::NOBUFS).to("stop so many threads")?;
-    let (pid, seen) = (rustix::process::getpid().as_raw_pid(), Sighting::of(tid));
-    let request = Request { signal: STOP_SIGNAL, code: libc::SI_QUEUE, seen, entry, round, ..Request::default() };
-    // SAFETY: the kernel reads one `siginfo_t`.
-    match unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, pid, tid, STOP_SIGNAL, &raw const request) } {
+    match stop_signal::send(rustix::process::getpid().as_raw_pid(), tid, calls::look_at(tid), entry, round) {
         Err(errno) if errno.0 == libc::ESRCH => Ok(()),
         sent => sent.map(drop).to("signal a thread"),
     }
@@ -213,6 +195,11 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
         failed = unsafe { Failed::find(interrupted, seen) };
         if failed.is_some_and(Failed::is_nameless) {
             IN_NAMELESS_WAIT.store(rustix::thread::gettid().as_raw_pid(), SeqCst);
+        }
+        if entry == AFTER_PAUSE {
+            // SAFETY: likewise.
+            failed.take_if(|_| unsafe { interrupted::is_handler_due(interrupted) });
+            return;
         }
         let layout = frame::Layout::of_this_processor();
         let woke = ATTENDANCE.claim(entry, round).map(|entry| attend(entry, || ATTENDANCE.wait_for_end_of(round)));

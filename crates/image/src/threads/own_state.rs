@@ -13,8 +13,7 @@ const ONLY_ASKING: u64 = 0xffff_ffff;
 pub struct OwnState {
     gs_base: u64,
     name: [u8; 16],
-    /// Where glibc caches the thread's id. The kernel clears it when the thread ends, which is how a join returns.
-    cached_tid: u64,
+    cleared_word: u64,
     robust_list: u64,
     robust_list_length: u64,
     alternate_stack: libc::stack_t,
@@ -31,7 +30,7 @@ impl OwnState {
             let mut state: OwnState = std::mem::zeroed();
             let _ = syscall!(libc::SYS_arch_prctl, ARCH_GET_GS, &raw mut state.gs_base);
             let _ = syscall!(libc::SYS_prctl, libc::PR_GET_NAME, &raw mut state.name);
-            let _ = syscall!(libc::SYS_prctl, libc::PR_GET_TID_ADDRESS, &raw mut state.cached_tid);
+            state.cleared_word = tids::cleared_word();
             let _ =
                 syscall!(libc::SYS_get_robust_list, 0, &raw mut state.robust_list, &raw mut state.robust_list_length);
             let _ = syscall!(libc::SYS_sigaltstack, 0, &raw mut state.alternate_stack);
@@ -49,7 +48,7 @@ impl OwnState {
         // SAFETY: the kernel is given the addresses that it had for this thread, and the same memory is there.
         unsafe {
             syscall!(libc::SYS_prctl, libc::PR_SET_NAME, self.name.as_ptr()).to("name a thread")?;
-            syscall!(libc::SYS_set_tid_address, self.cached_tid).to("make a thread joinable")?;
+            syscall!(libc::SYS_set_tid_address, self.cleared_word).to("make a thread joinable")?;
             syscall!(libc::SYS_sigaltstack, &raw const alternate_stack, 0).to("set a signal stack")?;
             let _ = syscall!(libc::SYS_prctl, libc::PR_SET_TIMERSLACK, self.timer_slack);
             let _ = syscall!(libc::SYS_personality, self.personality);
@@ -65,8 +64,8 @@ impl OwnState {
                 // Without it `sched_getcpu` is stale, which is all that glibc uses it for.
                 let _ = syscall!(libc::SYS_rseq, area, size.max(RSEQ_SIZE_MIN), 0, RSEQ_SIGNATURE);
             }
-            tids::note_revived(self.cached_tid);
         }
+        tids::note_revived();
         scheduling::restore(self.niceness, self.policy);
         Ok(())
     }

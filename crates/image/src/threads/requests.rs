@@ -3,9 +3,9 @@
 use std::ffi::c_int;
 use std::sync::OnceLock;
 
+use holdfast_image_format::stop_signal::Sighting;
 use holdfast_image_format::syscall;
 
-use super::calls::Sighting;
 use super::interrupted::{self, Failed, InHandler};
 use crate::attributes::Action;
 

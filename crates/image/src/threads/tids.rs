@@ -17,6 +17,7 @@ use super::mask::SignalMask;
 use super::names;
 use super::scheduling;
 use crate::context::thread_pointer;
+use crate::error::Failure;
 use crate::stack;
 
 /// A thread whose cached id is not the kernel's.
@@ -37,7 +38,7 @@ fn renamed() -> &'static [Renamed] {
 }
 
 /// # Safety
-/// The thread must exist, and some thread must have been revived.
+/// The thread must exist, and [`find_cache`] must have found the place.
 unsafe fn cache(thread: pthread_t) -> &'static AtomicI32 {
     // SAFETY: the caller's promise; glibc and the kernel treat this word as atomic.
     unsafe { AtomicI32::from_ptr((thread + CACHE_OFFSET.load(SeqCst)) as *mut i32) }
@@ -56,14 +57,32 @@ pub fn forget_all() {
     COUNT.store(0, SeqCst);
 }
 
+/// Finds where ids are cached, and fails unless the calling thread's is there.
+pub fn find_cache() -> Result<(), Failure> {
+    // Before glibc 2.43, the word that the kernel clears as a thread ends is that cache.
+    let cleared = || Some(cleared_word()).filter(|it| *it != 0).map(|it| it.wrapping_sub(thread_pointer()));
+    let Some(offset) = holdfast_glibc::tid_offset().map(u64::from).or_else(cleared) else { return Ok(()) };
+    CACHE_OFFSET.store(offset, SeqCst);
+    let tid = rustix::thread::gettid().as_raw_pid();
+    // SAFETY: this is the calling thread.
+    if unsafe { real_tid(thread_pointer()).unwrap_or_else(|| cache(thread_pointer()).load(SeqCst)) } != tid {
+        return Err(Failure::Thread { tid, what: "a glibc that keeps threads' ids in an unknown place" });
+    }
+    Ok(())
+}
+
+/// The address that the kernel clears when the calling thread ends, which is how a join returns; or zero.
+pub fn cleared_word() -> u64 {
+    let mut address = 0_u64;
+    // SAFETY: the kernel writes one address.
+    let _ = unsafe { syscall!(libc::SYS_prctl, libc::PR_GET_TID_ADDRESS, &raw mut address) };
+    address
+}
+
 /// Notes the calling thread's new id.
-///
-/// # Safety
-/// `cached_tid` must be the address at which its old one is cached, or zero.
-pub unsafe fn note_revived(cached_tid: u64) {
-    if cached_tid != 0 {
-        CACHE_OFFSET.store(cached_tid.wrapping_sub(thread_pointer()), SeqCst);
-        // SAFETY: the caller's promise.
+pub fn note_revived() {
+    if CACHE_OFFSET.load(SeqCst) != 0 {
+        // SAFETY: this is the calling thread.
         note_own(unsafe { cache(thread_pointer()) }.load(SeqCst));
     }
 }
@@ -335,6 +354,7 @@ unsafe fn pthread_create(
         if result != 0 {
             drop(Box::from_raw(start));
         }
+        super::IS_HANDLED.load(std::sync::atomic::Ordering::SeqCst).then(super::handle_stop_signal);
         result
     }
 }

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use std::mem::offset_of;
 
 use holdfast_image_format::syscall;
-use libc::{REG_R8, REG_R10, REG_RAX, REG_RBX, REG_RCX, REG_RDX, REG_RIP};
+use libc::{REG_R8, REG_R10, REG_RAX, REG_RBX, REG_RCX, REG_RDI, REG_RDX, REG_RIP};
 
 use super::calls::{Registers, SYSCALL};
 
@@ -29,14 +29,19 @@ pub enum Limit {
 
 impl Limit {
     pub fn of_socket(descriptor: i64, option: i32) -> Option<Limit> {
-        let (mut time, mut length) = ([0_i64; 2], 16_u32);
-        // SAFETY: the kernel writes one `timeval`.
-        unsafe {
-            syscall!(libc::SYS_getsockopt, descriptor, libc::SOL_SOCKET, option, time.as_mut_ptr(), &raw mut length)
-        }
-        .ok()?;
+        let time = socket_option(descriptor, option)?;
         Some(Limit::OfSocket(time[0].saturating_mul(SECOND).saturating_add(time[1] * 1000))).filter(|_| time != [0; 2])
     }
+}
+
+fn socket_option(descriptor: i64, option: i32) -> Option<[i64; 2]> {
+    let (mut value, mut length) = ([0_i64; 2], 16_u32);
+    // SAFETY: the kernel writes no more than that.
+    unsafe {
+        syscall!(libc::SYS_getsockopt, descriptor, libc::SOL_SOCKET, option, value.as_mut_ptr(), &raw mut length)
+    }
+    .ok()?;
+    Some(value)
 }
 
 #[repr(C)]
@@ -100,7 +105,10 @@ pub unsafe fn resume(registers: &mut Registers, number: i64, limit: Limit, was_r
             }
         };
         if let (Limit::OfSocket(_), 0) = (limit, left) {
-            registers[REG_RAX as usize] = -i64::from(libc::EAGAIN);
+            let is_local =
+                socket_option(registers[REG_RDI as usize], libc::SO_DOMAIN) == Some([libc::AF_UNIX.into(), 0]);
+            let error = if number == libc::SYS_connect && !is_local { libc::EINPROGRESS } else { libc::EAGAIN };
+            registers[REG_RAX as usize] = -i64::from(error);
             return true;
         }
         detour.borrowed.set(BORROWED.map(|name| registers[name as usize]));
@@ -128,12 +136,15 @@ unsafe extern "C" fn stub() {
         ".cfi_startproc; .cfi_def_cfa rsp, 0",
         ".cfi_escape 0x10, 16, 2, 0x73, 0; .cfi_escape 0x10, 3, 2, 0x73, 8",
         "syscall",
+        // A second `connect` runs out of time with another error than the first. This keeps the flags.
+        "lea rcx, [rax + {already}]; jrcxz 2f; jmp 3f; 2: mov rax, -{in_progress}; 3:",
         "mov rcx, [rbx]; mov r11, [rbx + 8]; mov rdx, [rbx + 16]; mov r10, [rbx + 24]; mov r8, [rbx + 32]",
         ".cfi_register rip, rcx; .cfi_register rbx, r11",
         "mov qword ptr [rbx + {number}], 0",
         "mov rbx, r11",
         "jmp rcx",
         ".cfi_endproc",
+        already = const libc::EALREADY, in_progress = const libc::EINPROGRESS,
         number = const offset_of!(Detour, number),
     )
 }

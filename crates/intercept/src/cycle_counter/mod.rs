@@ -11,25 +11,12 @@ use holdfast_rank::{entry_point, unnoticed};
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use crate::loaded::{self, Object};
+use crate::loaded::{self, _r_debug, Object};
 use crate::{clocks, from_program, redirect};
 use trampolines::Trampolines;
 
 /// The objects that have been searched, by their first address. Only the holder of the loader's lock comes here.
 static SEARCHED: Mutex<BTreeMap<usize, Option<Trampolines>>> = Mutex::new(BTreeMap::new());
-
-/// The loader's `struct r_debug`.
-#[repr(C)]
-struct Rendezvous {
-    _version_and_list: [usize; 2],
-    /// An empty function, which the loader calls before and after it changes its list.
-    breakpoint: *const u8,
-    is_changing: libc::c_int,
-}
-
-unsafe extern "C" {
-    static mut _r_debug: Rendezvous;
-}
 
 /// Patches what is loaded now, and whatever is loaded later.
 pub(crate) fn install() {

@@ -373,6 +373,11 @@ impl Files {
                 return Err(self.refuse_mapping(path));
             }
             Operation::Map { address, length, access, flags, offset } => {
+                if flags & libc::MAP_SHARED != 0
+                    && let Some(file) = self.shared_in_place_of(handle, path)
+                {
+                    return super::mapping::map_shared(address..address + length, access, flags, &file, offset);
+                }
                 let (start, copy) =
                     map_copy(address, length, access, flags, |into| self.client.read(handle, offset, into))?;
                 if flags & libc::MAP_SHARED != 0 {

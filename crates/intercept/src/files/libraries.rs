@@ -9,13 +9,21 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 
 use super::names::Name;
+use super::places::tidy;
 use super::{Files, enter, write_all};
+use crate::random::mix;
 
 /// Above the descriptors that the program gets.
 const COPIES_FROM: libc::c_int = 1012;
 
-/// By the program's name for the library. Each keeps its number, since the loader knows by name what it has loaded.
-pub(super) type Copies = BTreeMap<Vec<u8>, OwnedFd>;
+/// Each by the program's name for it.
+#[derive(Default)]
+pub(super) struct Libraries {
+    /// Each keeps its number, since the loader knows by name what it has loaded.
+    copies: BTreeMap<Vec<u8>, OwnedFd>,
+    /// The name that the loader has it by, and a digest of its path and bytes.
+    given: BTreeMap<Vec<u8>, (Vec<u8>, u64)>,
+}
 
 /// What the loader must open in place of `name`, if anything.
 pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
@@ -24,17 +32,26 @@ pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
     let path = path.filter(|path| files.places.is_workspace(path))?;
     drop(files);
     super::installed::note_served(name);
+    let loaded = crate::loaded::paths();
     files = enter()?;
     let (wanted, local) = (files.read_whole(&path), std::fs::read(OsStr::from_bytes(name)).ok());
     (!holdfast_rank::has_started_threads()).then(holdfast_rank::note_jobs_library);
-    match wanted {
-        Ok(bytes) if local.as_ref() != Some(&bytes) || files.libraries.contains_key(name) => {
-            let copied = files.copy_library(name, &bytes);
-            CString::new(format!("/proc/self/fd/{}", copied.unwrap_or(-1))).ok()
+    // The loader would not look at the file for a name that it has, and would know the same file under another.
+    let digest = wanted.as_ref().ok().map(|bytes| mix((tidy(&path), bytes)));
+    let (known, is_loaded) = (&files.libraries.given, |it: &&(Vec<u8>, u64)| loaded.contains(&it.0));
+    let same =
+        known.get(name).filter(is_loaded).or_else(|| known.values().filter(is_loaded).find(|it| Some(it.1) == digest));
+    let given = match (same.cloned(), wanted) {
+        (Some(same), _) => same,
+        _ if loaded.iter().any(|it| it == name) => return None,
+        (_, Ok(bytes)) if local.as_ref() != Some(&bytes) || files.libraries.copies.contains_key(name) => {
+            (format!("/proc/self/fd/{}", files.copy_library(name, &bytes).unwrap_or(-1)).into_bytes(), digest?)
         }
-        Err(Errno::NOENT) if local.is_some() => CString::new([b"/proc/self/fd/-1/", name].concat()).ok(),
-        _ => None,
-    }
+        (_, Err(Errno::NOENT)) if local.is_some() => return CString::new([b"/proc/self/fd/-1/", name].concat()).ok(),
+        _ => (name.into(), digest?),
+    };
+    files.libraries.given.insert(name.into(), given.clone());
+    CString::new(given.0).ok().filter(|given| given.as_bytes() != name)
 }
 
 /// Likewise for a bare name, which the loader will seek in `folders`.
@@ -43,7 +60,7 @@ pub(crate) fn substitute_sought(name: &[u8], folders: Vec<Vec<u8>>) -> Option<CS
         let files = super::order::enter_out_of_turn()?;
         let path = files.job_path(Name { folder: libc::AT_FDCWD, text: &sought, argument: 0 }).ok();
         let path = path.filter(|path| files.places.is_in_directory(path));
-        let is_copied = files.libraries.contains_key(&sought);
+        let is_copied = files.libraries.copies.contains_key(&sought);
         drop(files);
         match path {
             // The loader does not look for what it has.
@@ -72,10 +89,10 @@ impl Files {
     fn copy_library(&mut self, name: &[u8], bytes: &[u8]) -> Result<libc::c_int> {
         let copy = memfd_create(c"library", MemfdFlags::CLOEXEC)?;
         write_all(&copy, bytes)?;
-        match self.libraries.get_mut(name) {
+        match self.libraries.copies.get_mut(name) {
             Some(kept) => rustix::io::dup3(&copy, kept, DupFlags::CLOEXEC)?,
-            None => _ = self.libraries.insert(name.into(), rustix::io::fcntl_dupfd_cloexec(&copy, COPIES_FROM)?),
+            None => _ = self.libraries.copies.insert(name.into(), rustix::io::fcntl_dupfd_cloexec(&copy, COPIES_FROM)?),
         }
-        Ok(self.libraries[name].as_raw_fd())
+        Ok(self.libraries.copies[name].as_raw_fd())
     }
 }

@@ -9,6 +9,7 @@ use holdfast_files::wire::{FileId, Handle, MAPPED, OPEN_FILES, Request};
 use libc::c_int;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
+use std::fs::File;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -112,7 +113,46 @@ pub(super) fn map_copy(
     .map(|start| (start, copy))
 }
 
+/// As `mmap`, of a file that a rank has as shared memory.
+pub(super) fn map_shared(at: Range<usize>, access: c_int, flags: c_int, file: &File, offset: u64) -> Result<usize> {
+    let arguments = [at.start, at.len(), access as _, flags as _, file.as_raw_fd() as _, offset as _];
+    crate::sharing::note_passed(file.as_raw_fd());
+    // SAFETY: the program has asked for a mapping of this file here.
+    unsafe { kernel::call(libc::SYS_mmap, arguments) }.inspect(|_| crate::segments::note_mapping(arguments))
+}
+
+/// The addresses, rights and offset in a line of `/proc/self/maps`, if it is of the copy with this inode.
+fn piece_of_copy(line: &str, inode: u64) -> Option<(Range<usize>, c_int, u64)> {
+    let [addresses, rights, offset, _, number, name, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+        return None;
+    };
+    (name.starts_with("/memfd:") && number.parse() == Ok(inode)).then_some(())?;
+    let (hexadecimal, (start, end)) = (|text| usize::from_str_radix(text, 16).ok(), addresses.split_once('-')?);
+    let access = [('r', libc::PROT_READ), ('x', libc::PROT_EXEC)].into_iter().filter(|it| rights.contains(it.0));
+    Some((hexadecimal(start)?..hexadecimal(end)?, access.map(|it| it.1).sum(), hexadecimal(offset)? as u64))
+}
+
 impl Files {
+    /// Makes the shared mappings of the launcher's file show the machine's `file`.
+    pub(super) fn replace_copies(&mut self, id: FileId, file: &File) {
+        for Followed { range, copy, watched, .. } in Vec::from_iter(self.mappings.extract_if(.., |it| it.id == id)) {
+            let maps = std::fs::read("/proc/self/maps").unwrap_or_default();
+            let inode = rustix::fs::fstat(&copy).map_or(0, |it| it.st_ino);
+            for (at, access, offset) in String::from_utf8_lossy(&maps).lines().filter_map(|it| piece_of_copy(it, inode))
+            {
+                map_shared(at, access, libc::MAP_SHARED | libc::MAP_FIXED, file, range.start + offset)
+                    .expect("it takes the place of a mapping as large");
+            }
+            match (watched, self.unfollowed.iter().position(|it| it.1 == id)) {
+                (Some((handle, _)), _) => self.client.close_own(handle),
+                (None, Some(index)) => {
+                    _ = self.client.request(&Request::Unmapped { id: self.unfollowed.remove(index).1 })
+                }
+                (None, None) => {}
+            }
+        }
+    }
+
     /// For a shared mapping, at `start`, of that `range` of the file.
     pub(super) fn follow_writes(
         &mut self,
@@ -284,9 +324,29 @@ impl Files {
                 let length = self.client.read(handle, offset, &mut piece).unwrap_or(0);
                 holdfast_rank::marked::pwrite(&*copy, &piece[..length], offset - range.start).ok();
             }
-            *is_due = has_writer;
+            *is_due = has_writer || self.client.stores_to(handle).is_some();
             *watched = Some((handle, changes));
             holdfast_rank::arm_after_receive();
+        }
+        self.join_shared_memory();
+    }
+
+    /// For the mapped files that another rank has mapped for writing since.
+    fn join_shared_memory(&mut self) {
+        let mut is_shared =
+            |it: &Followed| it.watched.is_some_and(|(handle, _)| self.client.stores_to(handle).is_some());
+        if !self.mappings.iter().any(&mut is_shared) {
+            return;
+        }
+        holdfast_rank::recording().then(|| self.forget_unmapped());
+        for id in Vec::from_iter(self.mappings.iter().map(|it| it.id)) {
+            let watched =
+                self.mappings.iter().filter(|it| it.id == id).find_map(|it| Some((it.watched?.0, it.path.clone())));
+            if let Some((handle, path)) = watched.filter(|it| self.client.stores_to(it.0).is_some())
+                && let Some(file) = self.shared_in_place_of(handle, &path)
+            {
+                self.replace_copies(id, &file);
+            }
         }
     }
 }

@@ -127,7 +127,7 @@ pub(crate) struct Files {
     name_seed: u64,
     environment: Environment,
     filters: filters::Filters,
-    libraries: libraries::Copies,
+    libraries: libraries::Libraries,
     facts: scratch::Facts,
     /// The names in `/dev/shm` for which the job has others, as far as this rank has used them.
     taken: BTreeSet<Vec<u8>>,

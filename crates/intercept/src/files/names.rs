@@ -320,7 +320,9 @@ impl Files {
             Access { mode, follow } => return self.check_access(path, mode, follow).map(|()| 0),
             Space(into) => {
                 let Answer::Space(space) = self.client.request(&Request::Space { path })? else { unreachable!() };
-                return Ok(structures::put_space(space, into));
+                // Before glibc 2.33, `sem_open` would otherwise seek another folder.
+                let kind = if self.places.is_in_memory(path) { libc::TMPFS_MAGIC } else { 0 };
+                return Ok(structures::put_space(space, kind, into));
             }
             ReadLink(into) => return Ok(put_link(&self.request_bytes(&Request::ReadLink { path })?, into)),
             Enter => {

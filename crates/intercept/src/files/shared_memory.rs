@@ -2,9 +2,9 @@
 //!
 //! A file in `/dev/shm` is the job's, so that it follows its rank. But stores to a mapping cannot reach the launcher. So a file that
 //! is mapped shared and writable moves to the machine, where `shm_open` and children make theirs. A name that the launcher
-//! lacks is sought there.
+//! lacks is sought there, and a rank that has mapped the file only to read gets the machine's too.
 
-use holdfast_files::wire::{Handle, Request, WriterFact};
+use holdfast_files::wire::{Handle, Request, Stores, Target, WriterFact};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::ffi::{CString, OsStr};
@@ -51,10 +51,39 @@ impl Files {
             holdfast_rank::marked::ftruncate(&file, status.size)?;
         }
         // No rank may go on reading what the file was before.
-        if has_name && recorded(is_made || (own.st_dev, own.st_ino) != (status.id.device, status.id.inode)) {
+        let is_replaced =
+            has_name && recorded(is_made || (own.st_dev, own.st_ino) != (status.id.device, status.id.inode));
+        let to = if has_name && !is_replaced { Stores::InPlace } else { Stores::Elsewhere };
+        self.client.request(&Request::Stores { target: Target::Open(handle), to }).ok();
+        if is_replaced {
             self.client.request(&Request::Remove { path: &path, folder: false }).ok();
         }
+        self.replace_copies(status.id, &file);
         Ok(file)
+    }
+
+    /// What a mapping of `handle` must show in place of a copy, if a rank has that as shared memory.
+    pub(super) fn shared_in_place_of(&mut self, handle: Handle, given: &[u8]) -> Option<File> {
+        self.places.is_in_memory(given).then(|| self.client.status(handle));
+        let (to, id) = (self.client.stores_to(handle)?, self.client.id_of(handle));
+        let path = self.request_bytes(&Request::Path { handle }).unwrap_or_else(|_| self.launchers_name(given));
+        let file = holdfast_rank::open(&path[..], OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty()).ok();
+        let is_it = |own: rustix::fs::Stat| to == Stores::Elsewhere || own.st_ino == id.inode;
+        let was_here = recorded(file.as_ref().is_some_and(|file| rustix::fs::fstat(file).is_ok_and(is_it)));
+        // The copy of such a one is made anew at each look.
+        (was_here || to == Stores::Elsewhere).then_some(())?;
+        self.report(SHARED_MEMORY_NOTICE.into());
+        file.filter(|_| was_here).map(File::from).or_else(|| {
+            let cause = "which a rank has mapped for writing, but its machine has no such name; share data by MPI";
+            holdfast_rank::abort(1, &format!("rank {} maps {}, {cause}", self.rank, shown(given)))
+        })
+    }
+
+    /// For a segment of `shm_open`, which is a file of the launcher's if that shares the computer.
+    pub(crate) fn announce_segment(&mut self, name: &[u8]) {
+        let path = super::places::tidy(&[b"/dev/shm/", name].concat());
+        let target = Target::Path { path: &path, follow: false };
+        self.client.request(&Request::Stores { target, to: Stores::InPlace }).ok();
     }
 
     /// Whatever is on this machine, since a replay must make the same requests. Pieces of zeros are left out.

@@ -59,8 +59,9 @@ pub(super) fn make_repeatable(status: &mut libc::stat, descriptor: libc::c_int) 
     (status.st_ctime, status.st_ctime_nsec) = (status.st_mtime, status.st_mtime_nsec);
 }
 
-pub(super) fn put_space(space: Space, into: &mut libc::statfs) -> usize {
+pub(super) fn put_space(space: Space, kind: i64, into: &mut libc::statfs) -> usize {
     *into = Plain::zeroed();
+    into.f_type = kind;
     (into.f_bsize, into.f_frsize, into.f_namelen) = (space.block_size as i64, space.block_size as i64, 255);
     (into.f_blocks, into.f_bfree, into.f_bavail) = (space.blocks, space.blocks_free, space.blocks_available);
     (into.f_files, into.f_ffree) = (space.files, space.files_free);

@@ -37,7 +37,8 @@ static HANDLERS: [AtomicUsize; 65] = [const { AtomicUsize::new(0) }; 65];
 /// the loader may call `malloc`.
 static DEFERRING: AtomicUsize = AtomicUsize::new(0);
 static HAS_NESTED: AtomicBool = AtomicBool::new(false);
-static HANDLED: AtomicU64 = AtomicU64::new(0);
+/// By a hash of the thread.
+static HANDLED: [AtomicU64; 1021] = [const { AtomicU64::new(0) }; _];
 static LAST_UNRECORDED: AtomicI32 = AtomicI32::new(0);
 /// The signals for which we, and not the program, have asked the kernel for details.
 static ADDED_DETAILS: AtomicU64 = AtomicU64::new(0);
@@ -150,7 +151,7 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
         LAST_UNRECORDED.store(signal, Relaxed);
     }
     moments::note_handler();
-    HANDLED.fetch_add(1, Relaxed);
+    HANDLED[runtime::this_thread() % HANDLED.len()].fetch_add(1, Relaxed);
     holdfast_image::note_caught_signal(signal);
     if !is_inside() || NESTED.get().is_some() {
         HANDLERS[signal as usize].load(Relaxed)
@@ -162,10 +163,10 @@ extern "C" fn route(signal: c_int, details: *mut siginfo_t, interrupted: &mut uc
     }
 }
 
-/// How many signals have come for the program's handlers, on any thread.
+/// A count that grows with each signal that comes for one of the program's handlers on this thread.
 #[inline]
 pub fn handled() -> u64 {
-    HANDLED.load(Relaxed)
+    HANDLED[runtime::this_thread() % HANDLED.len()].load(Relaxed)
 }
 
 /// The last signal that has been handled, of the kinds whose moment is never recorded.

@@ -43,6 +43,7 @@ impl OpenFiles {
         let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&opened.file)?), Some(opened)) };
         // A doubt costs a mapping a whole copy, which the rank's own writes alone must not.
         let may_doubt = !self.files[&opened.id].is_mapped() || has_had_children;
+        let stores = self.stores_to(opened);
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
         // If no rank has changed it, something outside the job has.
         usage.changes +=
@@ -51,7 +52,7 @@ impl OpenFiles {
         let has_other_writer = usage.users.iter().any(|(other, user)| *other != rank && user.writable_handles > 0);
         let alone = usage.users.len() == 1 && !self.unfollowed.files.contains_key(&opened.id);
         let user = usage.users.get_mut(&rank).expect("a handle has a user");
-        let changed = user.changes_seen != usage.changes;
+        let changed = user.changes_seen != usage.changes || stores.is_some();
         let is_doubtful = may_doubt && user.time_seen != Some(status.changed);
         let time_seen = Some(status.changed).filter(|it| is_past(*it));
         let wanted = !status.is_folder() && (changed || is_doubtful || !if_changed);
@@ -60,6 +61,8 @@ impl OpenFiles {
 
         // The rank learns its standing only from a view, so nothing may change here unless one is sent.
         (user.changes_seen, user.time_seen) = (usage.changes, time_seen);
+        // So the next view finds a change, even if the mapping is gone by then.
+        usage.changes += u64::from(stores.is_some());
         if alone && user.writable_handles > 0 {
             usage.owner = Some(rank);
         } else if usage.owner == Some(rank) {
@@ -67,6 +70,6 @@ impl OpenFiles {
         }
         let appended_to = user.appended_to.get(&handle).copied().unwrap_or(0);
         let shared = usage.owner != Some(rank);
-        Ok(Answer::View(View { status, changed, is_doubtful, shared, has_other_writer, appended_to, bytes }))
+        Ok(Answer::View(View { status, changed, is_doubtful, shared, has_other_writer, stores, appended_to, bytes }))
     }
 }

@@ -5,6 +5,7 @@
 
 use holdfast_files::wire::supervisor::SETTLE;
 use libc::{c_int, c_long, c_void};
+use rustix::net::sockopt::Timeout;
 use rustix::time::ClockId;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -14,6 +15,7 @@ use crate::files::mapping::HAS_FOLLOWED;
 use crate::files::order::enter_out_of_turn;
 use crate::files::{enter, is_entered, is_ours};
 use crate::kernel::interpose;
+use crate::sockets::whole;
 
 const NO_CHILD: u64 = u64::MAX;
 /// The files have all that was written before so many of the rank's messages.
@@ -33,10 +35,10 @@ const SEMAPHORES_SHARING: usize = 8;
 interpose! {
     fn send(socket: c_int, bytes: *const c_void, length: usize, flags: c_int) -> isize = |real| {
         before_telling();
-        real(socket, bytes, length, flags)
+        whole(Timeout::Send, socket, length, flags, |at, flags| real(socket, bytes.byte_add(at), length - at, flags))
     };
     fn recv(socket: c_int, bytes: *mut c_void, length: usize, flags: c_int) -> isize = |real| {
-        let length = crate::sleeps::receive_all(socket, length, flags, |at| real(socket, bytes.byte_add(at), length - at, flags));
+        let length = whole(Timeout::Recv, socket, length, flags, |at, flags| real(socket, bytes.byte_add(at), length - at, flags));
         (length >= 0).then(|| after_call(libc::SYS_read));
         length
     };

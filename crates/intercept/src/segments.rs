@@ -1,0 +1,93 @@
+//! Stops a replay that would get other memory than the one that its rank has shared with another.
+//!
+//! A rank that maps a file in `/dev/shm` locks a byte of that folder, which the file's inode names, for as long as its process lives.
+//! So the ranks of a computer find each other even when the file has lost its name.
+
+use holdfast_rank::{keyed_outcome, marked};
+use libc::c_int;
+use rustix::fs::{Mode, OFlags};
+use std::collections::VecDeque;
+use std::os::fd::IntoRawFd;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use crate::kernel::{self, Arguments};
+use crate::{files, from_program};
+
+/// Above the locks on names that launchers take there.
+const FIRST_BYTE: i64 = 1 << 62;
+/// Each lock makes the next slower, so only the latest are kept.
+const LOCKS_MAX: usize = 256;
+/// Above the descriptors that the program gets.
+const FOLDER_FROM: c_int = 1012;
+
+static NEXT_KEY: AtomicU64 = AtomicU64::new(14 << 60);
+static LOCKS: Mutex<Locks> = Mutex::new(Locks { folder: None, held: VecDeque::new() });
+
+struct Locks {
+    folder: Option<c_int>,
+    held: VecDeque<i64>,
+}
+
+fn byte_of(inode: u64, writes: bool) -> i64 {
+    FIRST_BYTE + (inode % (1 << 60) * 2 + u64::from(writes)) as i64
+}
+
+impl Locks {
+    /// Gives the kind of lock that the call leaves in its argument.
+    fn call(&mut self, command: c_int, kind: c_int, l_start: i64) -> Option<c_int> {
+        let open = || holdfast_rank::open(c"/dev/shm", OFlags::CLOEXEC, Mode::empty());
+        self.folder = self
+            .folder
+            .or_else(|| Some(rustix::io::fcntl_dupfd_cloexec(open().ok()?, FOLDER_FROM).ok()?.into_raw_fd()));
+        let mut lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len: 1, l_pid: 0 };
+        // SAFETY: these commands take a pointer to such a structure.
+        unsafe { kernel::call(libc::SYS_fcntl, [self.folder? as _, command as _, &raw mut lock as _, 0, 0, 0]) }
+            .ok()?;
+        Some(lock.l_type.into())
+    }
+
+    fn take(&mut self, byte: i64) {
+        self.call(libc::F_SETLK, libc::F_RDLCK, byte);
+        self.held.retain(|held| *held != byte);
+        self.held.push_back(byte);
+        if self.held.len() > LOCKS_MAX {
+            self.held.pop_front().and_then(|oldest| self.call(libc::F_SETLK, libc::F_UNLCK, oldest));
+        }
+    }
+
+    /// Whether another rank has mapped that file, and one of the two may store to it.
+    fn is_shared(&mut self, inode: u64, writes: bool) -> bool {
+        let mut is_held =
+            |writes| self.call(libc::F_GETLK, libc::F_WRLCK, byte_of(inode, writes)) == Some(libc::F_RDLCK);
+        is_held(true) || writes && is_held(false)
+    }
+}
+
+/// After a call of `mmap` with these arguments.
+#[inline]
+pub(crate) fn note_mapping([_, _, access, flags, descriptor, _]: Arguments) {
+    if flags as c_int & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED && from_program() {
+        note_file(descriptor as c_int, access as c_int & libc::PROT_WRITE != 0);
+    }
+}
+
+#[cold]
+fn note_file(descriptor: c_int, writes: bool) -> Option<()> {
+    let link = format!("/proc/self/fd/{descriptor}");
+    let path = marked::readlink(&link).ok().filter(|path| path.to_bytes().starts_with(b"/dev/shm/"))?;
+    let status = marked::stat(&link).ok().filter(|_| !files::is_ours(descriptor))?;
+    let mut locks = LOCKS.try_lock().ok()?;
+    locks.take(byte_of(status.st_ino, writes));
+    holdfast_rank::recording().then_some(())?;
+    let identity =
+        [&status.st_ino.to_le_bytes()[..], &status.st_dev.to_le_bytes(), &holdfast_files::boot_id()].concat();
+    let live = || Some([&identity[..], &[locks.is_shared(status.st_ino, writes).into()]].concat());
+    let record = keyed_outcome(NEXT_KEY.fetch_add(1, Relaxed), live)?;
+    let (was_shared, first) = record.split_last()?;
+    if first != identity && (*was_shared == 1 || locks.is_shared(u64::from_le_bytes(*first.first_chunk()?), writes)) {
+        let cause = "is no longer the memory that it has shared with another rank; share data by MPI";
+        holdfast_rank::abort(1, &format!("a rank cannot replay, since {} {cause}", path.to_string_lossy()));
+    }
+    Some(())
+}
