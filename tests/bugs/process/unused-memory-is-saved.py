@@ -8,7 +8,8 @@ from own_environment import through_a_loss
 
 
 def test(folder):
-    job = through_a_loss(folder, build(folder, "own_environment.cpp"), "memory", every="2s")
+    # The checkpoint that is under way as the steps begin may still have the live field.
+    job = through_a_loss(folder, build(folder, "own_environment.cpp"), "memory", every="2s", later_saves=2)
     least = min(it["image_bytes"] for it in job.events("saved", rank=0)) >> 20
     has_swap = len(Path("/proc/swaps").read_text().splitlines()) > 1
     is_filled = "filled" in job.stdout and not has_swap
