@@ -120,6 +120,7 @@ impl Job {
             pid: None,
             usual_niceness: None,
             runs_to_snapshot: false,
+            stopped_at: Default::default(),
             finalized: false,
             abort: None,
             own_abort: None,
