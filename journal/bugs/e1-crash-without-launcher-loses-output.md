@@ -9,7 +9,10 @@
   meanwhile, the rank gets another try.
 - **Test.** `tests/bugs/process/crash-without-launcher-loses-output.py`.
 - **Cost.** The job keeps its slots until it is attached or cancelled.
-- **Under `--protect none`** the pool itself ends the job at a loss, so a slow reader lacked what the survivors had printed. Their machines now keep that for ten minutes,
-  and the launcher fetches it at once (`unprotected-loss-drops-output.py`).
+- **The pool itself ends a job** at a loss under `--protect none`, when it gives up a rank's copies, and at corrupt memory; a local pool's launcher does at a replay that differs. None waits for the output.
+  The machines now keep what is unpublished, and the launcher fetches it at once, or `attach` later (`unprotected-loss-drops-output.py`, `pools-end-drops-output.py`).
+  They leave out a stream whose replay has not matched, and what the gate holds unless only copies were lacking.
+  The launcher makes the writes whose calls had returned, while its lease lasts (`unprotected-loss-drops-writes.py`). An agent keeps up to 256 MiB of a job for ten minutes, and 128 MiB in all after that.
 - **Rejected.** Leaving that end to the launcher too: stored cluster logs are folded by today's rules, so old jobs would come back to life.
-- **Still open.** Unpublished output is lost if the pool ends a protected job, as when every copy of a rank is lost or its shared memory is corrupt; and so are an unprotected one's pending writes to files.
+- **Still open.** Such writes are lost without a launcher, or if it cannot make them within about 6 s, since the files may be another job's by then. A named pool's job that halts at a replay which differs
+  keeps what a slow reader had not taken, and `cancel` deletes that.

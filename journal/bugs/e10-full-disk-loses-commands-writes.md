@@ -8,4 +8,6 @@
 - **Test.** `tests/bugs/process/command-loses-lines-on-a-full-disk.py`.
 - **Cost.** Two `mprotect` calls and a page for each process. A command that fills a disk on purpose pauses the job. `fallocate` still fails, since it asks whether there is room.
 - **Rejected.** Holding a command back while the disk is full misses one that fills meanwhile. Having the supervisor make each `write` would serve static programs too, for two context switches a call, on pipes as well.
-- **Still open.** A static program, one that has lost its `LD_PRELOAD` (E82), and a rank's child get the error (`child-loses-lines-on-a-full-disk.py`, expected to fail).
+- **Children** ask their rank's supervisor in the same way, which tells the launcher. A command that replaces its `LD_PRELOAD` (E82) gets the library back at its `execve`, as children do (`child-loses-lines-on-a-full-disk.py`).
+  At first no child's question arrived: it had the mark that lets Holdfast's own calls pass the filter.
+- **Still open.** A static program gets the error (`static-command-loses-lines.py`, expected to fail), and so does a child that has outlived its rank.

@@ -14,4 +14,3 @@
   With each command the rank also sends what it has read ahead, up to 1 MiB.
 - **Rejected.** Fetching on demand would serve any input. But the rank is blocked in `read` or `wait` then, and requests at such moments would not replay.
 - **Still open.** MPICH runs the programs that are now stopped. A terminal is empty for a child or command.
-  The rank gets a child's input again if it reads before it has collected that child, or if a handler of `SIGCHLD` does the collecting.

@@ -3,6 +3,6 @@
 - **Found by** independent testing of the fix of [E8](e8-scripts-signal-misses-program.md), which had caused it.
 - **How it showed.** A `SIGHUP` to the launcher and all below it, or a `SIGKILL` to one stand-in, ended the job for good.
 - **Cause.** Any signal to a stand-in counted as its script's, unless the launcher left at once.
-- **Fix.** A `SIGHUP` is dropped within 30 s of the launcher's own. A `SIGKILL` counts only under `timeout`, or after `SIGTERM` or `SIGINT`.
+- **Fix.** A `SIGHUP` is dropped within 30 s of the launcher's own. A `SIGKILL` counts only if the script has announced it, under `timeout`, or after `SIGTERM` or `SIGINT`.
 - **Test.** `tests/bugs/process/outside-signal-ends-scripted-job.py`.
-- **Cost.** A script's bare `kill -9 $!` looks like the OOM killer's, so its program runs on, and the job's code is 1.
+- **Cost.** A bare `SIGKILL` from a static tool of the script's is not announced, so its program runs on, and the job's code is 1.

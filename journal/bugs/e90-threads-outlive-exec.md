@@ -7,4 +7,4 @@
 - **Test.** `tests/bugs/process/threads-outlive-exec.py`.
 - **Cost.** One atomic load for each of those calls.
 - **Rejected.** A signal would stop the threads at once, but one may have a lock that the rank needs to end.
-- **Still open.** Until such a call a thread still computes, writes to mappings, and can crash or `abort`. A call that is under way is completed.
+- **Still open.** Until such a call a thread still computes, writes to mappings, and can crash or `abort` (`thread-aborts-after-exec.py`, expected to fail). A call that is under way is completed.

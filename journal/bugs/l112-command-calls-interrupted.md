@@ -9,11 +9,11 @@
 **Still open.** The moment until the supervisor runs, and all of the wait before Linux 5.19. Seccomp has no way to close that. It takes a handler without `SA_RESTART`, and a call that is not retried.
 Without the supervisor `restart` would give wrong files with code 0, which is worse than an error.
 
-**Tests.** In `tests/bugs/process`: `command-calls-interrupted.py`, and `command-calls-amid-signals.sh`, which is expected to fail.
+**Tests.** In `tests/bugs/process`: `command-calls-interrupted.py`, and `command-calls-amid-signals.sh` for a command without its environment ([E10](e10-full-disk-loses-commands-writes.md)).
 
 **Second fix.** Once [every command had a supervisor](../declared.md), this met jobs without an archive, and System V calls of ranks too. Under a timer of 200 µs a script, a rank, a child and a command each failed within 30 rounds.
 Supervised commands now get a small library in `LD_PRELOAD` that retries (`crates/retry`). The MPI library does so for the other three, now also for `ftruncate` in scripts and for System V's `get`, `ctl` and `shmat`.
-It was not preloaded into commands, since it would replace any other MPI that they use. The test is `supervised-calls-interrupted.py`; the two above drop the library.
+It was not preloaded into commands, since it would replace any other MPI that they use. The test is `supervised-calls-interrupted.py`; the first one above does without the library.
 
 **Left.** Static programs; and in commands, opens within libc other than those of `fopen`, `freopen` and the makers of temporary files, such as `shm_open`'s. `semop`, `msgsnd` and `msgrcv` may rightly be interrupted, so nothing retries them.
 A 32-bit command, or one that takes its environment into a container, prints the loader's warning about the library.

@@ -155,8 +155,14 @@ impl Host for RealHost {
         self.jobs.entry(id).or_insert_with(|| Job::new(id, spec, self.services.clone()))
     }
 
+    fn keep_output(&mut self, id: JobId, ends: Vec<(holdfast_protocol::Stream, holdfast_protocol::Offset)>) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            self.unpublished.keep(id, job.unpublished(ends, crate::unpublished::BYTES_MAX));
+        }
+    }
+
     fn end_job(&mut self, id: JobId) {
-        self.jobs.remove(&id).into_iter().for_each(|job| self.unpublished.keep(id, job.into_unpublished()));
+        self.jobs.remove(&id);
         self.services.disk_writer.remove(records_file(id));
         let is_ours = |name: &String| parse_parcel(name).is_some_and(|(job, _)| job == id);
         self.services

@@ -1,14 +1,17 @@
-//! The stdout and stderr that an unprotected job had yet to publish when it ended. The pool ends such a job at a loss, without
-//! waiting for its launcher, which then fetches them.
+//! The output that a job had yet to publish when the pool ended it, which waits for no launcher. One fetches it afterwards.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
-use holdfast_protocol::JobId;
+use holdfast_protocol::{JobId, Lane};
 use holdfast_wire::OutputPiece;
 
+/// Of one job. It is copied while the event loop stands still.
+pub(crate) const BYTES_MAX: u64 = 256 << 20;
 /// After that, the launcher is taken to be gone.
 const KEPT_FOR: Duration = Duration::from_secs(600);
+/// So much of the latest jobs' stdout and stderr stays even then, for `holdfast attach`.
+const LASTING_MAX: usize = 128 << 20;
 
 #[derive(Default)]
 pub(crate) struct Unpublished(BTreeMap<JobId, (VecDeque<OutputPiece>, Instant)>);
@@ -23,6 +26,12 @@ impl Unpublished {
     }
 
     pub fn tidy(&mut self) {
-        self.0.retain(|_, (pieces, since)| !pieces.is_empty() && since.elapsed() < KEPT_FOR);
+        let mut lasting = 0;
+        for (pieces, _) in self.0.values_mut().rev().filter(|(_, since)| since.elapsed() >= KEPT_FOR) {
+            pieces.retain(|(stream, ..)| stream.lane != Lane::Files);
+            lasting += pieces.iter().map(|(.., bytes)| bytes.len()).sum::<usize>();
+            (lasting > LASTING_MAX).then(|| pieces.clear());
+        }
+        self.0.retain(|_, (pieces, _)| !pieces.is_empty());
     }
 }

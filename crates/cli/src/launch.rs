@@ -81,8 +81,8 @@ fn append_to(path: &Path) -> Result<File> {
 
 /// Where a job's output goes.
 pub struct Output {
-    stdout: Box<dyn Sink>,
-    stderr: Box<dyn Sink>,
+    pub stdout: Box<dyn Sink>,
+    pub stderr: Box<dyn Sink>,
     /// Only a job that can outlive its launcher has one.
     folder: Option<JobFolder>,
     /// What earlier launchers have published.

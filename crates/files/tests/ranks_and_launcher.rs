@@ -302,6 +302,7 @@ fn a_command_sees_what_other_ranks_wrote_before_it() {
     let answer = job.ranks[0]
         .request(&Request::Run {
             input: Default::default(),
+            setup: Default::default(),
             command: b"cat part; exit 3",
             folder: &folder,
             variables: Vec::new(),

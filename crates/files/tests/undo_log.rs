@@ -264,6 +264,7 @@ fn dry_run_after(command: Option<&str>, harm: impl FnOnce(&Path)) -> Result<(), 
             0,
             &frame(&Request::Run {
                 input: Default::default(),
+                setup: Default::default(),
                 command: command.as_bytes(),
                 folder: work.as_os_str().as_bytes(),
                 variables: Vec::new(),

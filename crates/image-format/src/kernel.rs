@@ -14,6 +14,16 @@ pub const RESTORE_FAILED: i32 = 125;
 /// The arguments must be valid for that call, and its effects must break nothing that Rust relies on.
 #[inline]
 pub unsafe fn call(number: i64, given: &[u64]) -> Result<u64, Errno> {
+    // SAFETY: the caller says so.
+    unsafe { call_with_mark(number, given, crate::supervision::mark(number)) }
+}
+
+/// Likewise. The supervisor may hear of a call whose `mark` is zero.
+///
+/// # Safety
+/// As for [`call`].
+#[inline]
+pub(crate) unsafe fn call_with_mark(number: i64, given: &[u64], mark: u64) -> Result<u64, Errno> {
     let argument = |index: usize| given.get(index).copied().unwrap_or(0);
     let result: i64;
     // SAFETY: this is the kernel's calling convention; the caller answers for the call itself.
@@ -24,7 +34,7 @@ pub unsafe fn call(number: i64, given: &[u64]) -> Result<u64, Errno> {
             "mov r9d, 0",
             inlateout("rax") number => result,
             in("rdi") argument(0), in("rsi") argument(1), in("rdx") argument(2),
-            in("r10") argument(3), in("r8") argument(4), inout("r9") argument(5) | crate::supervision::mark(number) => _,
+            in("r10") argument(3), in("r8") argument(4), inout("r9") argument(5) | mark => _,
             lateout("rcx") _, lateout("r11") _,
             options(nostack),
         );

@@ -11,7 +11,7 @@ use crate::syscall;
 pub const LIBRARY: &[u8] = b"libholdfast_retry.so";
 /// How the added variable begins. The loader skips empty names.
 pub const ADDED: &[u8] = b"LD_PRELOAD=: :";
-/// A command that has met a full disk calls `mkdirat` with its descriptor, no name and this mode. Its supervisor answers 1 if it is to wait.
+/// A command or child that has met a full disk calls `mkdirat` with its descriptor, no name and this mode. Its supervisor answers 1 if it is to wait.
 pub const NO_ROOM: u64 = u64::from_le_bytes(*b"no room?");
 const ON_STACK: usize = 1024;
 
@@ -86,5 +86,30 @@ pub unsafe fn with_library<T>(program: usize, environment: Strings, library: &CS
         let failure = exec(list.cast());
         mapped.inspect(|it| _ = syscall!(libc::SYS_munmap, *it, bytes));
         failure
+    }
+}
+
+/// Whether this is a regular file on a disk. `/dev/full` and the kernel's own files can give `ENOSPC` too.
+pub fn is_on_disk(file: i32) -> bool {
+    // SAFETY: both structures consist of integers, and each call writes one.
+    unsafe {
+        let (mut disk, mut status): (libc::statfs, libc::stat) = core::mem::zeroed();
+        call(libc::SYS_fstat, [file as usize, &raw mut status as usize, 0]);
+        status.st_mode & libc::S_IFMT == libc::S_IFREG
+            && call(libc::SYS_fstatfs, [file as usize, &raw mut disk as usize, 0]) == 0
+            && disk.f_blocks > 0
+    }
+}
+
+/// Whether a call that has found no room is to be made again, for which this has paused. It wrote to this `file`, or made a name.
+pub fn awaits_room(file: Option<i32>) -> bool {
+    let pause = libc::timespec { tv_sec: 0, tv_nsec: 200_000_000 };
+    // SAFETY: the kernel checks the name, and reads one time.
+    unsafe {
+        let waits = file.is_none_or(is_on_disk)
+            && crate::kernel::call_with_mark(libc::SYS_mkdirat, &[file.unwrap_or(-1) as u64, 0, NO_ROOM], 0)
+                .map_or_else(|error| error.0 == libc::EINTR, |answer| answer == 1);
+        waits.then(|| syscall!(libc::SYS_nanosleep, &raw const pause, 0));
+        waits
     }
 }

@@ -13,6 +13,7 @@ mod clocks;
 mod cycle_counter;
 mod files;
 mod fortran;
+mod full_disk;
 mod handlers;
 mod hardware;
 mod identity;

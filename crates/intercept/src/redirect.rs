@@ -246,8 +246,14 @@ pub(crate) fn install() -> Result<(), String> {
 
 /// For a script's process at the launcher. `ftruncate` waits for its supervisor too, and so may have to be retried.
 pub(crate) fn install_for_names() {
-    let resizing = on_descriptors().into_iter().filter(|(names, _)| names[0] == c"ftruncate");
-    redirect(&Vec::from_iter(on_names().into_iter().chain(resizing))).ok();
+    let others = [on_descriptors(), on_processes()].concat().into_iter();
+    let others = others.filter(|(names, _)| [c"ftruncate", c"kill"].contains(&names[0]));
+    redirect(&Vec::from_iter(on_names().into_iter().chain(others))).ok();
+}
+
+/// For such a process whose input may be needed again.
+pub(crate) fn install_for_reads() {
+    redirect(&Vec::from_iter(on_descriptors().into_iter().filter(|(names, _)| names[0] == c"read"))).ok();
 }
 
 /// For a process that has not attached, such as a rank's child. A pause stops it too, which must cut no write short.
@@ -261,7 +267,7 @@ pub(crate) fn install_for_writes() {
         c"kill", c"tgkill", c"open", c"openat", c"creat", c"truncate", c"mkdir", c"mkdirat", c"mknodat", c"rmdir",
         c"unlink", c"unlinkat", c"rename", c"renameat", c"renameat2", c"link", c"linkat", c"symlink", c"symlinkat",
         c"chmod", c"stat", c"lstat", c"fstatat", c"__xstat", c"__lxstat", c"__fxstatat", c"statx", c"access",
-        c"faccessat", c"readlink", c"readlinkat", c"fchmodat", c"execve",
+        c"faccessat", c"readlink", c"readlinkat", c"fchmodat", c"execve", c"sendfile", c"copy_file_range",
     ];
     let all = on_descriptors().into_iter().chain(on_names()).chain(on_processes());
     redirect(&Vec::from_iter(all.filter(|(names, _)| wanted.contains(&names[0])))).ok();

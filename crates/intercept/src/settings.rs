@@ -4,12 +4,26 @@ use holdfast_rank::limits::{self, Limit};
 use holdfast_rank::scheduling;
 use libc::{c_int, c_long, c_uint};
 use rustix::io::Result;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use crate::identity::to_kernel;
 use crate::kernel::{self, Arguments};
 
 /// The kernel gives this less the nice value, which is then never negative.
 pub(crate) const NICENESS_BASE: usize = 20;
+
+/// A bit for each resource whose limit the program has set.
+static CHANGED: AtomicU16 = AtomicU16::new(0);
+
+/// Those of the resources that have a bit in `set`.
+pub(crate) fn limits(set: u16) -> Vec<(u32, Limit)> {
+    let resources = (0..u16::BITS).filter(|resource| set >> resource & 1 == 1);
+    resources.filter_map(|resource| Some((resource, limits::get(resource as usize).ok()?))).collect()
+}
+
+pub(crate) fn changed_limits() -> Vec<(u32, Limit)> {
+    limits(CHANGED.load(Relaxed))
+}
 
 pub(crate) fn is_concerned(number: c_long) -> bool {
     let is_scheduling = (libc::SYS_getpriority..=libc::SYS_sched_getscheduler).contains(&number);
@@ -58,5 +72,6 @@ unsafe fn exchange_limit(resource: usize, new: usize, old: usize) -> Result<usiz
         (new as *const Limit).as_ref().map_or(Ok(()), |new| limits::set(resource, *new))?;
         (old as *mut Limit).as_mut().into_iter().for_each(|old| *old = before);
     }
+    CHANGED.fetch_or(u16::from(new != 0).unbounded_shl(resource as u32), Relaxed);
     Ok(0)
 }

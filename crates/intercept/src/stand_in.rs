@@ -13,9 +13,10 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::net::{SocketAddr, UnixStream};
+use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
 use std::sync::OnceLock;
 
+use crate::files::joining::first_input;
 use crate::files::{borrowed, write_all};
 use crate::{loaded, script_tools};
 
@@ -39,6 +40,11 @@ pub(crate) fn prepare() -> bool {
     true
 }
 
+/// For a process that may prove to be the MPI program only in `MPI_Init`.
+pub(crate) fn watch_inputs() {
+    GREETING.get().inspect(|(_, greeting)| first_input::watch(&greeting.descriptors));
+}
+
 /// Never returns, unless the script's one MPI program has been started already. One that is `late` has variables for its second run.
 pub(crate) fn stand_in(late: Option<Vec<Vec<u8>>>) {
     let Some((address, greeting)) = GREETING.get() else { return };
@@ -50,7 +56,17 @@ pub(crate) fn stand_in(late: Option<Vec<Vec<u8>>>) {
     // SAFETY: ignoring a signal has no preconditions.
     unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
     let mut greeting = Greeting { late: late.is_some(), ..greeting.clone() };
+    if greeting.late {
+        let Some(taken) = first_input::take_back(&greeting.descriptors) else {
+            let problem = format!("It has read over {} MiB of a pipe by then", first_input::KEPT_MAX >> 20);
+            eprintln!("holdfast: {}", late_refusal(&problem));
+            // SAFETY: it has no preconditions.
+            unsafe { libc::_exit(1) }
+        };
+        greeting.read_ahead = taken.into_iter().map(|(number, bytes)| (number, bytes.into())).collect();
+    }
     complete(&mut greeting.descriptors);
+    greeting.invocation.environment.retain(|variable| !variable.starts_with(holdfast_rank::retrying::ADDED));
     greeting.invocation.environment.iter_mut().for_each(|variable| remove_retrying_library(variable));
     greeting.invocation.environment.extend(late.into_iter().flatten().map(Into::into));
     let code = serve(&launcher, greeting).unwrap_or_else(|_| {
@@ -94,18 +110,21 @@ pub(crate) fn late_refusal(problem: &str) -> String {
 fn serve(mut launcher: &UnixStream, mut greeting: Greeting) -> io::Result<i32> {
     pass_signals_on(launcher, &mut greeting.invocation)?;
     launcher.write_all(&frame(&greeting))?;
+    let mut placed = std::collections::BTreeSet::new();
     loop {
         let transfer: Transfer = match script::receive(launcher)? {
             Cue::Read { descriptor } => read(descriptor),
             Cue::Write { descriptor, bytes } => write_all(borrowed(descriptor)?, &bytes).map(|()| Vec::new()),
             Cue::Seek { descriptor, offset, is_relative } => {
+                placed.extend(greeting.descriptors.iter().filter(|it| it.number == descriptor).map(|it| it.first));
                 let to = if is_relative { SeekFrom::Current(offset) } else { SeekFrom::Start(offset as u64) };
                 holdfast_rank::marked::seek(borrowed(descriptor)?, to).map(|position| position.to_le_bytes().into())
             }
             Cue::Preview { descriptor } => rest_of_pipe(borrowed(descriptor)?).ok_or(rustix::io::Errno::AGAIN),
             Cue::Exit { code } => {
                 // The script shares these positions, and must write on after what the rank wrote.
-                for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin)) {
+                let is_placed = |it: &Inherited| is_update(&it.origin) && placed.contains(&it.first);
+                for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin) && !is_placed(it)) {
                     holdfast_rank::marked::seek(borrowed(it.number)?, SeekFrom::End(0)).ok();
                 }
                 pass_on(0);
@@ -123,22 +142,43 @@ extern "C" fn pass_on(signal: libc::c_int) {
     SIGNALS.get().map(|pipe| rustix::io::write(pipe, &[signal as u8]));
 }
 
-/// Sends the launcher a pipe with the numbers of the signals that come. Only these can a replay get where the first run did.
+/// Sends the launcher a pipe with the numbers of the signals that come, and the socket of [`kills_of`].
+/// Only these signals can a replay get where the first run did.
 fn pass_signals_on(launcher: &UnixStream, invocation: &mut Invocation) -> io::Result<()> {
     let (reader, writer) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
     SIGNALS.get_or_init(|| writer);
     for signal in [libc::SIGUSR1, libc::SIGUSR2, libc::SIGALRM, libc::SIGQUIT].into_iter().chain(script::TERMINATING) {
         // SAFETY: the handler only makes a system call.
         let before = unsafe { libc::signal(signal, pass_on as *const () as usize) };
-        if before == libc::SIG_IGN && script::TERMINATING.contains(&signal) {
+        if before == libc::SIG_IGN {
             invocation.environment.push([IGNORED, &[signal as u8]].concat().into());
         }
     }
-    let (descriptors, mut space) = ([reader.as_fd()], [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))]);
-    let mut rights = SendAncillaryBuffer::new(&mut space);
-    rights.push(SendAncillaryMessage::ScmRights(&descriptors));
-    rustix::net::sendmsg(launcher, &[io::IoSlice::new(&[0])], &mut rights, SendFlags::empty())?;
+    let kills = UnixDatagram::bind_addr(&kills_of(process::getpid().as_raw_pid())?)?;
+    for descriptors in [[reader.as_fd()], [kills.as_fd()]] {
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut rights = SendAncillaryBuffer::new(&mut space);
+        rights.push(SendAncillaryMessage::ScmRights(&descriptors));
+        rustix::net::sendmsg(launcher, &[io::IoSlice::new(&[0])], &mut rights, SendFlags::empty())?;
+    }
     Ok(())
+}
+
+/// Where the launcher learns that the script kills this `process`, if that is its stand-in. It uses no heap, for a handler's sake.
+fn kills_of(process: i32) -> io::Result<SocketAddr> {
+    let script = GREETING.get().and_then(|(address, _)| address.as_abstract_name()).unwrap_or_default();
+    let mut name = io::Cursor::new([0; 64]);
+    name.write_all(script).and_then(|()| write!(name, "-{}", process.unsigned_abs()))?;
+    SocketAddr::from_abstract_name(&name.get_ref()[..name.position() as usize])
+}
+
+/// Runs in a script's process before it sends a `signal` to a `process`, or to the group that it leads.
+pub(crate) fn before_kill(process: i32, signal: i32) {
+    if signal == libc::SIGKILL
+        && let (Ok(socket), Ok(address)) = (UnixDatagram::unbound(), kills_of(process))
+    {
+        socket.set_nonblocking(true).and_then(|()| socket.send_to_addr(&[0], &address)).ok();
+    }
 }
 
 /// The launcher has added it for the script alone.
@@ -151,6 +191,10 @@ fn remove_retrying_library(variable: &mut Vec<u8>) {
 
 fn is_written_file(origin: &Origin) -> bool {
     matches!(origin, Origin::File { flags, .. } if *flags as i32 & libc::O_ACCMODE != libc::O_RDONLY)
+}
+
+fn is_update(origin: &Origin) -> bool {
+    matches!(origin, Origin::File { flags, .. } if *flags as i32 == libc::O_RDWR)
 }
 
 fn read(descriptor: i32) -> rustix::io::Result<Vec<u8>> {
@@ -176,7 +220,15 @@ fn greeting() -> io::Result<Greeting> {
     let numbers =
         rustix::fs::Dir::new(listing)?.filter_map(|entry| entry.ok()?.file_name().to_str().ok()?.parse().ok());
     let descriptors = numbers.filter_map(examine).collect();
-    Ok(Greeting { invocation, folder: process::getcwd([])?.into_bytes().into(), descriptors, late: false })
+    let limits = crate::settings::limits(!0);
+    Ok(Greeting {
+        invocation,
+        limits,
+        folder: process::getcwd([])?.into_bytes().into(),
+        descriptors,
+        late: false,
+        read_ahead: Vec::new(),
+    })
 }
 
 fn examine(number: i32) -> Option<Inherited> {

@@ -137,7 +137,9 @@ fn join_if_due() {
         if is_program() || when != "init" && is_python && python_imports::lead_to_mpi(&arguments()) {
             stand_in::stand_in(None);
         }
-        return joining::changes::watch();
+        joining::changes::watch();
+        is_python.then(stand_in::watch_inputs);
+        return;
     }
     // The program's children have no ticket. Such a one may be a tool that is linked against MPI and never starts it.
     if holdfast_rank::launched().is_some() {

@@ -4,7 +4,7 @@ use libc::{c_int, c_long, clockid_t};
 use rustix::io::{Errno, Result};
 
 use crate::kernel::{self, Arguments};
-use crate::{clocks, files, from_program, hardware, identity, pipes, random, waits};
+use crate::{clocks, files, from_program, full_disk, hardware, identity, pipes, random, redirect, waits};
 
 /// Carries out a system call for the program.
 ///
@@ -64,7 +64,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
         match number {
             _ if files::joining::changes::are_watched() => return files::joining::changes::dispatch(number, arguments),
             _ if files::joining::has_resigned() => return files::joining::dispatch(number, arguments),
-            _ if !from_program() || crate::redirect::is_only_retried(number) => {}
+            _ if !from_program() || redirect::is_only_retried(number) => return full_disk::call(number, arguments),
             libc::SYS_exit_group => arguments[0] = files::exit_code(first as c_int) as usize,
             libc::SYS_execve => {
                 files::exec::again(arguments);

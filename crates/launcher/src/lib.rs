@@ -28,6 +28,7 @@ mod session;
 mod shortage;
 mod tapes;
 mod undo_folder;
+mod unpublished;
 mod uplink;
 
 pub use diary::DiaryPlace;
@@ -40,3 +41,4 @@ pub use printer::{Retry, Sink};
 pub use seat_addresses::SeatAddresses;
 pub use session::{Parting, RankCommand, Session, Settings, Task};
 pub use undo_folder::{RollbackNotices, UndoFolder};
+pub use unpublished::Unpublished;

@@ -1,13 +1,11 @@
-//! Has a command or script wait for room on a disk, as the launcher does for the ranks' own writes.
+//! Has a command, script or child wait for room on a disk, as the launcher does for the ranks' own writes.
 
 use core::ffi::{CStr, c_int, c_void};
-use core::mem::MaybeUninit;
 
-use holdfast_image_format::retrying::NO_ROOM;
+use holdfast_image_format::retrying::{self, is_on_disk};
 
-use crate::{Arguments, defer_signals, in_children, kind_of, repeat};
+use crate::{Arguments, defer_signals, repeat};
 
-const PAUSE: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 200_000_000 };
 const CANCEL_ASYNCHRONOUS: c_int = 1;
 
 unsafe extern "C" {
@@ -16,25 +14,8 @@ unsafe extern "C" {
 
 /// Whether the call that has just failed is to be made again, for which this has paused. It wrote to this `file`, or made a name.
 pub(crate) fn awaits_room(file: Option<c_int>) -> bool {
-    // SAFETY: every thread has an `errno`, and the kernel checks the pointers.
-    unsafe {
-        let error = *libc::__errno_location();
-        let waits = matches!(error, libc::ENOSPC | libc::EDQUOT)
-            && !in_children::is_child()
-            && file.is_none_or(is_on_disk)
-            && libc::syscall(libc::SYS_mkdirat, file.unwrap_or(-1), 0usize, NO_ROOM) == 1;
-        waits.then(|| libc::syscall(libc::SYS_nanosleep, &PAUSE, 0usize));
-        *libc::__errno_location() = error;
-        waits
-    }
-}
-
-/// `/dev/full` and the kernel's own files give the same error.
-fn is_on_disk(file: c_int) -> bool {
-    let mut disk = MaybeUninit::uninit();
-    // SAFETY: the structure is read only if the call has filled it.
-    let has_blocks = unsafe { libc::fstatfs(file, disk.as_mut_ptr()) == 0 && disk.assume_init_ref().f_blocks > 0 };
-    has_blocks && kind_of(file, c"".as_ptr() as usize) == libc::S_IFREG
+    // SAFETY: every thread has an `errno`.
+    matches!(unsafe { *libc::__errno_location() }, libc::ENOSPC | libc::EDQUOT) && retrying::awaits_room(file)
 }
 
 /// For a call that writes to the descriptor in its argument number `AT`.

@@ -1,10 +1,12 @@
-//! In a rank's child that was started without the MPI library. Its reads wait for the supervisor too, and libc makes many of
-//! those for itself, as in `opendir` and `glob`. So libc's own wrappers are made to jump here.
+//! Keeps this library in each program that a process executes, whatever becomes of `LD_PRELOAD`.
+//!
+//! One that has got it so may be a rank's child without the MPI library. Its reads wait for the supervisor too, and libc makes many
+//! of those for itself, as in `opendir` and `glob`. So libc's own wrappers are made to jump here.
 
 use core::ffi::{CStr, c_char, c_long};
 use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
-use holdfast_image_format::retrying::{ADDED, strings, with_library};
+use holdfast_image_format::retrying::{ADDED, Strings, preloaded, strings, with_library};
 
 use crate::redirect::{Wrapper, redirect};
 use crate::{is_interrupted, repeat, retry, retry_open};
@@ -40,28 +42,33 @@ unsafe extern "C" fn wrapper<const NUMBER: c_long>(a: usize, b: usize, c: usize,
         (|c: usize| unsafe { libc::syscall(NUMBER, a, b, c, d, e, 0usize) as usize }, [a, b, c, d, e, 0]);
     match NUMBER {
         libc::SYS_open => retry_open(|| call(c), arguments),
-        // SAFETY: the caller says so, and the loader keeps the path.
-        libc::SYS_execve => unsafe {
-            with_library(a, c as _, CStr::from_ptr(OWN_PATH.load(Relaxed)), |it| retry(|| call(it as usize), arguments))
-        },
+        // SAFETY: the caller says so.
+        libc::SYS_execve => unsafe { keeping_library(a, c as _, |it| retry(|| call(it as usize), arguments)) },
         _ => repeat(|| call(c), |result| result == usize::MAX && is_interrupted()),
     }
 }
 
-/// Whether this is such a child, and no command or script.
-pub(crate) fn is_child() -> bool {
-    !OWN_PATH.load(Relaxed).is_null()
+/// # Safety
+/// The first two must be valid for `execve`, which `exec` calls with the environment that it is given.
+unsafe fn keeping_library(program: usize, environment: Strings, exec: impl Fn(Strings) -> usize) -> usize {
+    // SAFETY: the caller says so, and the loader keeps the path.
+    unsafe {
+        let own = CStr::from_ptr(OWN_PATH.load(Relaxed));
+        let is_kept = preloaded(strings(environment)).split(|it| b": ".contains(it)).any(|it| it == own.to_bytes());
+        if is_kept { exec(environment) } else { with_library(program, environment, own, exec) }
+    }
 }
 
 pub(crate) fn on_load() {
     // SAFETY: the program has yet to start, so nothing else uses its environment, which ends with a null.
     unsafe {
         let (list, mut own) = (libc::environ, core::mem::zeroed::<libc::Dl_info>());
-        let Some(at) = strings(list.cast()).position(|it| it.starts_with(ADDED)) else { return };
-        list.add(at).copy_from(list.add(at + 1), strings(list.cast()).count() - at);
+        let added = strings(list.cast()).position(|it| it.starts_with(ADDED));
+        added.inspect(|&at| list.add(at).copy_from(list.add(at + 1), strings(list.cast()).count() - at));
         if libc::dladdr(on_load as _, &raw mut own) != 0 {
             OWN_PATH.store(own.dli_fname.cast_mut(), Relaxed);
-            WRAPPERS.into_iter().for_each(|(name, wrapper)| redirect(c"libc.so.6", name, wrapper));
+            let wanted = WRAPPERS.into_iter().filter(|(name, _)| added.is_some() || *name == c"execve");
+            wanted.for_each(|(name, wrapper)| redirect(c"libc.so.6", name, wrapper));
         }
     }
 }

@@ -27,7 +27,7 @@ static ON_LOAD: extern "C" fn(c_int) = on_load;
 extern "C" fn on_load(_: c_int) {
     in_children::on_load();
     // Before glibc 2.34, libpthread had a copy.
-    for library in [c"libc.so.6", c"libpthread.so.0"].into_iter().filter(|_| !in_children::is_child()) {
+    for library in [c"libc.so.6", c"libpthread.so.0"] {
         // SAFETY: it does for libc's, and the program has yet to start.
         unsafe { redirect::redirect(library, c"write", full_disk::write) };
     }

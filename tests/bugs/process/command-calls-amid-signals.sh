@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug L112. Expected to fail.
+# Bug L112.
 exec "$(dirname "$0")/command-calls-interrupted.py" storm

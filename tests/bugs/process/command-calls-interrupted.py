@@ -2,7 +2,7 @@
 # Bug L112.
 """With an archive, a command's `mkdir` must not fail with EINTR, which it never does on a local disk. One of its processes waits
 in a call for the launcher, which stands still, when another makes a call and gets a signal. With the argument "storm", signals never cease.
-The command drops the library that would retry the call."""
+The command drops the library that would retry the call. It gets that back in a storm, but not if it starts by way of the loader."""
 import sys
 sys.dont_write_bytecode = True
 from unusual_calls import *
@@ -25,7 +25,8 @@ finally:
 
 
 def test(folder):
-    program, cwd = compile_cases(folder, f'-DAPPENDS="env -u LD_PRELOAD {Path(sys.executable).resolve()} -B note.py && echo fine"'), fresh(folder, "job")
+    loader = "" if "storm" in sys.argv else "/lib64/ld-linux-x86-64.so.2"
+    program, cwd = compile_cases(folder, f'-DAPPENDS="env -u LD_PRELOAD {loader} {Path(sys.executable).resolve()} -B note.py && echo fine"'), fresh(folder, "job")
     (cwd / "hold").touch(), (cwd / "stay").touch()
     (cwd / "note.py").write_text("import os, signal, threading, time\nsignal.signal(signal.SIGALRM, lambda *_: 0)" + (STORM if "storm" in sys.argv else QUEUED))
     job = Job(cwd, "-n", 2, "--machines", 3, "--checkpoint-every", "300ms", "--archive", folder / "archive", "--archive-every", "600s", program, "command")

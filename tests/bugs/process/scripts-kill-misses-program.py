@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E8. Expected to fail.
+# Bug E8.
 """A script's bare SIGKILL must end its program."""
 import sys
 
@@ -9,9 +9,9 @@ from short_models import model, script
 
 
 def test(folder):
-    cwd, program = fresh(folder, "run"), model(folder, 'put("running", ""), sleep(3), puts("alive");')
-    job = Job(cwd, "-n", 1, script(cwd, f"{program} &\nuntil [ -e running ]; do sleep 0.05; done; kill -9 $!"))
-    return job.wait() is not None and not job.stdout, f"code {job.process.poll()} and {job.stdout!r}"
+    cwd, program = fresh(folder, "run"), model(folder, 'put("running", ""), sleep(30), puts("alive");')
+    job = Job(cwd, "-n", 1, script(cwd, f"{program} &\nuntil [ -e running ]; do sleep 0.05; done; kill -9 $!; wait $!; echo $?"))
+    return (job.wait(), job.stdout) == (137, "137\n"), f"code {job.process.poll()} and {job.stdout!r}"
 
 
 main(test)

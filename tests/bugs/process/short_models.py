@@ -1,7 +1,8 @@
 """Programs and job scripts of a few lines, which a test gives as text."""
 import resource
+import subprocess
 
-from harness import build
+from harness import build, cleanups
 
 FRAME = r"""#include <fcntl.h>
 #include <mpi.h>
@@ -13,6 +14,7 @@ FRAME = r"""#include <fcntl.h>
 #include <unistd.h>
 void put(const char *path, const char *text) { FILE *file = fopen(path, "w"); fputs(text, file); fclose(file); }
 void await(const char *path) { while (access(path, F_OK)) usleep(20000); }
+void await_end(const char *process) { while (getpgid(atoi(process)) > 0) usleep(20000); }
 void barrier(void) { MPI_Barrier(MPI_COMM_WORLD); }
 long sum(FILE *input) { long value, all = 0; while (fscanf(input, "%ld", &value) == 1) all += value; return all; }
 BEFORE
@@ -36,3 +38,15 @@ def script(cwd, text):
     (path := cwd / "job.sh").write_text(f"#!/bin/bash\n{text}\n")
     path.chmod(0o755)
     return path
+
+
+class Cue(subprocess.Popen):
+    """A process for `await_end`, which needs no launcher."""
+
+    def __init__(self):
+        super().__init__(["cat"], stdin=subprocess.PIPE)
+        cleanups.append(self.give)
+
+    def give(self):
+        self.kill()
+        self.wait()

@@ -43,18 +43,25 @@ pub(super) fn made(arena: &Option<Arc<Arena>>) -> &Arc<Arena> {
 }
 
 impl Job {
-    /// What is left in its logs of stdout and stderr. A protected job's may have bytes of a replay that have not been checked.
-    pub(crate) fn into_unpublished(mut self) -> VecDeque<OutputPiece> {
+    /// What is left in its logs before these `ends`, as far as it fits in `room` bytes. An empty piece stands for the rest of one.
+    pub(crate) fn unpublished(&mut self, mut ends: Vec<(Stream, Offset)>, mut room: u64) -> VecDeque<OutputPiece> {
         let mut pieces = VecDeque::new();
-        if self.protected || self.is_corrupt() {
+        if self.is_corrupt() {
             return pieces;
         }
         Vec::from_iter(self.processes.keys().copied()).into_iter().for_each(|rank| self.collect_output(rank));
-        for (stream, log) in self.logs.iter_mut().filter(|(it, _)| matches!(it.lane, Lane::Stdout | Lane::Stderr)) {
-            let (arena, end) = (made(&self.arena), log.end(made(&self.arena)));
-            let starts = (log.head.offset..end).step_by(PIECE as usize);
-            pieces.extend(starts.map(|at| (*stream, at, log.read(arena, at..end.min(at + PIECE)).into())));
+        ends.sort_by_key(|(stream, _)| stream.lane == Lane::Files);
+        for (stream, end) in ends {
+            let Some(log) = self.logs.get_mut(&stream) else { continue };
+            let (arena, start) = (made(&self.arena), log.head.offset);
+            let wanted = log.end(arena).min(end).max(start);
+            let end = wanted.min(start + room);
+            room -= end - start;
+            let starts = (start..end).step_by(PIECE as usize);
+            pieces.extend(starts.map(|at| (stream, at, log.read(arena, at..end.min(at + PIECE)).into())));
+            pieces.extend((end < wanted).then(|| (stream, end, Default::default())));
         }
+        pieces.retain(|_| !self.is_corrupt());
         pieces
     }
 

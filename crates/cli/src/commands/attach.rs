@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use holdfast_launcher::{Legacy, Task, UndoFolder, records};
-use holdfast_protocol::JobId;
+use holdfast_launcher::{Chunk, Legacy, Task, UndoFolder, Unpublished, records};
 use holdfast_protocol::cluster::{JobSpec, LauncherState, Pool, Protect};
+use holdfast_protocol::{JobId, Lane};
 use holdfast_sandbox::{Access, Grants, Policy};
 use holdfast_wire::{Place, Program};
 
@@ -58,6 +58,7 @@ impl Attach {
             cannot()
         );
         let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
+        let has_archive = holdfast_wire::decode::<Program>(&job.spec.program).is_some_and(|it| it.archive.is_some());
         let mut policy = None;
         if job.ending.is_none() {
             let policy = policy.insert(self.policy(&folder, &job.spec, &sight.pool).with_context(cannot)?);
@@ -74,9 +75,13 @@ impl Attach {
         folder.take_over(self.force || self.standby).with_context(cannot)?;
         let (diary, is_recorded) = (folder.diary(), folder.grants().is_some());
         let (addresses, sync_files) = (contact.addresses.clone(), folder.syncing());
-        let output = Output::spooled(folder, true)?;
+        let mut output = Output::spooled(folder, true)?;
         sight.refresh()?;
         if let Some(ending) = &sight.job(Some(&id.to_string()))?.1.ending {
+            // A restart prints it instead, and may have done so.
+            if ending.may_precede_output() && !has_archive {
+                print_unpublished(&mut output, &sight.pool, &contact.secret, id)?;
+            }
             ending.reason.iter().for_each(say);
             let code = output.code(ending.code);
             output.retire();
@@ -132,4 +137,17 @@ fn stand_by(sight: &mut Sight, id: JobId) -> Option<i32> {
             ending => return Some(ending.and_then(Option::as_ref).map_or(1, |ending| ending.code)),
         }
     }
+}
+
+/// For a job that the pool has ended. Its files may be another's by now.
+fn print_unpublished(output: &mut Output, pool: &Pool, secret: &[u8], id: JobId) -> Result<()> {
+    let known = std::collections::BTreeMap::from_iter(output.published.iter().copied());
+    let Unpublished { pieces, warnings } =
+        Unpublished::fetch(pool, secret, id, |it| known.get(&it).map_or(0, |it| *it));
+    for (stream, bytes) in pieces.into_iter().filter(|(stream, _)| stream.lane != Lane::Files) {
+        let sink = if stream.lane == Lane::Stdout { &mut output.stdout } else { &mut output.stderr };
+        sink.publish(&[Chunk { rank: stream.from.0, bytes }], &mut Err)?;
+    }
+    warnings.iter().for_each(say);
+    Ok(output.stdout.sync().and(output.stderr.sync())?)
 }

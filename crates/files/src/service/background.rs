@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, Timespec, flock};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
+use serde::{Deserialize, Serialize};
 
 use super::capture::Capture;
 use super::script_signals::SHUTDOWN_SPREAD;
@@ -29,11 +30,28 @@ const DETACHED: u8 = b'd';
 const ENDED: u8 = b'e';
 const CUT_SHORT: u8 = b'c';
 const STREAMS: [&[u8]; 2] = [b".1", b".2"];
+/// Beside those is a file with their [`Place`]s, unless they are the usual ones.
+const PLACES: &str = "to";
 const PLAIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 const TEXT_AT: usize = 64;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 /// Work that is just ending gets this long. A process closes its output, which wakes the waiter, before it can be reaped.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
+
+/// Where such work's output belongs. A stream is 0 for the job's stdout, and 1 for its stderr.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) enum Place {
+    Stream(usize),
+    /// The `stream` stands in for one that is gone.
+    File {
+        path: OsString,
+        inode: u64,
+        stream: usize,
+    },
+    Nowhere,
+}
+
+pub(super) const USUAL_PLACES: [Place; 2] = [Place::Stream(0), Place::Stream(1)];
 
 /// The folder of those files. They have the names of their commands' records.
 pub(super) struct Background(PathBuf);
@@ -53,7 +71,7 @@ impl Background {
     }
 
     /// Removes and gives the stdout and the stderr that are kept here.
-    pub fn take_output(&self) -> [Vec<u8>; 2] {
+    pub fn take_output(&self) -> Vec<(Place, Vec<u8>)> {
         let (Ok(folder), mut entries) = (open_folder(&self.0), Vec::from_iter(self.entries())) else {
             return Default::default();
         };
@@ -64,11 +82,16 @@ impl Background {
             rustix::fs::unlinkat(&folder, name, AtFlags::empty()).ok();
             bytes
         };
-        STREAMS.map(|end| {
-            let names =
-                entries.iter().map(|entry| entry.file_name()).filter(|name| name.as_encoded_bytes().ends_with(end));
-            names.filter_map(take).flatten().collect()
-        })
+        let mut places = std::collections::BTreeMap::new();
+        let with_place = |name: OsString| {
+            let stream = STREAMS.iter().position(|end| name.as_encoded_bytes().ends_with(end))?;
+            let read = |note: &PathBuf| {
+                take(note.into()).and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or(USUAL_PLACES)
+            };
+            let place = places.entry(Path::new(&name).with_extension(PLACES)).or_insert_with_key(read)[stream].clone();
+            Some((place, take(name)?))
+        };
+        entries.iter().map(|entry| entry.file_name()).filter_map(with_place).collect()
     }
 
     /// Forgets the work of commands that will run again.
@@ -188,10 +211,12 @@ pub(super) struct Watch {
     leash: CString,
     contents: Vec<u8>,
     saved: [Saved; 2],
+    /// The name and contents of the file of [`PLACES`].
+    places: Option<(CString, Vec<u8>)>,
 }
 
 impl Watch {
-    pub fn new(background: &Background, name: &CStr, text: &[u8]) -> io::Result<Watch> {
+    pub fn new(background: &Background, name: &CStr, text: &[u8], places: &[Place; 2]) -> io::Result<Watch> {
         fs::create_dir(&background.0).ok();
         let mut contents = [&[AWAITED], &crate::boot_id()[..]].concat();
         contents.resize(TEXT_AT, 0);
@@ -200,12 +225,15 @@ impl Watch {
         let saved =
             |end| CString::new([name.to_bytes(), end].concat()).map(|name| Saved { name, file: None, length: 0 });
         let saved = [saved(STREAMS[0])?, saved(STREAMS[1])?];
-        Ok(Watch { folder: open_folder(&background.0)?, name: name.into(), leash, contents, saved })
+        let note = CString::new([name.to_bytes(), b".", PLACES.as_bytes()].concat())?;
+        let places = postcard::to_allocvec(places).ok().filter(|_| *places != USUAL_PLACES).map(|it| (note, it));
+        Ok(Watch { folder: open_folder(&background.0)?, name: name.into(), leash, contents, saved, places })
     }
 
     /// Makes both files, before the command's end is told.
     pub fn begin(&self, records: &File) -> io::Result<[File; 2]> {
         let leash = create_locked(records, &self.leash)?;
+        self.places.iter().for_each(|(name, bytes)| _ = create(&self.folder, name).map(|it| it.write_all_at(bytes, 0)));
         Ok([self.announce()?, leash])
     }
 

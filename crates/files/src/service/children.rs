@@ -28,6 +28,8 @@ pub(super) enum ChildNews {
     Differs(crate::wire::supervisor::Difference),
     /// Likewise. See [`crate::wire::supervisor::SETTLE`].
     Settle,
+    /// Likewise. One waits for room on a disk, to write this file or else to make one.
+    NoRoom(Option<std::ffi::OsString>),
 }
 
 /// Those of the file and of its folder.
@@ -58,6 +60,10 @@ impl FileService {
             }
             Ok(ChildNews::Settle) => {
                 self.stream(rank).children_asked_at = Some(self.new_moment());
+                return false;
+            }
+            Ok(ChildNews::NoRoom(path)) => {
+                self.errands.full_disk().note(&format!("a child of rank {rank}"), path.map(Into::into));
                 return false;
             }
             Ok(ChildNews::Ended) => Event::Ended,

@@ -17,9 +17,10 @@ use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
 use rustix::io::Errno;
 use rustix::process::Pid;
 
-use super::background::{self, Background, is_held};
+use super::background::{self, Background, Place, USUAL_PLACES, is_held};
 use super::capture::{Capture, Shared};
 use super::command_input::taken;
+use super::command_setup::{self, Setup};
 use super::disk;
 use super::full_disk::FullDisk;
 use super::late_output::{LateOutput, ON_DISK};
@@ -39,6 +40,8 @@ type FilterKey = (u32, u64);
 /// With the record of its waiter.
 type Filter = (Running, Option<Record>);
 
+/// A command's stdout and stderr.
+type Outputs = ([Arc<File>; 2], [Place; 2]);
 /// Each name, with its new value or with none.
 type Changes = Vec<(OsString, Option<OsString>)>;
 
@@ -65,12 +68,13 @@ pub(super) struct Commands {
     /// None if no command has left anything running when it ended.
     background: Mutex<Option<LateOutput>>,
     /// By process, the stdout and stderr of the commands that have not ended.
-    unfinished: Mutex<BTreeMap<u32, [Arc<File>; 2]>>,
+    unfinished: Mutex<BTreeMap<u32, Outputs>>,
 }
 
 pub(super) struct Running {
     child: Child,
     output: [Arc<File>; 2],
+    places: [Place; 2],
     /// Unless the waiter has it.
     capture: Option<Shared>,
     supervised: Option<Supervised>,
@@ -141,7 +145,7 @@ impl Commands {
     pub fn spawn(
         &self,
         rank: u32,
-        mut shell: Command,
+        (mut shell, (setup, places)): (Command, Setup),
         input: Stdio,
         terms: Option<Terms>,
         orders: Option<&Orders>,
@@ -149,8 +153,9 @@ impl Commands {
         let output = [unnamed_file()?, unnamed_file()?];
         let mut capture = Some(Capture::new(&mut shell, [held(&output[0])?, held(&output[1])?])?);
         // A record that stays would say that the command has not begun.
-        let interpose =
-            |it: &Orders| Waiter::interpose(&mut shell, it, &output, &mut capture).inspect_err(|_| it.record.remove());
+        let interpose = |it: &Orders| {
+            Waiter::interpose(&mut shell, it, (&output, &places), &mut capture).inspect_err(|_| it.record.remove())
+        };
         let waiter = orders.map(interpose).and_then(Result::ok);
         self.surround(rank, &mut shell)?;
         let output = output.map(Arc::new);
@@ -158,6 +163,7 @@ impl Commands {
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
         let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell| {
+            command_setup::apply(&setup, shell);
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
         });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
@@ -175,8 +181,8 @@ impl Commands {
             }
             Some((waiter, id))
         });
-        self.unfinished().insert(child.id(), output.clone());
-        Ok(Running { child, output, capture, supervised, waiter })
+        self.unfinished().insert(child.id(), (output.clone(), places.clone()));
+        Ok(Running { child, output, places, capture, supervised, waiter })
     }
 
     fn waited(&self) -> MutexGuard<'_, Option<HashSet<Pid>>> {
@@ -274,7 +280,7 @@ impl Commands {
     /// Ends its input, and waits for it.
     pub fn finish(
         &self,
-        Running { child, output, capture, supervised, waiter }: Running,
+        Running { child, output, places, capture, supervised, waiter }: Running,
         input: Option<File>,
     ) -> io::Result<Answer> {
         let (id, (status, kept_from)) = (child.id(), self.wait(child, waiter)?);
@@ -288,10 +294,10 @@ impl Commands {
         let told = kept_from.unwrap_or([output[0].metadata()?.len(), output[1].metadata()?.len()]);
         let (stdout, stderr) = (disk::read(&output[0], 0, told[0])?.into(), disk::read(&output[1], 0, told[1])?.into());
         capture.iter().try_for_each(|capture| capture.lock().expect("a panic aborts").hold(held))?;
-        for (stream, (file, told)) in output.into_iter().zip(told).enumerate() {
+        for ((file, told), place) in output.into_iter().zip(told).zip(places) {
             if is_held(&file) || file.metadata()?.len() > told {
                 self.background().get_or_insert_default().add(
-                    stream,
+                    place,
                     file,
                     if kept_from.is_some() { ON_DISK } else { told },
                 );
@@ -303,7 +309,7 @@ impl Commands {
     pub fn open_filter(
         &self,
         key: FilterKey,
-        shell: Command,
+        shell: (Command, Setup),
         terms: Option<Terms>,
         orders: Option<Orders>,
     ) -> io::Result<()> {
@@ -335,7 +341,7 @@ impl Commands {
     /// Counts whatever writes to the `script`'s pipes as left running. With a `background`, a later launcher learns of that.
     pub fn await_rest_of(&self, script: Script, background: Option<&Background>) -> io::Result<()> {
         let text = b"the job's script";
-        let watch = |it| background::Watch::new(it, &CString::new(script.name.clone()).ok()?, text).ok();
+        let watch = |it| background::Watch::new(it, &CString::new(script.name.clone()).ok()?, text, &USUAL_PLACES).ok();
         let watch = background.filter(|_| script.has_processes()).and_then(watch);
         let (output, mut pipes) = ([unnamed_file()?, unnamed_file()?], [None, None]);
         let streams = Vec::from_iter(script.into_late_output());
@@ -344,7 +350,11 @@ impl Commands {
             let (mut held, told) = (held(&output[stream])?, if watch.is_some() { ON_DISK } else { 0 });
             held.write_all(&first)?;
             pipes[stream] = pipe.map(|pipe| (pipe.into(), held));
-            self.background().get_or_insert_default().add(stream, output[stream].try_clone()?.into(), told);
+            self.background().get_or_insert_default().add(
+                Place::Stream(stream),
+                output[stream].try_clone()?.into(),
+                told,
+            );
         }
         match watch {
             Some(watch) => watch.keep_on_thread(output, Capture::of(pipes), self.has_left.clone()),
@@ -361,15 +371,15 @@ impl Commands {
         self.background.lock().expect("a panic aborts")
     }
 
-    fn unfinished(&self) -> MutexGuard<'_, BTreeMap<u32, [Arc<File>; 2]>> {
+    fn unfinished(&self) -> MutexGuard<'_, BTreeMap<u32, Outputs>> {
         self.unfinished.lock().expect("a panic aborts")
     }
 
     /// With what the commands that still run have printed so far.
-    pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+    pub fn take_late_output(&self) -> Vec<(Place, Vec<u8>)> {
         let unfinished = std::mem::take(&mut *self.unfinished());
-        for (stream, file) in unfinished.into_values().flat_map(|output| output.into_iter().enumerate()) {
-            self.background().get_or_insert_default().add(stream, file, 0);
+        for (file, place) in unfinished.into_values().flat_map(|(output, places)| output.into_iter().zip(places)) {
+            self.background().get_or_insert_default().add(place, file, 0);
         }
         self.background().as_mut().map(LateOutput::take).unwrap_or_default()
     }

@@ -13,8 +13,7 @@ use holdfast_sandbox::Policy;
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 
-use super::background::Background;
-use super::command_input;
+use super::background::{Background, Place};
 use super::commands::{CommandHooks, Commands};
 use super::input::Input;
 use super::open_files::OpenFiles;
@@ -23,6 +22,7 @@ use super::second_writers::Watch;
 use super::supervisor::{self, Event, Report, Terms};
 use super::used_mounts::UsedMounts;
 use super::waiter::{Orders, Record};
+use super::{command_input, command_setup};
 use crate::wire::script::{Cue, Progress};
 use crate::wire::{Answer, Reply, Request, Variables};
 
@@ -195,7 +195,8 @@ impl Errands {
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
                 self.start(rank, move || inherit(record, report));
             }
-            Request::Run { command, folder, ref variables, ref input } => {
+            Request::Run { command, folder, ref variables, ref input, ref setup } => {
+                let setup = command_setup::complete(rank, setup, files);
                 let input = command_input::prepare(rank, input, files, standard);
                 let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
@@ -205,15 +206,16 @@ impl Errands {
                 self.start(rank, move || {
                     let input = input()?;
                     let stdin = input.as_ref().map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
-                    commands.finish(commands.spawn(rank, shell(), stdin, terms, orders.as_ref())?, input)
+                    commands.finish(commands.spawn(rank, (shell(), setup), stdin, terms, orders.as_ref())?, input)
                 });
             }
-            Request::OpenFilter { filter, command, folder, ref variables } => {
+            Request::OpenFilter { filter, command, folder, ref variables, ref setup } => {
+                let setup = command_setup::complete(rank, setup, files);
                 let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, false));
                 self.filters.insert((rank, filter), Instant::now());
                 let orders = self.orders(None, files, command);
                 self.start(rank, move || {
-                    commands.open_filter((rank, filter), shell(), terms, orders).map(|()| Answer::Done)
+                    commands.open_filter((rank, filter), (shell(), setup), terms, orders).map(|()| Answer::Done)
                 });
             }
             Request::Feed { filter, bytes } => {
@@ -225,13 +227,13 @@ impl Errands {
         }
     }
 
-    pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+    pub fn take_late_output(&self) -> Vec<(Place, Vec<u8>)> {
         let (waiting, mut output) =
             (std::mem::take(&mut *self.scripts.0.lock().expect("a panic aborts")), self.commands.take_late_output());
         waiting
             .into_values()
             .flat_map(Script::into_late_output)
-            .for_each(|(stream, (_, bytes))| output[stream].extend(bytes));
+            .for_each(|(stream, (_, bytes))| output.push((Place::Stream(stream), bytes)));
         output
     }
 
@@ -244,6 +246,10 @@ impl Errands {
         self.resumed
             .iter()
             .any(|ended| poll(&mut [PollFd::new(ended, PollFlags::IN)], Some(&Default::default())) != Ok(1))
+    }
+
+    pub fn full_disk(&self) -> &super::full_disk::FullDisk {
+        &self.commands.full_disk
     }
 
     pub fn no_room(&self) -> Option<String> {

@@ -1,4 +1,4 @@
-//! Knows whether a command or script waits for room on a disk.
+//! Knows whether a command, script or child waits for room on a disk.
 
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -15,13 +15,17 @@ pub(super) struct FullDisk(Arc<Mutex<Option<(String, Instant)>>>);
 impl FullDisk {
     /// Learns from the events of a command of `rank`, and passes them on to `report`.
     pub fn before(&self, rank: u32, report: Report) -> Report {
-        let FullDisk(last) = self.clone();
+        let own = self.clone();
         Arc::new(move |event| {
             let Event::NoRoom(path) = event else { return report(event) };
-            let name = path.map_or("a file".into(), |path| path.display().to_string());
-            let text = format!("{name} for a command or script of rank {rank}: its disk or quota is full");
-            *last.lock().expect("a panic aborts") = Some((text, Instant::now()));
+            own.note(&format!("a command or script of rank {rank}"), path);
         })
+    }
+
+    pub fn note(&self, writer: &str, path: Option<std::path::PathBuf>) {
+        let name = path.map_or("a file".into(), |path| path.display().to_string());
+        let text = format!("{name} for {writer}: its disk or quota is full");
+        *self.0.lock().expect("a panic aborts") = Some((text, Instant::now()));
     }
 
     pub fn reason(&self) -> Option<String> {

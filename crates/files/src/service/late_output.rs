@@ -1,9 +1,14 @@
 //! What is printed after the end of its command or script, by something that was left running. No rank hears of it.
 
 use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 
-use super::background::is_held;
+use rustix::fs::{Mode, OFlags};
+
+use super::background::{Place, is_held};
 use super::{FileService, disk};
 use crate::wire::script::Cue;
 use crate::wire::{Request, first_frame};
@@ -13,31 +18,31 @@ pub(super) const ON_DISK: u64 = i64::MAX as u64;
 
 #[derive(Default)]
 pub(super) struct LateOutput {
-    /// Each file with its stream, 0 for stdout and 1 for stderr, and how much of it has been passed on.
-    files: Vec<(usize, Arc<File>, u64)>,
-    gathered: [Vec<u8>; 2],
+    /// Each file with how much of it has been passed on.
+    files: Vec<(Place, Arc<File>, u64)>,
+    gathered: Vec<(Place, Vec<u8>)>,
 }
 
 impl LateOutput {
-    pub fn add(&mut self, stream: usize, file: Arc<File>, told: u64) {
+    pub fn add(&mut self, place: Place, file: Arc<File>, told: u64) {
         self.gather(|file| !is_held(file));
-        self.files.push((stream, file, told));
+        self.files.push((place, file, told));
     }
 
     pub fn is_open(&self) -> bool {
         self.files.iter().any(|(_, file, _)| is_held(file))
     }
 
-    pub fn take(&mut self) -> [Vec<u8>; 2] {
+    pub fn take(&mut self) -> Vec<(Place, Vec<u8>)> {
         self.gather(|_| true);
         std::mem::take(&mut self.gathered)
     }
 
     /// Closes the files that are `done`, and keeps the rest of their bytes.
     fn gather(&mut self, done: impl Fn(&File) -> bool) {
-        for (stream, file, told) in self.files.extract_if(.., |(_, file, _)| done(file)) {
+        for (place, file, told) in self.files.extract_if(.., |(_, file, _)| done(file)) {
             let length = file.metadata().map_or(0, |it| it.len().saturating_sub(told));
-            self.gathered[stream].extend(disk::read(&file, told, length).unwrap_or_default());
+            self.gathered.push((place, disk::read(&file, told, length).unwrap_or_default()));
         }
     }
 }
@@ -82,10 +87,29 @@ impl FileService {
         self.errands.has_readers()
     }
 
-    /// The stdout and stderr of what commands and scripts have left running, for when the job has ended.
-    pub fn take_late_output(&mut self) -> [Vec<u8>; 2] {
-        let mut output = self.files.background().map(|it| it.take_output()).unwrap_or_default();
-        output.iter_mut().zip(self.errands.take_late_output()).for_each(|(output, more)| output.extend(more));
-        output
+    /// The stdout and stderr of what commands and scripts have left running, for when the job has ended. What belongs in a file is
+    /// appended to that instead, unless that fails, or the launcher `may_write` no more, or a restart would find it there.
+    pub fn take_late_output(&mut self, may_write: bool, has_failed: bool) -> [Vec<u8>; 2] {
+        let may_write = may_write && !(has_failed && self.files.undo_log.is_some());
+        let (mut printed, kept) = ([Vec::new(), Vec::new()], self.files.background().map(|it| it.take_output()));
+        for (place, bytes) in kept.into_iter().flatten().chain(self.errands.take_late_output()) {
+            match place {
+                _ if bytes.is_empty() => {}
+                Place::File { path, inode, .. }
+                    if may_write && self.append_late(path.as_bytes(), inode, &bytes).is_ok() => {}
+                Place::File { stream, .. } | Place::Stream(stream) => printed[stream % 2].extend(bytes),
+                Place::Nowhere => {}
+            }
+        }
+        printed
+    }
+
+    fn append_late(&mut self, path: &[u8], inode: u64, bytes: &[u8]) -> io::Result<()> {
+        let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::NONBLOCK;
+        let mut file = File::from(self.files.paths.open(path, flags, Mode::empty())?.0);
+        if file.metadata()?.ino() != inode {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        file.write_all(bytes).and_then(|()| file.sync_data())
     }
 }

@@ -10,6 +10,7 @@ mod child_writers;
 mod children;
 mod claims;
 mod command_input;
+mod command_setup;
 mod commands;
 mod disk;
 mod disk_errors;

@@ -1,6 +1,6 @@
 //! Holds back whatever could overtake an owner's writes, which that rank does not wait for before it sends a message.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Action, FileService};
 use crate::wire::{FileId, Request};
@@ -46,6 +46,30 @@ impl FileService {
     pub fn has_writes_before(&mut self, owners: BTreeSet<u32>, moment: u64) -> bool {
         let is_queued = self.awaiting_turn.iter().any(|rank| owners.contains(rank));
         self.awaited_owner(owners, moment).is_none() && !is_queued
+    }
+
+    /// Takes the `rest` of each rank's stream, for a job that has ended. It keeps only the requests whose calls have returned,
+    /// and tells whether there are any. Nothing more may be fed.
+    pub fn keep_last_writes(&mut self, rest: BTreeMap<u32, Vec<u8>>) -> bool {
+        rest.into_iter().for_each(|(rank, bytes)| self.stream(rank).inbox.extend(bytes));
+        let now = self.new_moment();
+        for stream in self.streams.values_mut() {
+            stream.inbox.truncate(Request::one_way_length(&stream.inbox));
+            stream.arrivals.push_back((stream.inbox.len(), now));
+        }
+        self.has_last_writes()
+    }
+
+    /// Whether any of those has yet to be carried out.
+    pub fn has_last_writes(&self) -> bool {
+        self.streams.values().any(|stream| !stream.inbox.is_empty())
+    }
+
+    /// Goes on with them. Call it before each [`Self::poll`], in place of answering [`Action::Flush`].
+    pub fn make_last_writes(&mut self) {
+        let free = self.streams.iter().filter(|(_, stream)| !stream.held && !stream.inbox.is_empty());
+        BTreeSet::from_iter(free.map(|(rank, _)| *rank)).into_iter().for_each(|rank| self.advance(rank));
+        self.unflushed().into_iter().for_each(|rank| self.flushed(rank));
     }
 
     /// Asks these `owners` for all that they wrote before `moment`, and gives one that has yet to answer.

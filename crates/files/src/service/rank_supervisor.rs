@@ -7,6 +7,7 @@
 
 mod logs;
 mod looks;
+mod room;
 
 use std::ffi::OsString;
 use std::io;
@@ -194,7 +195,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
         self.reads.extend(reads);
         // SAFETY: it consists of integers.
         let call = unsafe { std::mem::transmute::<[u8; NOTIFICATION], seccomp_notif>(bytes) };
-        if self.maker.answer_system_v(&call, |reason| self.rank.stop_job(reason)) {
+        if self.maker.answer_system_v(&call, |reason| self.rank.stop_job(reason)) || self.answer_about_room(&call) {
             return;
         }
         let is_noted = self.note_read(&call);

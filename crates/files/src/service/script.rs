@@ -14,12 +14,14 @@ use rustix::fs::{OFlags, fcntl_getfl, fcntl_setfl};
 use rustix::io::Errno;
 use rustix::net::sockopt::socket_peercred;
 use rustix::net::{self, AddressFamily, RecvFlags, SocketAddrUnix, SocketFlags, SocketType};
-use rustix::process::{self, Pid, PidfdFlags, Resource, WaitId, WaitIdOptions};
+use rustix::process::{self, Pid, PidfdFlags, WaitId, WaitIdOptions};
 use serde_bytes::ByteBuf;
 
+use super::command_setup::own_limit;
 use super::commands::Commands;
-use super::script_processes::{ScriptProcesses, is_under_timeout};
+use super::script_processes::{ScriptProcesses, is_under_timeout, parent_of};
 use super::{disk, supervisor};
+use crate::wire::command_setup::Limit;
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
 use crate::wire::{FileId, frame};
 
@@ -130,7 +132,7 @@ impl Script {
         &mut self,
         listener: UnixListener,
         streams: &[Option<FileId>],
-        relay: impl FnOnce(OwnedFd, Pid) -> io::Result<()>,
+        relay: impl FnOnce([OwnedFd; 2], Pid) -> io::Result<()>,
     ) -> io::Result<Reached> {
         let ended = self.pidfd.try_clone()?;
         let (stand_in, pid) = loop {
@@ -145,15 +147,14 @@ impl Script {
         };
         drop(listener);
         self.await_any(&[stand_in.as_fd()])?;
-        let signals = supervisor::receive(stand_in.as_fd(), RecvFlags::empty())?;
-        let Greeting { mut invocation, folder, descriptors, late } = script::receive(&stand_in)?;
-        let others = LazyCell::new(|| ScriptProcesses::beside(pid, Pid::from_child(&self.child)));
+        let receive = || supervisor::receive(stand_in.as_fd(), RecvFlags::empty());
+        let signals = [receive()?, receive()?];
+        let Greeting { mut invocation, folder, descriptors, limits, late, read_ahead } = script::receive(&stand_in)?;
+        let others =
+            LazyCell::new(|| ScriptProcesses::beside(pid, Pid::from_child(&self.child), &self.name, &self.groups));
         let is_file = descriptors.iter().any(|it| it.number == 0 && matches!(it.origin, Origin::File { .. }));
         let streams = [streams[0].filter(|_| !is_file || shares_input(pid)), streams[1], streams[2]];
-        if invocation.stack_limit != process::getrlimit(Resource::Stack).current {
-            let limit = invocation.stack_limit.map_or("unlimited".into(), |bytes| (bytes >> 10).to_string());
-            invocation.environment.push(format!("{}={limit}", script::STACK_VARIABLE).into_bytes().into());
-        }
+        invocation.environment.extend(changed_limits(limits));
         let descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
         let masks =
             disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
@@ -169,12 +170,16 @@ impl Script {
             self.stand_in.take().expect("just put").write_all(&frame(&Cue::Exit { code: 0 }))?;
             self.await_end()?;
         }
-        let ends_so = |(text, name): (String, &ByteBuf)| ends_with_program(&text, &String::from_utf8_lossy(name));
+        let ends_so = |(text, name): (String, &ByteBuf)| {
+            ends_with_program(&text, &String::from_utf8_lossy(name)) && !may_have_trap(self.child.id(), &text)
+        };
+        let is_child = parent_of(pid.as_raw_pid()) == Some(self.child.id() as i32);
         let is_last = awaited
-            && (is_replaced && !has_pipes || self.text().zip(invocation.arguments.first()).is_some_and(ends_so));
+            && (is_replaced && !has_pipes
+                || is_child && self.text().zip(invocation.arguments.first()).is_some_and(ends_so));
         Ok(Reached::Program(
             Box::new(invocation),
-            Setting { folder, descriptors, awaited, is_last, late, is_kept: false, masks },
+            Setting { folder, descriptors, awaited, is_last, late, read_ahead, is_kept: false, masks },
         ))
     }
 
@@ -223,6 +228,13 @@ impl Script {
     }
 }
 
+/// The variable for those of a program's `limits` that are not the launcher's.
+fn changed_limits(limits: Vec<Limit>) -> Option<ByteBuf> {
+    let changed = limits.into_iter().filter(|(resource, limit)| *limit != own_limit(*resource));
+    let words = Vec::from_iter(changed.map(|(resource, [soft, hard])| format!("{resource} {soft} {hard}")));
+    (!words.is_empty()).then(|| format!("{}={}", script::LIMITS_VARIABLE, words.join(" ")).into_bytes().into())
+}
+
 /// Whether the last line of a shell script does nothing but start `program`. In doubt it is not so.
 fn ends_with_program(text: &str, program: &str) -> bool {
     let name = |path: &str| path.trim_matches(['"', '\'']).rsplit('/').next().map(String::from);
@@ -238,6 +250,16 @@ fn ends_with_program(text: &str, program: &str) -> bool {
         starts_it(line) || has_its_path(line) || line.contains("trap ") || line.ends_with('&') && !line.ends_with("&&")
     };
     starts_it(&last) && !last.contains([';', '&', '|']) && !is_continued && !lines.any(casts_doubt)
+}
+
+/// Whether another file than the script's `text` may have given its `shell` something to do at its exit. Bash then catches `SIGTERM`.
+fn may_have_trap(shell: u32, text: &str) -> bool {
+    if !std::fs::read_link(format!("/proc/{shell}/exe")).is_ok_and(|it| it.ends_with("bash")) {
+        return text.split([' ', '\t', '\n', ';', '&', '|']).any(|word| matches!(word, "." | "source" | "eval"));
+    }
+    let status = std::fs::read_to_string(format!("/proc/{shell}/status")).unwrap_or_default();
+    let caught = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigCgt:")?.trim(), 16).ok());
+    caught.is_none_or(|signals| signals >> (libc::SIGTERM - 1) & 1 == 1)
 }
 
 /// Whether the stdin of this process is the launcher's, and not another open of that file. The former shares its flags, of

@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rustix::process::{Pid, getpgid};
+use holdfast_sandbox::Groups;
+use rustix::process::Pid;
 
 use super::disk;
 use crate::wire::FileId;
@@ -25,7 +26,7 @@ fn children_of(process: i32) -> Vec<i32> {
     list.split_whitespace().filter_map(|it| it.parse().ok()).collect()
 }
 
-fn parent_of(process: i32) -> Option<i32> {
+pub(super) fn parent_of(process: i32) -> Option<i32> {
     let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
     status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
 }
@@ -33,6 +34,20 @@ fn parent_of(process: i32) -> Option<i32> {
 pub(super) fn is_under_timeout(process: Pid) -> bool {
     let name = parent_of(process.as_raw_pid()).and_then(|parent| std::fs::read(format!("/proc/{parent}/comm")).ok());
     name.is_some_and(|name| name == b"timeout\n")
+}
+
+/// None for the kernel's threads.
+#[expect(unsafe_code, reason = "rustix takes no group 0")]
+fn group_of(process: i32) -> Option<Pid> {
+    // SAFETY: the call takes no pointer.
+    Pid::from_raw(unsafe { libc::getpgid(process) }.max(0))
+}
+
+/// Whether this daemon is in a sandbox, and has the script's `name` in its environment. Reading another's might wait for its disk.
+fn has_variable(process: i32, name: &str) -> bool {
+    let read = |file| std::fs::read(format!("/proc/{process}/{file}")).unwrap_or_default();
+    String::from_utf8_lossy(&read("status")).contains("NoNewPrivs:\t1")
+        && read("environ").split(|byte| *byte == 0).any(|it| it.ends_with(name.as_bytes()))
 }
 
 fn awaits_child(process: i32) -> bool {
@@ -48,14 +63,17 @@ fn awaits_child(process: i32) -> bool {
 }
 
 impl ScriptProcesses {
-    /// Those beside the `stand_in` of the script that began with `leader`.
-    pub fn beside(stand_in: Pid, leader: Pid) -> ScriptProcesses {
+    /// Those beside the `stand_in` of the script of this `name` that began with `leader`. The launcher has started the `groups`.
+    pub fn beside(stand_in: Pid, leader: Pid, name: &str, groups: &Groups) -> ScriptProcesses {
         let above = |process: &i32| parent_of(*process).filter(|_| *process != leader.as_raw_pid());
         let chain = Vec::from_iter(std::iter::successors(Some(stand_in.as_raw_pid()), above));
         // First, since one that does not wait may start another.
         let all_wait = chain[1..].iter().all(|process| awaits_child(*process));
-        let is_in_group = |process: &i32| getpgid(Pid::from_raw(*process)) == Ok(leader);
-        let (mut found, mut active) = (Vec::from_iter(numbers_in("/proc").filter(is_in_group)), BTreeSet::new());
+        let is_scripts = |process: &i32| {
+            group_of(*process)
+                .is_some_and(|group| group == leader || !groups.has(group) && has_variable(*process, name))
+        };
+        let (mut found, mut active) = (Vec::from_iter(numbers_in("/proc").filter(is_scripts)), BTreeSet::new());
         while let Some(process) = found.pop() {
             if process != stand_in.as_raw_pid() && active.insert(process) {
                 found.extend(children_of(process));

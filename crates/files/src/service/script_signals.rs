@@ -28,8 +28,9 @@ impl ScriptSignals {
     }
 
     /// The stand-in writes the number of each signal that it gets to this `pipe`, and 0 before it exits.
-    /// Nothing tells who has killed it. That is taken for the script's act if it `is_timed`, or has been told to end before.
-    pub fn follow(&self, pipe: OwnedFd, rank: u32, is_timed: bool) -> io::Result<()> {
+    /// Its death is the script's act if a process of that has left word on the socket of `kills`, if it `is_timed`, or if it has been
+    /// told to end before.
+    pub fn follow(&self, [pipe, kills]: [OwnedFd; 2], rank: u32, is_timed: bool) -> io::Result<()> {
         let (own, mut may_be_killed) = (self.clone(), is_timed);
         let follow = move || {
             for signal in io::BufReader::new(PipeReader::from(pipe)).bytes().map_while(Result::ok).map(i32::from) {
@@ -39,6 +40,7 @@ impl ScriptSignals {
                 may_be_killed |= matches!(signal, libc::SIGTERM | libc::SIGINT);
                 own.add(rank, signal);
             }
+            may_be_killed |= rustix::net::recv(kills, &mut [0], rustix::net::RecvFlags::DONTWAIT).is_ok();
             may_be_killed.then(|| own.add(rank, libc::SIGKILL));
         };
         std::thread::Builder::new().spawn(follow).map(drop)

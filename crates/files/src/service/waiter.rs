@@ -253,7 +253,7 @@ impl Waiter {
     pub fn interpose(
         command: &mut Command,
         orders: &Orders,
-        output: &[File; 2],
+        (output, places): (&[File; 2], &[background::Place; 2]),
         capture: &mut Option<Capture>,
     ) -> io::Result<Waiter> {
         let ((ours, launcher), record) = (UnixStream::pair()?, &orders.record);
@@ -261,7 +261,7 @@ impl Waiter {
         let mut post = Post {
             launcher,
             folder: File::open(record.0.with_file_name(""))?,
-            watch: Watch::new(&orders.background, &name, &orders.text)?,
+            watch: Watch::new(&orders.background, &name, &orders.text, places)?,
             name,
             is_inheritable: orders.is_inheritable,
             needs_launcher: orders.needs_launcher,

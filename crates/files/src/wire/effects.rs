@@ -53,6 +53,17 @@ impl Request<'_> {
         writes.flatten().filter(move |it| it.0 == handle).map(|it| it.1)
     }
 
+    /// The size of the one-way requests with which a `stream` begins.
+    pub(crate) fn one_way_length(stream: &[u8]) -> usize {
+        let mut length = 0;
+        while let Some(body) = first_frame(&stream[length..])
+            && postcard::from_bytes::<Request>(body).is_ok_and(|it| it.is_one_way())
+        {
+            length += HEADER + body.len();
+        }
+        length
+    }
+
     /// Whether it may change a file's contents, status or names.
     pub(crate) fn changes_file(&self) -> bool {
         match *self {

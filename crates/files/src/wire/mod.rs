@@ -1,6 +1,7 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
 pub mod command_input;
+pub mod command_setup;
 mod effects;
 mod framing;
 pub mod script;
@@ -204,6 +205,7 @@ pub enum Request<'a> {
         folder: &'a [u8],
         variables: Variables,
         input: command_input::CommandInput,
+        setup: command_setup::CommandSetup,
     },
     /// `popen(3)` for writing. The number is the rank's own, and is never reused.
     OpenFilter {
@@ -211,6 +213,7 @@ pub enum Request<'a> {
         command: &'a [u8],
         folder: &'a [u8],
         variables: Variables,
+        setup: command_setup::CommandSetup,
     },
     /// Answered once the command's pipe has taken the bytes. Fails with `ESRCH` if an earlier launcher has started it.
     Feed {

@@ -10,8 +10,8 @@ use super::FileId;
 /// The variable that names the abstract socket on which the launcher waits for a script's stand-in.
 pub const SOCKET_VARIABLE: &str = "HOLDFAST_SCRIPT_SOCKET";
 
-/// The one that has the argument for `ulimit -s`, if the script has changed its program's stack limit.
-pub const STACK_VARIABLE: &str = "HOLDFAST_STACK_LIMIT";
+/// The one that has the limits which the script has changed, as numbers with spaces between them.
+pub const LIMITS_VARIABLE: &str = "HOLDFAST_LIMITS";
 
 /// The signals by which a script ends its program, and a shutdown ends both.
 pub const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
@@ -97,6 +97,8 @@ pub struct Setting {
     pub is_last: bool,
     /// It was not seen to be the MPI program until it called `MPI_Init`.
     pub late: bool,
+    /// What it had read by then of each pipe, by the descriptor.
+    pub read_ahead: Vec<(i32, ByteBuf)>,
     /// The rank has read the program through the launcher, so a replay gets the same. Set on the rank's machine.
     pub is_kept: bool,
     /// Its `umask` and the launcher's, if they differ.
@@ -142,7 +144,9 @@ pub struct Greeting {
     pub invocation: Invocation,
     pub folder: ByteBuf,
     pub descriptors: Vec<Inherited>,
+    pub limits: Vec<super::command_setup::Limit>,
     pub late: bool,
+    pub read_ahead: Vec<(i32, ByteBuf)>,
 }
 
 /// A descriptor as the stand-in found it.

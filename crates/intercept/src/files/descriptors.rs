@@ -1,6 +1,7 @@
 //! The descriptors that are ours rather than the kernel's, and the calls on them.
 
 mod rebinding;
+pub(super) mod shared_input;
 pub(super) mod shared_position;
 pub(super) mod streams;
 
@@ -55,7 +56,7 @@ pub(super) struct Description {
     pub is_shared_without_name: bool,
     pub shared_position: Option<shared_position::SharedPosition>,
     rest: streams::Rest,
-    pub copy: RefCell<std::rc::Weak<streams::SharedCopy>>,
+    pub shared_input: Option<shared_input::SharedInput>,
 }
 
 impl Description {
@@ -76,7 +77,7 @@ impl Description {
                 is_shared_without_name: false,
                 shared_position: None,
                 rest: Default::default(),
-                copy: Default::default(),
+                shared_input: None,
             }
             .into(),
         )
@@ -259,7 +260,6 @@ impl Files {
         {
             self.follow_renaming(descriptor);
         }
-        shared.borrow().leave_children(&operation);
         if self.facts.may_write {
             self.note_operation(descriptor, &operation, &shared);
         }
@@ -285,7 +285,7 @@ impl Files {
                 // SAFETY: this is the program's own call.
                 unsafe { kernel::call(libc::SYS_mmap, arguments) }
             }
-            _ => self.operate_on(&mut shared.borrow_mut(), operation),
+            _ => self.operate_on_input(&mut shared.borrow_mut(), operation),
         }
     }
 

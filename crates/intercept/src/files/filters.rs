@@ -39,12 +39,12 @@ struct Filter {
 /// `popen` for writing. None if the caller is not the program.
 pub(crate) fn open(command: &[u8]) -> Option<*mut FILE> {
     let mut files = enter_for_command(command)?;
-    let command = &files.under_mask(command);
+    let (command, setup) = (&files.under_mask(command), files.setup_for_command());
     files.filters.opened += 1;
     let (filter, folder, variables) = (files.filters.opened, files.folder.clone(), files.environment.changes());
     let mut buffer = Vec::with_capacity(BUFFER);
     let room = buffer.as_mut_ptr();
-    let started = files.client.request(&Request::OpenFilter { filter, command, folder: &folder, variables });
+    let started = files.client.request(&Request::OpenFilter { filter, command, folder: &folder, variables, setup });
     let descriptor = started.and_then(|_| {
         let output = [1, 2].map(|stream| files.keep_stream(stream));
         files

@@ -1,6 +1,5 @@
 //! The program's `umask`. The launcher makes files under its own, which holds for the program too until that sets another.
 
-use holdfast_files::wire::script::STACK_VARIABLE;
 use holdfast_files::wire::{Request, Target};
 use rustix::io::Result;
 
@@ -20,12 +19,10 @@ impl Files {
         Ok(old as usize)
     }
 
-    /// A shell command that runs `command` under the program's mask, and the stack limit that its script has set.
+    /// A shell command that runs `command` under the program's mask.
     pub(super) fn under_mask(&self, command: &[u8]) -> Vec<u8> {
         let own = self.masks.filter(|(own, launchers)| own != launchers);
-        let stack = std::env::var(STACK_VARIABLE).map_or(String::new(), |limit| format!("ulimit -Ss {limit}; "));
-        [stack.as_bytes(), own.map_or(String::new(), |(own, _)| format!("umask {own:03o}; ")).as_bytes(), command]
-            .concat()
+        [own.map_or(String::new(), |(own, _)| format!("umask {own:03o}; ")).as_bytes(), command].concat()
     }
 
     /// As [`Self::on_launchers_name`], under the program's mask.

@@ -4,6 +4,7 @@
 //! reopen. The kernel knows only a placeholder that keeps its number taken.
 
 pub(crate) mod children;
+mod command_setup;
 mod decode;
 mod descriptors;
 pub(crate) mod direct;
@@ -428,9 +429,9 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
 /// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
 pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
-    let (command, input) = (&files.under_mask(command), files.input_for_command());
+    let (command, input, setup) = (&files.under_mask(command), files.input_for_command(), files.setup_for_command());
     let Files { client, folder, environment, .. } = &mut *files;
-    let request = Request::Run { command, folder, variables: environment.changes(), input };
+    let request = Request::Run { command, folder, variables: environment.changes(), input, setup };
     let answer = holdfast_rank::signals::endless_wait(|| client.request(&request));
     files.refresh_mappings(true, true);
     descriptors::streams::after_command(files, &answer);

@@ -4,11 +4,13 @@ use holdfast_files::wire::script::{Cue, Origin, Reached, Setting};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
+use std::cell::RefCell;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::rc::Rc;
 
 use super::Files;
 use super::descriptors::shared_position::SharedPosition;
-use super::descriptors::{Backing, Operation, borrowed, on_placeholder};
+use super::descriptors::{Backing, Description, Operation, borrowed, on_placeholder};
 use super::names::{NameOperation, shown};
 
 /// Above those that a script can name, and those that the agent gives.
@@ -20,6 +22,8 @@ pub(super) struct Awaiting {
     /// The rank's own stdout and stderr, which the script prints to.
     output: [OwnedFd; 2],
     is_last: bool,
+    /// The files that it has given the program to read, each with its number there and, unless it may be written, its first position.
+    inputs: Vec<(c_int, Option<u64>, Rc<RefCell<Description>>)>,
 }
 
 impl Files {
@@ -45,7 +49,24 @@ impl Files {
             self.set_mask(mask).ok();
         }
         self.folder = setting.folder.into_vec();
-        self.script = setting.awaited.then_some(Awaiting { output, is_last: setting.is_last });
+        for (number, bytes) in &setting.read_ahead {
+            if let Some(input) = self.descriptors.get(number)
+                && let Backing::Input(waiting) | Backing::Pipe(_, waiting) = &mut input.borrow_mut().backing
+            {
+                waiting.extend(bytes.iter());
+            }
+        }
+        let inputs = setting.descriptors.iter().filter_map(|(number, origin)| {
+            let first = match *origin {
+                Origin::File { flags, .. } if flags as c_int == libc::O_RDWR => None,
+                Origin::File { flags, position, .. } if flags as c_int == libc::O_RDONLY => Some(position),
+                Origin::Copy { position, .. } => Some(position),
+                _ => return None,
+            };
+            Some((*number, first, self.descriptors.get(number)?.clone()))
+        });
+        self.script =
+            setting.awaited.then_some(Awaiting { output, is_last: setting.is_last, inputs: inputs.collect() });
     }
 
     fn inherit(&mut self, number: c_int, origin: &Origin, output: &[OwnedFd; 2]) -> Result<()> {
@@ -98,9 +119,22 @@ impl Files {
         transfer.map(|bytes| bytes.into_vec()).map_err(Errno::from_raw_os_error)
     }
 
+    /// Has the script go on in its files where the program has ended.
+    fn return_positions(&mut self) {
+        for (descriptor, first, input) in
+            self.script.as_mut().map(|it| std::mem::take(&mut it.inputs)).unwrap_or_default()
+        {
+            let position = input.borrow().position;
+            if let Some(position) = position.filter(|_| position != first) {
+                self.cue(Cue::Seek { descriptor, offset: position as i64, is_relative: false });
+            }
+        }
+    }
+
     /// Lets the script go on after the program, and gives the code that the rank ends with.
     pub(super) fn finish_script(&mut self, code: c_int) -> c_int {
         self.script.is_some().then(|| self.tell_node());
+        self.return_positions();
         match self.script.is_some().then(|| self.cue(Cue::Exit { code })) {
             Some(Some(Reached::End { code })) => return code,
             Some(_) if self.script.as_ref().is_some_and(|script| script.is_last) => {}

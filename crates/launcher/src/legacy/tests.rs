@@ -172,6 +172,7 @@ fn a_command_that_may_have_run_is_left_to_the_user() {
     let (folder, mut first) = (work.path().as_os_str().as_bytes(), Launcher::start(records.path(), 9).unwrap());
     first.serve(&[frame(&Request::Run {
         input: Default::default(),
+        setup: Default::default(),
         command: command.as_bytes(),
         folder,
         variables: Vec::new(),

@@ -59,6 +59,7 @@ impl Session {
                     "another process has had a rank's lock on {name}, so updates of it may be lost"
                 ))
             });
+            self.has_all_output = true;
             self.tell_of_lost_output();
             let flaw = self.files.flaw().filter(|_| ending.code == 0);
             self.files.suspect_children();

@@ -147,8 +147,10 @@ pub struct Session {
     chronicle: Chronicle,
     /// Streams whose senders have yet to hear how far they are published.
     newly_published: BTreeMap<Stream, Offset>,
-    /// How much of each stream has come to this launcher.
+    /// How much of each stream has come, to this launcher or an earlier one.
     arrived: BTreeMap<Stream, Offset>,
+    /// It has asked for the job's end with all that the ranks had written published.
+    has_all_output: bool,
     secret: Vec<u8>,
     shortage: Shortage,
     owns_pool: bool,
@@ -198,9 +200,7 @@ impl Session {
         let (me, errand) = legacy.errand(spec, wanted);
         let links = Links::new(poll.registry(), 1..1 << 20, me.0, None, &settings.secret)?;
         let diary = settings.diary.map(|place| legacy.open_diary(place, &mut files)).transpose()?;
-        if diary.is_none() {
-            legacy.tapes.store.file = tempfile::tempfile().ok();
-        }
+        diary.is_none().then(|| legacy.tapes.store.file = tempfile::tempfile().ok());
         legacy.restore_files(&mut files).map_err(io::Error::other)?;
         let cluster_history = settings.log_snapshot.cluster_history.clone();
         let lease = || Lease::start(me, settings.addresses, settings.secret.clone(), cluster_history, remote.clone());
@@ -216,6 +216,7 @@ impl Session {
             scout,
             mail,
             launcher,
+            arrived: legacy.tapes.all_published().collect(),
             tapes: legacy.tapes,
             stdout: Printer::start(Lane::Stdout, settings.stdout, remote.clone()),
             stderr: Printer::start(Lane::Stderr, settings.stderr, remote.clone()),
@@ -232,7 +233,7 @@ impl Session {
             exits: Exits::default(),
             chronicle: Chronicle::new(settings.records),
             newly_published: BTreeMap::new(),
-            arrived: BTreeMap::new(),
+            has_all_output: false,
             secret: settings.secret,
             shortage: Shortage::default(),
             owns_pool: settings.owns_pool,
@@ -268,10 +269,10 @@ impl Session {
         let mut late_output = Default::default();
         if let Parting::Ended(ending) = &parting {
             self.print_held(self.held_output.chunks.len());
+            self.salvage_output(ending);
             self.leave_files(ending);
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
-            self.salvage_output(ending);
-            late_output = self.files.take_late_output();
+            late_output = self.files.take_late_output(Writing::begin().is_some(), ending.code != 0);
         }
         if matches!(parting, Parting::Ended(Ending { code: 0, .. })) {
             self.files.release_background();
@@ -363,8 +364,12 @@ impl Session {
             self.launcher.handle_standstill(now);
         }
         let due = self.launcher.poll(now, &mut self.uplink, &mut self.tapes);
-        self.lease.iter().for_each(|lease| lease.follow(&self.launcher, self.launcher.is_adrift(now)));
+        self.renew_lease();
         due
+    }
+
+    fn renew_lease(&self) {
+        self.lease.iter().for_each(|lease| lease.follow(&self.launcher, self.launcher.is_adrift(self.millis())));
     }
 
     /// Does all that can be done now, and returns when to come again at the latest.

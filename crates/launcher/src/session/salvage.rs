@@ -1,62 +1,73 @@
-//! Fetches the surviving ranks' last stdout and stderr, if the pool has ended an unprotected job at a loss.
+//! Publishes the surviving ranks' last output and writes, if the job has ended without waiting for that.
 
+use std::collections::BTreeMap;
+use std::mem::take;
 use std::time::Duration;
 
-use holdfast_protocol::cluster::{Ending, Protect};
-use holdfast_protocol::{JobId, Lane, Offset};
-use holdfast_wire::{Error, OutputPiece, Request, Response, request};
+use holdfast_files::Action;
+use holdfast_protocol::cluster::Ending;
+use holdfast_protocol::{JobId, Lane};
 
 use super::Session;
+use crate::fence::Guard;
+use crate::lease::Writing;
+use crate::unpublished::Unpublished;
 
-const TIMEOUT: Duration = Duration::from_secs(5);
-const ASK_AGAIN: Duration = Duration::from_millis(50);
-const MACHINES_AT_ONCE: usize = 32;
-
-/// With false if there may be more.
-fn fetch(address: &str, secret: &[u8], job: JobId) -> (Vec<OutputPiece>, bool) {
-    let (mut pieces, mut waited) = (Vec::new(), Duration::ZERO);
-    loop {
-        match request(address, secret, &Request::TakeOutput(job), TIMEOUT) {
-            Ok(Response::Output(piece)) => pieces.push(piece),
-            Err(Error::Refused(_)) if waited < TIMEOUT => {
-                std::thread::sleep(ASK_AGAIN);
-                waited += ASK_AGAIN;
-            }
-            last => return (pieces, last.is_ok()),
-        }
-    }
-}
+const LOOK_AGAIN: Duration = Duration::from_millis(5);
 
 impl Session {
     pub(super) fn salvage_output(&mut self, ending: &Ending) {
-        let is_cut_short = ending.code == 1 && self.launcher.ending() != Some(ending);
-        let Some((id, _)) = self.launcher.job().filter(|(_, job)| is_cut_short && job.spec.protect == Protect::None)
-        else {
+        let is_cut_short = ending.may_precede_output() && !self.has_all_output;
+        let Some((id, _)) = self.launcher.job().filter(|(_, job)| is_cut_short && job.launcher.1 == self.me) else {
             return;
         };
-        self.take_arrivals();
-        self.print_held(self.held_output.chunks.len());
-        let machines = Vec::from_iter(self.launcher.pool().members.live.values().map(|it| it.spec.clone()));
-        for machines in machines.chunks(MACHINES_AT_ONCE) {
-            let fetched = std::thread::scope(|scope| {
-                let threads =
-                    Vec::from_iter(machines.iter().map(|it| scope.spawn(|| fetch(&it.address, &self.secret, id))));
-                Vec::from_iter(threads.into_iter().map(|thread| thread.join().expect("a panic aborts")))
-            });
-            for (machine, (pieces, is_whole)) in machines.iter().zip(fetched) {
-                pieces.into_iter().for_each(|piece| self.take_piece(piece));
-                (!is_whole).then(|| {
-                    self.chronicle.warn(format!("the last output from machine {} may be missing", machine.name))
-                });
+        let Unpublished { pieces, warnings } = self.fetch_unpublished(id);
+        warnings.into_iter().for_each(|it| self.chronicle.warn(it));
+        let (mut requests, _guard) = (BTreeMap::<u32, Vec<u8>>::new(), Guard::enter());
+        for (stream, bytes) in
+            [take(&mut self.shortage.requests), take(&mut self.tapes.arrivals), pieces].into_iter().flatten()
+        {
+            match stream.lane {
+                Lane::Files => requests.entry(stream.from.0).or_default().extend(bytes),
+                Lane::Stdout | Lane::Stderr => self.print(stream, bytes),
+                _ => {}
             }
+        }
+        if self.files.keep_last_writes(requests) && !self.make_last_writes() {
+            self.chronicle.warn("the ranks' last writes to files could not be made before the job's end".into());
         }
     }
 
-    fn take_piece(&mut self, (stream, start, bytes): OutputPiece) {
-        let arrived = self.arrived.entry(stream).or_default();
-        let new = arrived.checked_sub(start).and_then(|known| bytes.get(known as usize..)).unwrap_or_default();
-        *arrived += new.len() as Offset;
-        let printer = if stream.lane == Lane::Stdout { &mut self.stdout } else { &mut self.stderr };
-        printer.lines.push(stream.from.0, new);
+    fn fetch_unpublished(&self, id: JobId) -> Unpublished {
+        let mut known = self.arrived.clone();
+        self.tapes.arrivals.iter().for_each(|(stream, it)| *known.entry(*stream).or_default() += it.len() as u64);
+        let (pool, secret) = (self.launcher.pool(), &self.secret);
+        std::thread::scope(|scope| {
+            let thread = scope.spawn(|| Unpublished::fetch(pool, secret, id, |it| known.get(&it).map_or(0, |it| *it)));
+            while !thread.is_finished() {
+                self.renew_lease();
+                std::thread::sleep(LOOK_AGAIN);
+            }
+            thread.join().expect("a panic aborts")
+        })
+    }
+
+    /// Only while the lease lasts, since the files may then be another job's.
+    fn make_last_writes(&mut self) -> bool {
+        loop {
+            self.renew_lease();
+            let Some(writing) = Writing::begin().filter(|_| self.is_on_record()) else { return false };
+            self.files.make_last_writes();
+            match self.files.poll() {
+                Some(Action::Commit) => {
+                    drop(writing);
+                    self.commit();
+                }
+                Some(Action::Notice(text)) => self.chronicle.warn(text),
+                Some(Action::Stop(_) | Action::Failed(_)) => return false,
+                Some(_) => {}
+                None => return !self.files.has_last_writes(),
+            }
+        }
     }
 }

@@ -92,7 +92,7 @@ impl Session {
         }
     }
 
-    fn commit(&mut self) {
+    pub(super) fn commit(&mut self) {
         if !self.is_on_record() {
             return;
         }

@@ -11,6 +11,12 @@ use crate::membership::context::Context;
 use crate::types::ids::*;
 
 impl Streams {
+    /// How far a log has passed the gate; and whether it has been found to repeat all that its receiver has, if that has asked.
+    pub fn clearance(&self, stream: Stream) -> (Offset, Option<bool>) {
+        let Some(out) = self.outbound.get(&stream) else { return (0, None) };
+        (out.cleared, out.flow.as_ref().map(|flow| flow.check.is_done()))
+    }
+
     /// What a snapshot that has `sent` this much still owes, counting on `generation` if given. Those stretches are
     /// kept until [`Streams::unpin`].
     pub fn pin_owed(

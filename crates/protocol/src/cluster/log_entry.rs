@@ -254,6 +254,11 @@ impl Ending {
     pub fn failure(reason: String) -> Ending {
         Ending { code: 1, reason: Some(reason) }
     }
+
+    /// Whether the job may have ended so before its launcher had all of its output. The pool itself ends one only by a failure.
+    pub fn may_precede_output(&self) -> bool {
+        self.code == 1
+    }
 }
 
 /// One change to the pool.

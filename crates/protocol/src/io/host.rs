@@ -327,6 +327,8 @@ impl<T: Tapes + Processes + Storage> JobHost for T {}
 pub trait Host: Network {
     /// The job's part of the machine, which is made at the first call.
     fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost;
+    /// Comes before [`Self::end_job`], if a launcher may yet fetch these logs, each up to its offset.
+    fn keep_output(&mut self, _id: JobId, _ends: Vec<(Stream, Offset)>) {}
     /// Ends the job's processes and deletes all of it, from disk too.
     fn end_job(&mut self, id: JobId);
     /// Ends the job's processes, and leaves the disk as it is.

@@ -439,6 +439,8 @@ impl LocalRank {
         let sent = (around.call.activity >= Activity::Replay && self.caught_up)
             .then(|| around.streams.log_ends(around.host, self.rank).iter().map(|(_, end)| end).sum());
         let advancing = std::mem::replace(&mut self.sent_at_call, sent).is_some_and(|before| sent > Some(before));
+        // No recovery follows the last crash. The launcher says what the job's end waits for.
+        let advancing = advancing || self.is_failing();
         let activity = match self.life {
             Life::Starting(Origin::Failure | Origin::GlobalRollback, _) | Life::Crashed(..) => Activity::Restore,
             _ if !self.caught_up => Activity::Replay,

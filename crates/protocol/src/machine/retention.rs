@@ -5,6 +5,7 @@
 //! its stamps mean something else there, but may be all that is left of another history. That is set aside for the operator.
 
 use super::{Machine, Standing};
+use crate::cluster::Ending;
 use crate::io::host::Host;
 
 impl Machine {
@@ -37,6 +38,8 @@ impl Machine {
             // A member's jobs have all been reviewed, so one that the pool has forgotten has ended.
             let is_over = job.map_or(is_member, |job| job.ending.is_some() && share.keep.is_of(job));
             if is_over {
+                let cut_short = job.filter(|job| job.ending.as_ref().is_some_and(Ending::may_precede_output));
+                cut_short.inspect(|job| host.keep_output(*id, share.publishable(job.spec.protect)));
                 host.end_job(*id);
                 job.into_iter().for_each(|job| host.forget(job.launcher.1));
             }

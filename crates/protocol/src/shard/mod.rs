@@ -71,6 +71,8 @@ pub(crate) struct JobShard {
     generation: Generation,
     losses: u32,
     frozen: bool,
+    /// The job has last waited for a rank's copies, and no replay was in doubt.
+    lacks_only_copies: bool,
     fitness: Fitness,
     securing: Securing,
     caching: Caching,
@@ -404,6 +406,7 @@ impl JobShard {
         }
         self.streams.failure.iter().filter_map(|it| context.job.report(it)).for_each(|it| context.propose(it));
         self.report_need_of_launcher(context, host);
+        self.lacks_only_copies = context.job.lacks_only_copies();
         self.fitness.advance(context, host);
         self.children.advance(context);
         let protected = context.job.spec.protect != Protect::None;

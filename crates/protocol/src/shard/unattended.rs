@@ -1,8 +1,9 @@
 //! Noticing when a job whose launcher is silent, or blocked, cannot go on without it.
 
 use super::JobShard;
-use crate::cluster::{JobLogEntry, LauncherState, Stall};
+use crate::cluster::{JobLogEntry, LauncherState, Protect, Stall};
 use crate::io::host::JobHost;
+use crate::local_rank::LocalRank;
 use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::types::ids::*;
@@ -34,6 +35,18 @@ impl JobShard {
         let must_wait = is_unread && self.is_over_budget(context, host);
         self.awaits_reader = !awaits_storage && (must_wait || is_unread && self.waiting_rank(host).is_some());
         must_wait
+    }
+
+    /// How far the output of a job that has ended may still be published. No rank runs again, so the gate need not be awaited.
+    /// But what it has held back stays there if that may stem from a replay that differs, or from corrupt memory.
+    pub fn publishable(&self, protect: Protect) -> Vec<(Stream, Offset)> {
+        let is_sound = protect == Protect::None || self.lacks_only_copies;
+        let end = |(rank, local_rank): (&Rank, &LocalRank), lane| {
+            let (stream, is_first) = (Stream::to_launcher(*rank, lane), local_rank.epoch == Epoch(0));
+            let (cleared, has_matched) = self.streams.clearance(stream);
+            has_matched.unwrap_or(is_first).then_some((stream, if is_sound { Offset::MAX } else { cleared }))
+        };
+        self.local_ranks.iter().flat_map(|it| Lane::OUTPUT.map(|lane| end(it, lane))).flatten().collect()
     }
 
     fn is_over_budget(&self, context: &Context, host: &mut dyn JobHost) -> bool {

@@ -99,6 +99,7 @@ pub(in crate::files) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
 /// bytes left to read, since writes through a pipe need no shared file system.
 pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> {
     let input = |files: &mut Files, number| {
+        files.follow_children(&mut Rc::clone(files.descriptors.get(&number)?).borrow_mut());
         if let Some(input) = stream_at(files, number) {
             return Some((number, input));
         }
@@ -172,19 +173,22 @@ impl Inventory {
         for (&first, shared) in &files.descriptors {
             let duplicates = files.descriptors.iter().filter(|(_, other)| Rc::ptr_eq(other, shared));
             let (numbers, description) = (Vec::from_iter(duplicates.map(|(number, _)| *number)), shared.borrow());
+            let (access, position) = (description.flags & libc::O_ACCMODE, description.position);
+            let (is_stream, loan) = (description.is_stream(), description.loan);
+            drop(description);
             match with_input.get(&first) {
                 _ if numbers[0] != first => {}
                 Some(input) => {
-                    let is_shared = description.flags & libc::O_ACCMODE == libc::O_RDONLY
+                    let is_shared = access == libc::O_RDONLY
                         && matches!(input, Input::Named(_, Some(_)) | Input::Copied(_) | Input::Stream(Some(_)));
                     let mut file = open_input(input, guard);
-                    if description.flags & libc::O_ACCMODE == libc::O_RDWR || is_shared {
+                    if access == libc::O_RDWR || is_shared {
                         let mut update = Update::new(shared, files.path_of(first).unwrap_or_default());
                         file = file.and_then(|readable| update.open(input, readable));
                         all.updates.push(update);
                     }
-                    let position = match description.position {
-                        _ if is_shared && file.is_ok() || description.is_stream() => SeekFrom::Current(0),
+                    let position = match position {
+                        _ if is_shared && file.is_ok() || is_stream => SeekFrom::Current(0),
                         position => SeekFrom::Start(position.unwrap_or(0)),
                     };
                     let file = file.or_else(|error| {
@@ -193,10 +197,8 @@ impl Inventory {
                     });
                     all.inputs.extend(at_position(file, position).map(|it| (it, numbers)));
                 }
-                None if description.flags & libc::O_ACCMODE == libc::O_RDONLY => {}
-                None if let Some(key) = description.loan => {
-                    all.inputs.extend(super::loans::file_of(key).map(|it| (it, numbers)))
-                }
+                None if access == libc::O_RDONLY => {}
+                None if let Some(key) = loan => all.inputs.extend(super::loans::file_of(key).map(|it| (it, numbers))),
                 None => all.outputs.push(Destination::for_file(numbers, files)),
             }
         }

@@ -4,8 +4,7 @@
 //! to that stops the job, since its rank may not look at its status.
 
 use holdfast_files::wire::Handle;
-use holdfast_rank::marked::seek;
-use rustix::fs::{MemfdFlags, Mode, OFlags, SeekFrom};
+use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::cell::RefCell;
 use std::hash::{DefaultHasher, Hasher};
@@ -15,12 +14,12 @@ use std::rc::{Rc, Weak};
 
 use super::decoy::clear_times;
 use super::inheritance::{COPY_MAX, Input, set_aside};
-use super::observe;
 use super::starts::await_tick_after;
-use crate::files::descriptors::Description;
-use crate::files::descriptors::streams::SharedCopy;
+use super::{observe, with_children};
+use crate::files::descriptors::shared_input::{Share, SharedInput};
+use crate::files::descriptors::{Description, Operation};
 use crate::files::names::shown;
-use crate::files::{enter, write_all};
+use crate::files::{Files, enter, this_thread, write_all};
 
 pub(super) struct Update {
     description: Weak<RefCell<Description>>,
@@ -34,7 +33,7 @@ pub(super) struct Update {
     /// If that is a copy, its checksum then.
     copy: Option<u64>,
     /// In place of those, for what is only read.
-    shared: Option<Rc<SharedCopy>>,
+    shared: Option<Share>,
 }
 
 /// The size, and the time of the last write.
@@ -59,9 +58,9 @@ fn checksum(file: &OwnedFd) -> Result<u64> {
 
 impl Update {
     pub fn new(description: &Rc<RefCell<Description>>, path: Vec<u8>) -> Update {
-        let Description { position, flags, copy, .. } = &*description.borrow();
-        let shared = (flags & libc::O_ACCMODE == libc::O_RDONLY).then(|| copy.borrow().upgrade().unwrap_or_default());
-        shared.iter().for_each(|shared| _ = copy.replace(Rc::downgrade(shared)));
+        let Description { position, flags, shared_input, .. } = &mut *description.borrow_mut();
+        let share = || shared_input.get_or_insert_default().add_child(position.unwrap_or(0));
+        let shared = (*flags & libc::O_ACCMODE == libc::O_RDONLY).then(share);
         Update {
             description: Rc::downgrade(description),
             path,
@@ -78,22 +77,12 @@ impl Update {
         self.description.upgrade()?.borrow().handle()
     }
 
-    /// The open file that other children still have, or else the `fresh` one.
-    fn share(&self, shared: &SharedCopy, input: &Input, fresh: OwnedFd) -> Result<OwnedFd> {
-        seek(&fresh, SeekFrom::Start(0))?;
-        // The copy of a stream has only what is left.
-        let fresh = (set_aside(fresh)?, if matches!(input, Input::Stream(_)) { self.start } else { 0 });
-        let (file, first) = shared.get_or_init(|| fresh);
-        if first + holdfast_rank::marked::tell(file)? < self.start {
-            seek(file, SeekFrom::Start(self.start - first))?;
-        }
-        set_aside(file)
-    }
-
     /// What the child gets in place of `readable`, on which its writes would fail unseen.
     pub fn open(&mut self, input: &Input, readable: OwnedFd) -> Result<OwnedFd> {
         if let Some(shared) = &self.shared {
-            return self.share(shared, input, readable);
+            // The copy of a stream has only what is left.
+            let first = if matches!(input, Input::Stream(_)) { self.start } else { 0 };
+            return shared.open(set_aside(readable)?, first, |file| set_aside(file));
         }
         let opened = match input {
             Input::Named(path, Some(status)) => {
@@ -141,13 +130,7 @@ impl Update {
     }
 
     fn position(&self) -> u64 {
-        let file = self
-            .shared
-            .as_ref()
-            .and_then(|it| it.get())
-            .map(|(file, first)| (file, *first))
-            .or(self.file.as_ref().map(|it| (&it.0, 0)));
-        file.and_then(|(file, first)| Some(first + holdfast_rank::marked::tell(file).ok()?)).unwrap_or(self.start)
+        self.file.as_ref().and_then(|(file, _)| holdfast_rank::marked::tell(file).ok()).unwrap_or(self.start)
     }
 
     fn explain(&self, problem: &str) -> String {
@@ -183,24 +166,68 @@ impl Update {
 
     /// Has the rank go on where its child has ended. Only for the thread that has started that does a replay repeat this point.
     pub fn finish(self, is_starter: bool) {
+        if let Some(Share(shared)) = &self.shared {
+            let moved = observe_move(shared);
+            let Some(mut files) = (is_starter || moved.is_some()).then(enter).flatten() else { return };
+            files.client.doubt_caches();
+            let Some((description, position)) = self.description.upgrade().zip(moved) else { return };
+            return files.go_on_at(&mut description.borrow_mut(), position);
+        }
         self.check();
         let end = observe(libc::SYS_lseek, 0, || (Ok(self.position() as usize), Vec::new())).0;
         let end = end.map_or(self.start, |it| it as u64);
         let Some(mut files) = (is_starter || end != self.start).then(enter).flatten() else { return };
         files.client.doubt_caches();
         let Some(description) = self.description.upgrade().filter(|_| end != self.start) else { return };
-        if description.borrow().is_stream() {
-            let length = end.saturating_sub(description.borrow().position.unwrap_or(0));
-            files.skip(&mut description.borrow_mut(), length);
-        } else if let Some(shared) = &self.shared {
-            let is_current = description.borrow().copy.borrow().as_ptr() == Rc::as_ptr(shared);
-            is_current.then(|| description.borrow_mut().position = Some(end));
-        } else if description.borrow().position == Some(self.start) {
+        if description.borrow().position == Some(self.start) {
             description.borrow_mut().position = Some(end);
         } else if self.appending.is_empty() && self.is_written() {
             drop(files);
             let problem = "while the rank or another child has too, so one may have written over the other";
             holdfast_rank::abort(1, &self.explain(problem));
         }
+    }
+}
+
+/// Any entry of another thread's would spoil the transcript, so that makes none while the children leave its input alone.
+fn observe_move(shared: &SharedInput) -> Option<u64> {
+    let moved = shared.take_move();
+    let is_own = || with_children(|it| it.transcript.as_ref().is_some_and(|it| it.thread == this_thread()));
+    let live = || (moved.map(|it| it as usize).ok_or(Errno::AGAIN), Vec::new());
+    (moved.is_some() || is_own()).then(|| observe(libc::SYS_lseek, 0, live).0.ok()).flatten().map(|it| it as u64)
+}
+
+impl Files {
+    pub(super) fn go_on_at(&mut self, input: &mut Description, position: u64) {
+        if input.is_stream() {
+            self.skip(input, position.saturating_sub(input.position.unwrap_or(0)));
+        } else {
+            input.position = Some(position);
+        }
+    }
+
+    /// Has the rank go on in an `input` after what its children have read of it so far.
+    pub(in crate::files) fn follow_children(&mut self, input: &mut Description) {
+        let Some(shared) = input.shared_input.take() else { return };
+        let has_children = shared.has_children();
+        let moved = if has_children { observe_move(&shared) } else { shared.take_move() };
+        moved.into_iter().for_each(|position| self.go_on_at(input, position));
+        input.shared_input = has_children.then_some(shared);
+    }
+
+    /// As [`Self::operate_on`], at the position that any children share.
+    pub(in crate::files) fn operate_on_input(
+        &mut self,
+        input: &mut Description,
+        operation: Operation,
+    ) -> Result<usize> {
+        if !matches!(operation, Operation::Read { at: None, .. } | Operation::Seek { .. } | Operation::CountUnread(_)) {
+            return self.operate_on(input, operation);
+        }
+        self.follow_children(input);
+        let (before, result) = (input.position, self.operate_on(input, operation));
+        let after = input.position.filter(|_| input.position != before);
+        input.shared_input.iter().zip(after).for_each(|(shared, position)| shared.move_to(position));
+        result
     }
 }

@@ -7,9 +7,9 @@ use holdfast_files::wire::script::{Cue, Reached};
 use holdfast_files::wire::{Answer, Request};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::ffi::CStr;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
 use super::{Backing, Description, Operation, borrowed, is_ours, on_placeholder};
@@ -19,9 +19,6 @@ use crate::files::{Entered, Files};
 pub(in crate::files) const STREAM_COPY: &CStr = c"holdfast-stream";
 
 const SKIPPED_AT_ONCE: u64 = 1 << 20;
-
-/// The copy that the children who run at once share, and the input's position at its start.
-pub(in crate::files) type SharedCopy = OnceCell<(OwnedFd, u64)>;
 
 /// What is known of the bytes that a stream has yet to give.
 #[derive(Default)]
@@ -37,14 +34,6 @@ pub(in crate::files) enum Rest {
 impl Description {
     pub(in crate::files) fn is_stream(&self) -> bool {
         matches!(self.backing, Backing::Input(_) | Backing::Pipe(..))
-    }
-
-    /// Once the rank has moved in a file, its position no longer follows the children that it has started before.
-    pub(super) fn leave_children(&self, operation: &Operation) {
-        let moves = matches!(operation, Operation::Read { at: None, .. } | Operation::Seek { .. });
-        if moves && !matches!(operation, Operation::Seek { offset: 0, from: libc::SEEK_CUR }) && !self.is_stream() {
-            self.copy.take();
-        }
     }
 }
 
@@ -132,6 +121,7 @@ impl Files {
     pub(in crate::files) fn input_for_command(&mut self) -> CommandInput {
         let Some(shared) = self.descriptors.get(&0).cloned() else { return CommandInput::Nothing };
         let description = &mut *shared.borrow_mut();
+        self.follow_children(description);
         let is_readable = description.flags & libc::O_ACCMODE != libc::O_WRONLY;
         match (&description.backing, description.position.filter(|_| is_readable)) {
             (Backing::Input(ahead), _) => CommandInput::Standard(Vec::from(ahead.clone()).into()),
@@ -154,8 +144,9 @@ pub(in crate::files) fn after_command(mut files: Entered, answer: &rustix::io::R
     match *taken {
         Taken::Bytes(0) => {}
         Taken::Bytes(length) => {
-            input.borrow().leave_children(&Operation::Read { into: Vec::new(), at: None });
-            files.skip(&mut input.borrow_mut(), length);
+            let input = &mut *input.borrow_mut();
+            files.skip(input, length);
+            input.shared_input.iter().zip(input.position).for_each(|(shared, position)| shared.move_to(position));
         }
         Taken::TooEarly => files.report(format!("has run a command that reads the job's standard input. It gets none from a terminal or a pipe that is still empty; {advice}")),
         Taken::Withheld => {

@@ -160,6 +160,17 @@ fn note(path: &[u8], own: Effect) {
 /// # Safety
 /// The arguments must be valid for the call.
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
+    if number == libc::SYS_read {
+        // SAFETY: the caller says so, and the call has filled so many bytes.
+        return unsafe {
+            let bytes = |count| std::slice::from_raw_parts(arguments[1] as *const u8, count);
+            let note = |&count: &usize| {
+                _ = (count > 0).then(|| super::first_input::after_read(arguments[0] as i32, bytes(count)))
+            };
+            kernel::call(number, arguments).inspect(note)
+        };
+    }
+    (number == libc::SYS_kill).then(|| crate::stand_in::before_kill(arguments[0] as i32, arguments[1] as i32));
     // SAFETY: the caller says so.
     let (call, carry_out) = unsafe { (decode(number, arguments), || kernel::call(number, arguments)) };
     let Some(Call::OnName(name, operation)) = call.filter(|_| !IS_SPOILT.load(Relaxed)) else { return carry_out() };

@@ -4,6 +4,7 @@
 //! passes on through any `exec`, at its exit, or to a descendant that proves to be the program. `journal/joining.md` has the reasons.
 
 pub(crate) mod changes;
+pub(crate) mod first_input;
 mod open_files;
 mod processes;
 pub(crate) mod program;

@@ -126,6 +126,7 @@ fn hand_over(connection: &OwnedFd, program: i32) -> Result<()> {
         }
     }
     files.wrapper = Some(processes::name_of(own_id()));
+    handover::follow_inputs(&mut files);
     let caller_state = files.pack(kept);
     let state = resigned::State::new(&mut files, program, &shared, &common);
     holdfast_rank::leave_exec_state(&files.resign(&caller_state));

@@ -25,6 +25,11 @@ impl Job {
         self.unverified.is_some()
     }
 
+    /// Whether some rank is unavailable, but nothing casts doubt on what the others have computed.
+    pub(crate) fn lacks_only_copies(&self) -> bool {
+        !self.unavailable.is_empty() && !self.is_unverified() && self.failure.is_none()
+    }
+
     pub(in crate::cluster) fn await_verification(&mut self, mut ranks: Vec<Rank>, mut sound_below: Stamp, view: View) {
         if let Some(earlier) = self.unverified.take() {
             ranks.extend(earlier.ranks);
