@@ -40,10 +40,10 @@ def replay_differs(cwd, program):
 
 
 def copies_are_lost(cwd, program, pool):
-    job = Job(cwd, "-n", 8, "--checkpoint-every", "1s", "--wait-for-copies", "1s", program, (cue := Cue()).pid, pool=pool)
+    job = Job(cwd, "-n", 10, "--checkpoint-every", "1s", "--wait-for-copies", "1s", program, (cue := Cue()).pid, pool=pool)
     job.until("the message", lambda: (cwd / "received").exists() and (cwd / "received").read_text())
     printer, number = job.where(0), job.until_event("accepted")["job"]
-    sets = [{job.where(rank)["machine"], *job.until_event("saved", rank=rank)["holders"]} for rank in range(1, 8)]
+    sets = [{job.where(rank)["machine"], *job.until_event("saved", rank=rank)["holders"]} for rank in range(1, 10)]
     seats = wait_for("five seats", lambda: len(found := {it["name"] for it in pool.status()["machines"] if it["coordinator"]}) == 5 and found, 90)
     job.process.terminate()
     job.process.wait()
@@ -57,7 +57,7 @@ def copies_are_lost(cwd, program, pool):
 
 def test(folder):
     program, lines = model(folder, BODY, "#include <sys/prctl.h>"), "".join(f"{it}\n" for it in range(1000000))
-    found = [replay_differs(fresh(folder, "local"), program), copies_are_lost(fresh(folder, "named"), program, Pool(folder, 8, 1))]
+    found = [replay_differs(fresh(folder, "local"), program), copies_are_lost(fresh(folder, "named"), program, Pool(folder, 10, 1))]
     return found == [(1, lines)] * 2, f"codes and counts of a million lines: {[(code, len(text.split())) for code, text in found]}"
 
 

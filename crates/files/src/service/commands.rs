@@ -1,5 +1,7 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
+pub(super) mod setup;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::{CString, OsStr, OsString};
 use std::fs::File;
@@ -20,12 +22,12 @@ use rustix::process::Pid;
 use super::background::{self, Background, Place, USUAL_PLACES, is_held};
 use super::capture::{Capture, Shared};
 use super::command_input::taken;
-use super::command_setup::{self, Setup};
 use super::disk;
 use super::full_disk::FullDisk;
 use super::late_output::{LateOutput, ON_DISK};
 use super::rank_folders::RankFolders;
 use super::script::Script;
+use super::script_locks::ScriptLocks;
 use super::script_signals::ScriptSignals;
 use super::second_writers::Watch;
 use super::supervisor::{Event, Supervised, Supervisor, Terms};
@@ -34,6 +36,7 @@ use super::waiter::{End, Orders, Record, Waiter};
 use crate::inherited::{self, BY_MARK};
 use crate::wire::command_input::Taken;
 use crate::wire::{Answer, Variables};
+use setup::Setup;
 
 /// A rank, and its number for a filter.
 type FilterKey = (u32, u64);
@@ -62,6 +65,7 @@ pub(super) struct Commands {
     has_left: Arc<AtomicBool>,
     pub full_disk: FullDisk,
     pub signals: ScriptSignals,
+    pub locks: ScriptLocks,
     filters: Mutex<HashMap<FilterKey, Filter>>,
     /// The groups of the commands whose results a later launcher could learn, unless they have been left to the next launcher.
     waited: Mutex<Option<HashSet<Pid>>>,
@@ -101,6 +105,7 @@ impl Commands {
             has_left: Arc::default(),
             full_disk: FullDisk::default(),
             signals: ScriptSignals::default(),
+            locks: ScriptLocks::default(),
             filters,
             waited: Mutex::new(Some(HashSet::new())),
             background,
@@ -163,7 +168,7 @@ impl Commands {
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
         let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell| {
-            command_setup::apply(&setup, shell);
+            setup::apply(&setup, shell);
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
         });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
@@ -231,7 +236,7 @@ impl Commands {
         (terms, orders): (Option<Terms>, Option<&Orders>),
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
-        let making = Some(self.policy.clone());
+        let (making, is_logged) = (Some(self.policy.clone()), terms.is_some());
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
         let answer = |event| {
             if let Event::Changes(_, logged) = event {
@@ -263,7 +268,7 @@ impl Commands {
             // Its directory may exist only in the sandbox, which enters it.
             command.current_dir("/");
         }
-        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
+        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy, is_logged).ok());
         self.policy.retry_library.iter().filter(|_| supervisor.is_some()).for_each(|it| preload(&mut command, it));
         let child = spawn(&mut command);
         drop(command);

@@ -85,6 +85,10 @@ impl ScriptProcesses {
         ScriptProcesses { active }
     }
 
+    pub fn has_any(&self) -> bool {
+        !self.active.is_empty()
+    }
+
     pub fn may_write(&self, file: FileId) -> bool {
         self.active.iter().any(|process| {
             let status = |number| disk::status_at(format!("/proc/{process}/fd/{number}").as_bytes(), true);

@@ -1,5 +1,7 @@
 //! The system calls by which a command or child changes files: the seccomp filter that picks them, and what each is about to do.
 
+pub(super) mod overwrites;
+
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::ffi::OsStringExt;
@@ -113,6 +115,14 @@ const CALLS: &[(c_long, Call)] = &[
     (libc::SYS_chmod, Call::SetMode(Name::Path(0))),
 ];
 
+/// Those that set times by name, which are picked only for an archive.
+const TIMES: [(c_long, Name); 4] = [
+    (libc::SYS_utime, Name::Path(0)),
+    (libc::SYS_utimes, Name::Path(0)),
+    (libc::SYS_futimesat, Name::At(0)),
+    (libc::SYS_utimensat, Name::At(0)),
+];
+
 /// Those calls, each with the steps that pick it. A signal can interrupt any that is picked, so opens that only read are left out
 /// unless they are wanted.
 pub(super) fn changes(with_reads: bool) -> Vec<(c_long, Steps)> {
@@ -128,10 +138,11 @@ pub(super) fn i386_changes() -> Steps {
     [opens.concat(), I386_CHANGES.map(|number| case(number, &[NOTIFY])).concat()].concat()
 }
 
-/// A command's.
-pub(super) fn filter() -> Steps {
+/// That of a command, which may be logged for an archive.
+pub(super) fn filter(is_logged: bool) -> Steps {
     // What a ring does cannot be seen. Programs do without one, as they must in most containers.
     let mut native = [load(NUMBER), case(libc::SYS_io_uring_setup as u32, &[NO_SUCH_CALL])].concat();
+    native.extend(is_logged.then(overwrites::filter).unwrap_or_default());
     native.extend(changes(false).into_iter().flat_map(|(number, then)| case(number as u32, &then)));
     let i386 = [load(NUMBER), i386_changes(), vec![ALLOW]].concat();
     [load(ARCHITECTURE), case(I386, &i386), case(NATIVE, &native), vec![ALLOW]].concat()
@@ -154,6 +165,11 @@ pub(super) fn is_look(notification: &seccomp_notif) -> bool {
     notification.data.arch == NATIVE && has_name && only_reads(notification)
 }
 
+/// Whether it is one of the [`overwrites`].
+pub(super) fn is_overwrite(notification: &seccomp_notif) -> bool {
+    notification.data.arch == NATIVE && overwrites::is_picked(notification)
+}
+
 /// See [`NO_ROOM`].
 pub(super) fn asks_for_room(notification: &seccomp_notif) -> bool {
     c_long::from(notification.data.nr) == libc::SYS_mkdirat && notification.data.args[1..3] == [0, NO_ROOM]
@@ -165,7 +181,7 @@ pub(super) fn may_change(notification: &seccomp_notif) -> bool {
     let at = match call_of(notification) {
         Some(Call::Open(Name::Path(at), _)) => at,
         Some(Call::Open(Name::At(at), _)) => at + 1,
-        _ => return true,
+        _ => return !is_overwrite(notification) || overwrites::may_change(notification),
     };
     let mut start = [0u8; b"/dev/shm/".len()];
     let to = libc::iovec { iov_base: start.as_mut_ptr().cast(), iov_len: start.len() };
@@ -284,6 +300,9 @@ impl Change {
     pub fn of(notification: &seccomp_notif) -> io::Result<Option<Change>> {
         if notification.data.arch == I386 {
             return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        if is_overwrite(notification) {
+            return overwrites::change(notification);
         }
         if only_reads(notification) {
             return Ok(None);

@@ -18,14 +18,15 @@ use holdfast_sandbox::Policy;
 use rustix::fs::FileType;
 use rustix::io::Errno;
 
-use super::ends::{Origin, OwnSizes};
+use super::digests::{self, Version};
+use super::ends::{Key, Origin, OwnSizes};
 use super::notes::{Note, begins_as_noted, noted_records};
 use super::own_appends::{Proof, Slot};
 use super::own_pages::Restored;
-use super::record::{self, DATA, Record};
+use super::record::{self, DATA, Digest, Record};
 use super::rollback::{Plan, Step, permit};
-use super::stamps::LastStamps;
-use super::{check_unnamed, commands, disk, doubled, gone, later};
+use super::stamps::{LastStamps, is_same_time};
+use super::{check_unnamed, commands, disk, doubled, fences, gone, later};
 use crate::service::identity::Identity;
 use crate::service::paths::Place;
 use crate::service::reopening::Closed;
@@ -84,7 +85,12 @@ pub struct DryRun {
     pub(super) edited: HashSet<PathBuf>,
     /// The names under which the job had other files than are there now.
     pub replaced: BTreeSet<PathBuf>,
+    /// A closed temporary file of the job's that is missing after a reboot, or on another computer.
+    pub lost_temporary: Option<PathBuf>,
     stamps: LastStamps,
+    /// The files that children may still have open, until their fences are planned.
+    unfenced: HashSet<Key>,
+    digests: HashMap<Version, Digest>,
     pub(super) last_change: Option<later::LastChange>,
     /// The commands that have changed files in ways that would stay.
     pub unseen: Vec<String>,
@@ -117,6 +123,8 @@ impl DryRun {
         let records = noted_records(folder)?;
         self.unseen.extend(commands::unseen(folder, &records));
         self.stamps = LastStamps::read(folder);
+        self.digests.extend(digests::read(folder));
+        self.unfenced = fences::unended(folder);
         let made = records.iter().filter(|(_, record, _)| matches!(record, Record::Absent(_)));
         self.made = made.map(|(_, record, _)| record.paths()[0].into()).collect();
         for (offset, record, note) in records.iter().rev() {
@@ -139,12 +147,15 @@ impl DryRun {
             if let (Ok(Some(found)), Entry::At(now)) = (self.status(path), self.entry(path))
                 && let Some(new) = Identity::at(now)
                 && old.is_same(&new) == Some(false)
-                && self.is_no_copy(found, (old.size, old.modified))
+                && self.is_no_copy(path, found, (old.size, old.inode, old.modified))
                 && self.originals.get(&found.id) != Some(&old.inode)
             {
                 self.replaced.insert(path.into());
             }
         }
+        let (temporary, is_other_boot) = open.temporary_files();
+        let lost = temporary.filter(|path| is_other_boot && self.kind(path).is_ok_and(|kind| kind.is_none()));
+        self.lost_temporary = lost.min().map(Path::to_owned);
         for path in open.needed_paths() {
             if self.kind(path).is_ok_and(|kind| kind.is_none()) {
                 self.missing.insert(path.into(), ());
@@ -221,6 +232,7 @@ impl DryRun {
         permit(&paths, false, policy)?;
         self.compare_end((folder, offset), path, record)?;
         self.compare_stamp(offset, path, record)?;
+        self.fence(path, record);
         match record {
             Record::Absent(_) => self.remove(path)?,
             Record::Attributes(_, old) if found != Some(FileType::from_raw_mode(old.mode)) => self.miss(path),
@@ -298,8 +310,12 @@ impl DryRun {
         Ok(())
     }
 
-    fn is_no_copy(&self, found: Status, original: (u64, Timestamp)) -> bool {
-        self.stamps.is_no_copy(&Status { size: *self.cuts.get(&found.id).unwrap_or(&found.size), ..found }, original)
+    /// Whether what would be `found` at `path` is not known to have the bytes of that version.
+    fn is_no_copy(&self, path: &Path, found: Status, version @ (size, _, modified): Version) -> bool {
+        let has_digest = |digest| matches!(self.entry(path), Entry::At(now) if digests::digest(&now) == Some(digest));
+        let has_bytes = || size == 0 || self.digests.get(&version).copied().is_some_and(has_digest);
+        *self.cuts.get(&found.id).unwrap_or(&found.size) != size
+            || !is_same_time(modified, found.modified) && !has_bytes()
     }
 
     fn size(&self, id: FileId) -> u64 {
@@ -384,6 +400,12 @@ impl DryRun {
             self.plan.expect(&now);
             self.destroyed.entry(now).or_insert_with(|| path.into());
         }
+    }
+
+    /// For one of those that would be destroyed.
+    pub(super) fn is_only_removed(&self, now: &Path) -> bool {
+        let is_changed = |id| self.cuts.contains_key(&id) || self.restored.contains_key(&id);
+        super::status(now).is_some_and(|it| it.links == 1 && !is_changed(it.id))
     }
 
     fn is_gone(&self, path: &Path) -> bool {
