@@ -24,7 +24,7 @@ CASES = [(1, "flock 9; exec", False, True), (2, "flock -s 9; exec", False, True)
 
 def is_free(job, stage):
     job.until(stage, lambda: stage in job.stdout)
-    found = subprocess.run(["flock", "-n", job.cwd / "lock", "true"]).returncode == 0
+    found = subprocess.run(["flock", "-n", job.cwd / "lock", "true"], check=False).returncode == 0
     (job.cwd / stage).touch()
     return found
 
