@@ -20,14 +20,23 @@ pub(super) fn open_anew(file: &File, access: OFlags) -> Result<File> {
     opened.map(File::from).or_else(|_| disk::open_as_owner(file, access))
 }
 
-fn has_other_description(file: &File) -> Option<bool> {
+/// Whether another open file description stands in the way of a lease of this kind.
+pub(super) fn bars_lease(file: &File, kind: libc::c_int) -> Option<bool> {
     // An open during the lease raises a signal, and this one is ignored.
     (control(file, F_SETSIG, libc::SIGURG) == 0).then_some(())?;
-    if control(file, libc::F_SETLEASE, libc::F_WRLCK) != 0 {
+    if control(file, libc::F_SETLEASE, kind) != 0 {
         return (std::io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN)).then_some(true);
     }
     control(file, libc::F_SETLEASE, libc::F_UNLCK);
     Some(false)
+}
+
+fn is_local(file: &File) -> bool {
+    fs::fstatfs(file).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)))
+}
+
+pub(super) fn has_no_other_writer(file: &File) -> bool {
+    is_local(file) && [libc::F_RDLCK, libc::F_WRLCK].into_iter().any(|kind| bars_lease(file, kind) == Some(false))
 }
 
 impl OpenFiles {
@@ -41,17 +50,17 @@ impl OpenFiles {
         (!self.unfollowed.files.contains_key(&id)).then_some(())?;
         let own = self.handles.values_mut().chain(&mut self.unsynced.closed).filter(|it| it.id == id);
         let mut own = Vec::from_iter(own.map(|it| &mut it.file));
-        fs::fstatfs(&**own.first()?).ok().filter(|it| LOCAL.contains(&(it.f_type as u32)))?;
+        is_local(own.first()?).then_some(())?;
         let access = |file: &&mut File| Some(fs::fcntl_getfl(&**file).ok()? & (OFlags::ACCMODE | OFlags::PATH));
         let accesses: Vec<_> = own.iter().map(access).collect::<Option<_>>()?;
         let sole = match self.locking.description(id) {
-            None if own.len() == 1 && accesses[0] != OFlags::PATH => return has_other_description(own[0]),
+            None if own.len() == 1 && accesses[0] != OFlags::PATH => return bars_lease(own[0], libc::F_WRLCK),
             None => open_anew(own[0], OFlags::RDWR).ok()?,
             Some(with_locks) => with_locks.try_clone().ok()?.into(),
         };
         let duplicates: Vec<_> = own.iter().map(|_| sole.try_clone().ok()).collect::<Option<_>>()?;
         own.iter_mut().zip(duplicates).for_each(|(file, duplicate)| **file = duplicate);
-        let found = has_other_description(&sole);
+        let found = bars_lease(&sole, libc::F_WRLCK);
         for (file, access) in own.into_iter().zip(accesses) {
             open_anew(&sole, access).map(|anew| *file = anew).ok();
         }

@@ -10,11 +10,10 @@ use std::time::{Duration, Instant};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{self, Mode, OFlags};
 
-use crate::service::lent_positions::control;
 use crate::service::logging::starts_command;
+use crate::service::other_openers::bars_lease;
 use crate::wire::Request;
 use crate::wire::script::Cue;
-use crate::wire::supervisor::F_SETSIG;
 
 const CLOSED_MAX: usize = 64;
 const FORK_TIME_MAX: Duration = Duration::from_secs(5);
@@ -40,11 +39,7 @@ fn has_writer(path: &Path) -> bool {
     let Ok(file) = fs::open(path, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) else {
         return false;
     };
-    control(&file, F_SETSIG, libc::SIGURG);
-    let is_refused = control(&file, libc::F_SETLEASE, libc::F_RDLCK) != 0
-        && std::io::Error::last_os_error().raw_os_error() == Some(libc::EAGAIN);
-    control(&file, libc::F_SETLEASE, libc::F_UNLCK);
-    is_refused
+    bars_lease(&file.into(), libc::F_RDLCK) == Some(true)
 }
 
 impl Executables {

@@ -4,7 +4,7 @@ use rustix::io::{Errno, Result};
 
 use super::{OpenFiles, Opened};
 use crate::service::mappings::Mapped;
-use crate::service::removed_by_children::has_no_other_writer;
+use crate::service::other_openers::has_no_other_writer;
 use crate::wire::{Answer, FileId, Stores, Target};
 
 /// Beyond so many notes, those of files that are not open are dropped.
