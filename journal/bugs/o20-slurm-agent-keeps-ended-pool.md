@@ -7,4 +7,5 @@
 - **Test.** `tests/bugs/operations/slurm-agent-keeps-ended-pool.py`.
 - **Cost.** One `status` before each agent starts.
 - **Not chosen.** An agent that empties its folder on meeting another pool would destroy the last copies after an `init` by mistake.
-- **Left.** If the pool did not answer when a folder was made, or does not now, the folder is used again, since it may have a rank's last copy.
+- **Second fix.** A folder that is made before its pool answers gets the number later (`early-slurm-agent-keeps-ended-pool.sh`).
+- **Left.** An agent that starts while no pool answers takes any free folder, since that may have a rank's last copy.

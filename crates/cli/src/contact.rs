@@ -62,6 +62,7 @@ pub struct Contact {
     pub secret: Vec<u8>,
 }
 
+const MEMBERS_ASKED: usize = 16;
 const STORED_WITHIN: Duration = Duration::from_secs(10);
 
 /// How a launcher reaches its pool, even once the agents that the user has named are gone.
@@ -284,6 +285,20 @@ impl Sight {
             }
         }
         Ok(())
+    }
+
+    /// Likewise, and if no seat answers, asks some other members. The pool may have been rebuilt on those.
+    pub fn follow(&mut self) -> Result<()> {
+        self.refresh().or_else(|error| {
+            let all = self.pool.members.live.values().map(|member| member.spec.address.clone());
+            let addresses =
+                Some(fastrand::choose_multiple(all, MEMBERS_ASKED)).filter(|it| !it.is_empty()).ok_or(error)?;
+            let (address, survey) =
+                Contact { addresses, ..self.contact.clone() }.survey_best_for(&self.cluster_history)?;
+            self.address = address;
+            self.learn(survey);
+            Ok(())
+        })
     }
 
     /// Whether `condition` comes to hold in time.

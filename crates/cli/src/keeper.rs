@@ -23,8 +23,8 @@ pub fn follow(terms: &[u8], has_launcher: &dyn Fn() -> bool) {
     loop {
         let had_launcher = has_launcher();
         // Also beside a launcher, so that it knows the seats when the agents that were named have gone.
-        let is_heard = sight.as_mut().is_some_and(|it| it.refresh().is_ok())
-            || contact.look().map(|new| sight = Some(new)).is_ok();
+        let is_heard =
+            sight.as_mut().is_some_and(|it| it.follow().is_ok()) || contact.look().map(|new| sight = Some(new)).is_ok();
         let is_over = |sight: &Sight| {
             sight.in_touch
                 && sight.pool.jobs.values().all(|job| job.spec.submitter != submitter || job.ending.is_some())

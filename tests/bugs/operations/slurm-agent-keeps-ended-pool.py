@@ -2,6 +2,7 @@
 # Bug O20.
 """A pool is ended, and a new one is founded on the same login node. An agent of deploy/slurm/agent.sbatch, on a node that has served
 the first, must join the new one (P124, P16). --control empties that node's TMPDIR between the two. It has a network of its own.
+With "early", the first pool does not answer until its agent has begun.
 """
 import os
 import shutil
@@ -29,9 +30,15 @@ def scenario(desk):
 
     node, pool = desk.root / "node", desk.found(1)
     number = (desk.ports["m0"] - 10000) // 10 + 2
+    if "early" in sys.argv:
+        desk.crash("m0")
     submit(number)
+    if "early" in sys.argv:
+        need("its folder", lambda: list(node.glob("*/data")))
+        desk.agent("m0")
     need("the first agent", has_joined)
     time.sleep(3)
+    within(20, lambda: any(it.read_text() for it in node.glob("*/pool")))
     desk.agents["node"].terminate()
     desk.agents["node"].wait(60)
     desk.crash("m0")

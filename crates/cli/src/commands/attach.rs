@@ -129,7 +129,7 @@ fn stand_by(sight: &mut Sight, id: JobId) -> Option<i32> {
         let was_silent = sight.in_touch && is_silent(&sight.pool);
         std::thread::sleep(if was_silent { LAST_CHANCE } else { LAST_CHANCE / 4 });
         // A pool that cannot be reached may come back.
-        let is_current = sight.refresh().is_ok() && sight.in_touch;
+        let is_current = sight.follow().is_ok() && sight.in_touch;
         match sight.pool.jobs.get(&id).map(|job| &job.ending) {
             Some(None) if was_silent && is_current && is_silent(&sight.pool) => return None,
             Some(None) => {}

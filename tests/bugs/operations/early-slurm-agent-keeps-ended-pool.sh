@@ -1,0 +1,3 @@
+#!/bin/sh
+# Bug O20.
+exec "$(dirname "$0")/slurm-agent-keeps-ended-pool.py" early
