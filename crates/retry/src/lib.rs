@@ -27,7 +27,7 @@ static ON_LOAD: extern "C" fn(c_int) = on_load;
 extern "C" fn on_load(_: c_int) {
     in_children::on_load();
     // Before glibc 2.34, libpthread had a copy.
-    for library in [c"libc.so.6", c"libpthread.so.0"].into_iter().filter(|_| !in_children::is_child()) {
+    for library in [c"libc.so.6", c"libpthread.so.0"] {
         // SAFETY: it does for libc's, and the program has yet to start.
         unsafe { redirect::redirect(library, c"write", full_disk::write) };
     }
@@ -54,7 +54,8 @@ macro_rules! interpose {
 interpose!(retry_change => mkdir mkdirat mknod mknodat __xmknod __xmknodat mkfifo mkfifoat symlink symlinkat link linkat);
 interpose!(retry_change => rename renameat renameat2);
 interpose!(retry => unlink unlinkat rmdir remove chmod lchmod fchmodat);
-interpose!(retry => truncate truncate64 ftruncate ftruncate64 utime utimes lutimes futimesat utimensat);
+interpose!(retry => fchmod utime utimes lutimes futimes futimesat futimens utimensat);
+interpose!(retry => truncate truncate64 ftruncate ftruncate64);
 interpose!(retry => faccessat __xstat __xstat64 __lxstat __lxstat64 __fxstatat __fxstatat64);
 interpose!(retry => shmget shmat shmctl msgget msgctl semget semctl);
 interpose!(retry_open => open open64 __open_2 __open64_2 creat creat64);

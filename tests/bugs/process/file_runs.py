@@ -11,8 +11,8 @@ from file_plans import OUTSIDE, Plan, prepare
 from harness import HERE, CannotRun, Job, Pool, build, fresh, stop, wait_for
 
 # The known issues M12 and A12. What such a job has printed must still be right.
-KNOWN_STOPS = [("kill", "must run a child process again"), ("attach", "is not the file or folder that a rank was using"),
-               ("attach", "has a file open, but cannot open")]
+KNOWN_STOPS = [("kill", "must run a child process again", 69), ("attach", "is not the file or folder that a rank was using", 1),
+               ("attach", "has a file open, but cannot open", 1)]
 
 
 def files_in(top):
@@ -102,7 +102,8 @@ class Run:
         return self.files != right.files and f"the files differ: {sorted(self.files.items() ^ right.files.items(), key=str)}"
 
     def has_rightly_stopped(self):
-        return self.code == 1 and any(fault in " ".join(self.story) and words in self.job.stderr for fault, words in KNOWN_STOPS)
+        story = " ".join(self.story)
+        return any(self.code == code and fault in story and words in self.job.stderr for fault, words, code in KNOWN_STOPS)
 
 
 def build_programs(folder):
@@ -118,11 +119,11 @@ def on_stock(top, plan, programs):
     return right
 
 
-def agree(folder, *texts, may_stop=False):
-    """A test that these plans, as `Plan.parse` takes them, have the right results. At a pause, the rank that it names is killed."""
+def agree(folder, *texts, may_stop=False, fault="kill"):
+    """A test that these plans, as `Plan.parse` takes them, have the right results. Each pause brings that `fault`."""
     programs, pool, wrong = build_programs(folder), Pool(folder, 3, 1), []
     for index, plan in enumerate(map(Plan.parse, texts)):
         top = fresh(folder, f"plan{index}")
-        run = Run(fresh(top, "job"), plan, programs, pool, itertools.repeat("kill"))
+        run = Run(fresh(top, "job"), plan, programs, pool, itertools.repeat(fault))
         wrong.append(run.difference(on_stock(top, plan, programs)) or run.code and not may_stop and run.job.last_words())
     return not any(wrong), "; ".join(filter(None, wrong)) or "each call gave what it does under stock MPICH"

@@ -118,9 +118,13 @@ pub(super) struct Process {
     pub usual_niceness: Option<i32>,
     /// It is not frozen until it has answered the request for a snapshot.
     pub runs_to_snapshot: bool,
+    /// When it was stopped for a pause.
+    pub stopped_at: std::cell::Cell<Option<Instant>>,
     pub finalized: bool,
     pub call_sites: super::call_sites::CallSites,
     pub abort: Option<(i32, String)>,
+    /// How the program has made it fail, once it has exited.
+    pub own_abort: Option<String>,
     /// What it has found wrong with this machine.
     pub unfit: Option<String>,
     /// The last that the program has sent itself.
@@ -203,7 +207,12 @@ impl Process {
     pub fn freeze(&self, frozen: bool) {
         let is_restoring = self.pid.is_none() && self.image.is_some();
         if let (State::Alive { child, .. }, false) = (&self.state, is_restoring) {
-            signal_group(child, if frozen && !self.runs_to_snapshot { Signal::STOP } else { Signal::CONT });
+            if frozen && !self.runs_to_snapshot {
+                self.stopped_at.set(self.stopped_at.get().or_else(|| Some(Instant::now())));
+                return signal_group(child, Signal::STOP);
+            }
+            self.stopped_at.take().inspect(|since| crate::paused_waits::resume(child.pid.as_raw_pid(), *since));
+            signal_group(child, Signal::CONT);
         }
     }
 
@@ -290,6 +299,14 @@ impl Process {
             ),
             (false, 0) => exit(1, Some(format!("rank {rank} ended without calling MPI_Finalize"))),
             (false, _) => exit(code, Some(format!("rank {rank} exited with code {code} before MPI_Finalize"))),
+        }
+    }
+
+    /// Whether it was the program that ended the process, and not a wrapper, a script's signal or one of our stops, which have code 1.
+    pub fn has_ended_itself(&self, child: u32) -> bool {
+        match &self.abort {
+            Some((code, message)) => (2..128).contains(code) || message.contains("called MPI_Abort"),
+            None => self.pid == Some(child),
         }
     }
 

@@ -1,5 +1,7 @@
 //! The files that ranks have open: who uses each, and who owns it.
 
+mod executables;
+mod stores;
 mod views;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
@@ -40,6 +42,7 @@ pub(super) struct OpenFiles {
     pub claims: Claims,
     pub aliases: Aliases,
     pub locking: Locking,
+    pub executables: executables::Executables,
     pub mappings: Mappings,
     pub unfollowed: super::unfollowed::Unfollowed,
     pub undo_log: Option<UndoLog>,
@@ -125,6 +128,7 @@ impl OpenFiles {
             claims: Claims::default(),
             aliases: Aliases::default(),
             locking: Locking::default(),
+            executables: Default::default(),
             mappings: Mappings::default(),
             unfollowed: Default::default(),
             undo_log: None,
@@ -180,6 +184,13 @@ impl OpenFiles {
     }
 
     /// A command or a script may have changed any file.
+    pub fn after_command(&mut self) {
+        self.doubt_paths();
+        self.doubt_contents();
+        self.keep_all_nameless();
+        self.undo_log.iter_mut().for_each(UndoLog::after_command);
+    }
+
     pub fn doubt_contents(&mut self) {
         self.files.values_mut().for_each(|usage| usage.changes += 1);
         self.unrecorded.files.extend(self.files.keys());
@@ -311,6 +322,7 @@ impl OpenFiles {
             Request::Writer(ref fact) => Ok(self.note_writer_fact(rank, fact)),
             Request::Unfollowed { handle, copied } => self.add_unfollowed((rank, handle), copied),
             Request::Unmapped { id } => Ok(self.remove_unfollowed(rank, id)),
+            Request::Stores { target, to } => self.note_stores(rank, target, to),
             Request::Mask => disk::mask(),
             Request::Path { handle } => match self.name_of(self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?) {
                 Ok(Name::At(path)) if self.paths.access(&path) > Access::Hidden => {
@@ -445,6 +457,7 @@ impl OpenFiles {
                 }
             }
         }
+        opened.writable.then(|| self.executables.note_closed(|| opened.path()));
         self.unsynced.close((rank, handle), opened, self.syncs);
     }
 }

@@ -1,6 +1,7 @@
 //! What a rank and the launcher say to each other about files: frames of a 32-bit length and a postcard value.
 
 pub mod command_input;
+pub mod command_setup;
 mod effects;
 mod framing;
 pub mod script;
@@ -204,6 +205,7 @@ pub enum Request<'a> {
         folder: &'a [u8],
         variables: Variables,
         input: command_input::CommandInput,
+        setup: command_setup::CommandSetup,
     },
     /// `popen(3)` for writing. The number is the rank's own, and is never reused.
     OpenFilter {
@@ -211,6 +213,7 @@ pub enum Request<'a> {
         command: &'a [u8],
         folder: &'a [u8],
         variables: Variables,
+        setup: command_setup::CommandSetup,
     },
     /// Answered once the command's pipe has taken the bytes. Fails with `ESRCH` if an earlier launcher has started it.
     Feed {
@@ -262,6 +265,12 @@ pub enum Request<'a> {
     /// One such mapping is gone.
     Unmapped {
         id: FileId,
+    },
+    /// The rank may store to this file in `/dev/shm` through a mapping: to the launcher's own, or to one that has taken its place.
+    Stores {
+        #[serde(borrow)]
+        target: Target<'a>,
+        to: Stores,
     },
     /// One-way: what the launcher must know to judge a second writer of a temporary file.
     Writer(WriterFact<'a>),
@@ -414,10 +423,21 @@ pub struct View {
     pub shared: bool,
     /// Another rank has it open for writing.
     pub has_other_writer: bool,
+    /// A rank has it as shared memory.
+    pub stores: Option<Stores>,
     /// Where the last append through this handle ended.
     pub appended_to: u64,
     /// What was asked for, cut short only by the end of the file.
     pub bytes: ByteBuf,
+}
+
+/// Where the stores go that a rank makes through its mapping of a file in `/dev/shm`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stores {
+    /// To the launcher's file, whose times do not show them.
+    InPlace,
+    /// To another, on the rank's machine.
+    Elsewhere,
 }
 
 /// A file on any computer that has it. Its number alone could be used again.

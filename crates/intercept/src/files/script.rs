@@ -1,14 +1,17 @@
 //! The program's side of a script at the launcher: the descriptors that it was given, and the script's last part.
 
-use holdfast_files::wire::script::{Cue, Origin, Reached, Setting};
+use holdfast_files::wire::script::{Cue, HAS_EXCLUSIVE_LOCK, HAS_SHARED_LOCK, Origin, Reached, Setting};
+use holdfast_files::wire::{Lock, LockFamily, LockMode};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
 use rustix::io::{Errno, Result};
+use std::cell::RefCell;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::rc::Rc;
 
 use super::Files;
 use super::descriptors::shared_position::SharedPosition;
-use super::descriptors::{Backing, Operation, borrowed, on_placeholder};
+use super::descriptors::{Backing, Description, Operation, borrowed, on_placeholder};
 use super::names::{NameOperation, shown};
 
 /// Above those that a script can name, and those that the agent gives.
@@ -20,6 +23,8 @@ pub(super) struct Awaiting {
     /// The rank's own stdout and stderr, which the script prints to.
     output: [OwnedFd; 2],
     is_last: bool,
+    /// The files that it has given the program to read, each with its number there and, unless it may be written, its first position.
+    inputs: Vec<(c_int, Option<u64>, Rc<RefCell<Description>>)>,
 }
 
 impl Files {
@@ -45,7 +50,24 @@ impl Files {
             self.set_mask(mask).ok();
         }
         self.folder = setting.folder.into_vec();
-        self.script = setting.awaited.then_some(Awaiting { output, is_last: setting.is_last });
+        for (number, bytes) in &setting.read_ahead {
+            if let Some(input) = self.descriptors.get(number)
+                && let Backing::Input(waiting) | Backing::Pipe(_, waiting) = &mut input.borrow_mut().backing
+            {
+                waiting.extend(bytes.iter());
+            }
+        }
+        let inputs = setting.descriptors.iter().filter_map(|(number, origin)| {
+            let first = match *origin {
+                Origin::File { flags, .. } if flags as c_int == libc::O_RDWR => None,
+                Origin::File { flags, position, .. } if flags as c_int == libc::O_RDONLY => Some(position),
+                Origin::Copy { position, .. } => Some(position),
+                _ => return None,
+            };
+            Some((*number, first, self.descriptors.get(number)?.clone()))
+        });
+        self.script =
+            setting.awaited.then_some(Awaiting { output, is_last: setting.is_last, inputs: inputs.collect() });
     }
 
     fn inherit(&mut self, number: c_int, origin: &Origin, output: &[OwnedFd; 2]) -> Result<()> {
@@ -67,8 +89,7 @@ impl Files {
                 opened
             }
             Origin::File { ref path, flags, position } | Origin::SharedFile { ref path, flags, position, .. } => {
-                let opened = self.at_launcher(path, NameOperation::Open { flags: flags as c_int, mode: 0 })? as c_int;
-                self.handle_of(opened).inspect(|handle| self.client.mark_inherited(*handle));
+                let opened = self.open_inherited(path, flags)?;
                 self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
                 if let Origin::SharedFile { is_at_end, .. } = *origin {
                     let shared = SharedPosition { descriptor: number, is_at_end };
@@ -82,6 +103,20 @@ impl Files {
             self.operate(opened, Operation::Close)?;
         }
         Ok(())
+    }
+
+    /// Also takes over the script's lock on it.
+    fn open_inherited(&mut self, path: &[u8], flags: u32) -> Result<c_int> {
+        let locked = flags & (HAS_SHARED_LOCK | HAS_EXCLUSIVE_LOCK);
+        let opened =
+            self.at_launcher(path, NameOperation::Open { flags: (flags - locked) as c_int, mode: 0 })? as c_int;
+        let Some(handle) = self.handle_of(opened) else { return Ok(opened) };
+        self.client.mark_inherited(handle);
+        if locked != 0 {
+            let mode = if locked == HAS_SHARED_LOCK { LockMode::Shared } else { LockMode::Exclusive };
+            self.client.lock(handle, Lock { family: LockFamily::Flock, mode, start: 0, end: u64::MAX }, false)?;
+        }
+        Ok(opened)
     }
 
     fn replace(&mut self, number: c_int, with: &OwnedFd) -> Result<()> {
@@ -98,9 +133,22 @@ impl Files {
         transfer.map(|bytes| bytes.into_vec()).map_err(Errno::from_raw_os_error)
     }
 
+    /// Has the script go on in its files where the program has ended.
+    fn return_positions(&mut self) {
+        for (descriptor, first, input) in
+            self.script.as_mut().map(|it| std::mem::take(&mut it.inputs)).unwrap_or_default()
+        {
+            let position = input.borrow().position;
+            if let Some(position) = position.filter(|_| position != first) {
+                self.cue(Cue::Seek { descriptor, offset: position as i64, is_relative: false });
+            }
+        }
+    }
+
     /// Lets the script go on after the program, and gives the code that the rank ends with.
     pub(super) fn finish_script(&mut self, code: c_int) -> c_int {
         self.script.is_some().then(|| self.tell_node());
+        self.return_positions();
         match self.script.is_some().then(|| self.cue(Cue::Exit { code })) {
             Some(Some(Reached::End { code })) => return code,
             Some(_) if self.script.as_ref().is_some_and(|script| script.is_last) => {}

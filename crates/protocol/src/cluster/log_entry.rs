@@ -217,6 +217,8 @@ pub enum Stall {
     Spawn,
     /// The launcher only repeats its last ping, since its storage holds it up.
     LaunchersStorage,
+    /// As [`Stall::Recovery`], but not shown yet. It outlasts its reporter, so that further losses do not begin the wait again.
+    SlowRecovery,
 }
 
 /// How many of a job's ranks a machine can run, since its disk has room for copies of no more.
@@ -253,6 +255,11 @@ impl Ending {
     /// The job cannot go on.
     pub fn failure(reason: String) -> Ending {
         Ending { code: 1, reason: Some(reason) }
+    }
+
+    /// Whether the job may have ended so before its launcher had all of its output. The pool itself ends one only by a failure.
+    pub fn may_precede_output(&self) -> bool {
+        self.code == 1
     }
 }
 

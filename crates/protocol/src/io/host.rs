@@ -127,6 +127,8 @@ pub trait Processes {
     fn stop(&mut self, rank: Rank);
     /// Ends a process whose replay has differed so, even if it has exited, and reports that once as a [`Crash::difference`].
     fn kill(&mut self, rank: Rank, difference: String);
+    /// How the program has made this process fail, by `MPI_Abort`, an MPI error or an early exit.
+    fn own_abort(&self, rank: Rank) -> Option<String>;
     /// Asks for [`Report::Snapshotted`], after which the rank stands still. This overwrites its last snapshot.
     fn snapshot(&mut self, rank: Rank);
     /// A hint that the rank will stand still for a while after its next snapshot, so it should choose the moment.
@@ -327,6 +329,8 @@ impl<T: Tapes + Processes + Storage> JobHost for T {}
 pub trait Host: Network {
     /// The job's part of the machine, which is made at the first call.
     fn job(&mut self, id: JobId, spec: &JobSpec) -> &mut dyn JobHost;
+    /// Comes before [`Self::end_job`], if a launcher may yet fetch these logs, each up to its offset.
+    fn keep_output(&mut self, _id: JobId, _ends: Vec<(Stream, Offset)>) {}
     /// Ends the job's processes and deletes all of it, from disk too.
     fn end_job(&mut self, id: JobId);
     /// Ends the job's processes, and leaves the disk as it is.
@@ -382,6 +386,8 @@ pub enum Report {
     Exited { rank: Rank, aborted: bool },
     /// The process has died without an exit.
     Crashed(Rank, Crash),
+    /// It has been ended for this reason, since its replay could not safely go on.
+    ReplayRefused(Rank, String),
     /// The process could not be started after all, because this machine is unfit.
     CannotRun(Rank, String),
     /// Answers [`Storage::store`].

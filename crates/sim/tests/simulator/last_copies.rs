@@ -16,6 +16,39 @@ fn machines_that_get_notices_together_hand_their_copies_on_without_a_majority() 
     });
 }
 
+/// Bug K11. Four members hand their copies on to three newcomers, and are destroyed. Those get notices together after 40 s.
+fn newcomers_get_notices(replacements: usize, replaced_at: u64) {
+    completes(|seed| {
+        without_majority(seed, 4)
+            .with(At(6_000), Burst(vec![Join; 3]))
+            .with(At(15_000), Burst((0..4).map(|it| Drain(Any(it))).collect()))
+            .with(At(30_000), Burst((0..4).map(|it| Destroy(Any(it))).collect()))
+            .with(At(replaced_at), Burst(vec![Join; replacements]))
+            .with(At(40_000), Burst((0..3).map(|it| Notice(Any(it))).collect()))
+    });
+}
+
+#[test]
+fn newcomers_that_get_notices_together_hand_their_hints_on() {
+    newcomers_get_notices(3, 31_000);
+    newcomers_get_notices(2, 31_000);
+}
+
+#[test]
+fn one_newcomer_takes_all_the_hints_that_would_be_lost() {
+    newcomers_get_notices(1, 31_000);
+}
+
+#[test]
+fn newcomers_with_the_only_hints_wait_for_replacements() {
+    newcomers_get_notices(3, 50_000);
+}
+
+#[test]
+fn newcomers_with_the_only_hints_stay_when_the_majority_returns() {
+    newcomers_get_notices(3, 119_000);
+}
+
 /// Bug K14.
 #[test]
 fn a_full_disk_hands_its_copies_on_without_a_majority() {
@@ -56,4 +89,30 @@ fn a_copy_that_is_found_damaged_is_fetched_again() {
         });
         assert!(campaign.marks.contains_key("a damaged parcel is fetched again"));
     }
+}
+
+/// Bug K103.
+#[test]
+fn a_rank_that_waits_for_a_machine_outlives_both_of_its_holders() {
+    completes(|seed| {
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 6, 6) };
+        scenario.jobs[0].min_machines = 6;
+        scenario
+            .with(At(4_000 + 37 * seed), Destroy(HostOf(0)))
+            .with(At(30_000), Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]))
+            .with(At(40_000), Burst(vec![Join; 3]))
+    });
+}
+
+/// Bug K104.
+#[test]
+fn a_hung_disk_holds_up_no_repair_of_a_rank_that_cannot_start() {
+    completes(|seed| {
+        let mut scenario = Scenario { store: Some(Store::Site), ..Scenario::plain(seed, 5, 4) };
+        scenario = scenario.with(At(4_000), StallDisk(Any(seed as usize), 110_000));
+        for (victim, at) in [(HostOf(0), 20_000), (HolderOf(0, 0), 45_000), (HolderOf(0, 1), 70_000)] {
+            scenario = scenario.with(At(at - 5_000), Join).with(At(at), Destroy(victim));
+        }
+        scenario
+    });
 }

@@ -5,6 +5,7 @@
 
 use holdfast_files::wire::supervisor::SETTLE;
 use libc::{c_int, c_long, c_void};
+use rustix::net::sockopt::Timeout;
 use rustix::time::ClockId;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
@@ -14,6 +15,7 @@ use crate::files::mapping::HAS_FOLLOWED;
 use crate::files::order::enter_out_of_turn;
 use crate::files::{enter, is_entered, is_ours};
 use crate::kernel::interpose;
+use crate::sockets::whole;
 
 const NO_CHILD: u64 = u64::MAX;
 /// The files have all that was written before so many of the rank's messages.
@@ -23,8 +25,8 @@ static LOOKED_AT: AtomicU64 = AtomicU64::new(0);
 /// An earlier process may have started the last child too.
 static IS_REPEATED: AtomicBool = AtomicBool::new(false);
 
-/// Those of the findings at reads and at collections. Each start counts anew, since timing may decide how many reads there are.
-static NEXT_KEYS: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
+/// Those of the findings at reads, collections and waits. Each start counts anew, since timing may decide how many reads there are.
+static NEXT_KEYS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
 const FIRST_KEY: u64 = 1 << 57;
 
 /// Where glibc's `sem_t` has a word that is zero unless processes share it.
@@ -33,17 +35,43 @@ const SEMAPHORES_SHARING: usize = 8;
 interpose! {
     fn send(socket: c_int, bytes: *const c_void, length: usize, flags: c_int) -> isize = |real| {
         before_telling();
-        real(socket, bytes, length, flags)
+        whole(Timeout::Send, socket, length, flags, |at, flags| real(socket, bytes.byte_add(at), length - at, flags))
     };
     fn recv(socket: c_int, bytes: *mut c_void, length: usize, flags: c_int) -> isize = |real| {
-        let length = crate::sleeps::receive_all(socket, length, flags, |at| real(socket, bytes.byte_add(at), length - at, flags));
+        let length = whole(Timeout::Recv, socket, length, flags, |at, flags| real(socket, bytes.byte_add(at), length - at, flags));
         (length >= 0).then(|| after_call(libc::SYS_read));
         length
     };
     fn sem_post(semaphore: *mut libc::sem_t) -> c_int = |real| {
-        (semaphore.byte_add(SEMAPHORES_SHARING).cast::<c_int>().read() != 0).then(before_telling);
+        is_shared(semaphore).then(before_telling);
         real(semaphore)
     };
+}
+
+/// # Safety
+/// It must be a semaphore.
+#[inline]
+pub(crate) unsafe fn is_shared(semaphore: *mut libc::sem_t) -> bool {
+    // SAFETY: the caller says so.
+    unsafe { semaphore.byte_add(SEMAPHORES_SHARING).cast::<c_int>().read() != 0 }
+}
+
+/// Whether [`after_wait`] may have anything to do.
+#[inline]
+pub(crate) fn maps_beside_children() -> bool {
+    super::HAS_UNENDED.load(Relaxed) && HAS_FOLLOWED.load(Relaxed)
+}
+
+/// For the end of a wait for a signal or a shared semaphore, or of a sleep between looks at a flag. It keeps `errno`.
+/// On a thread without MPI, timing would decide where among the rank's requests this one falls.
+pub(crate) fn after_wait() {
+    let may_have_heard = !super::IS_TRANSCRIBING.load(Relaxed) || crate::supervisor::has_seen_other_channel();
+    if may_have_heard && maps_beside_children() && holdfast_rank::recording() && !holdfast_rank::signals::is_nested() {
+        let error = std::io::Error::last_os_error().raw_os_error().unwrap_or(0);
+        follow_mappings(&NEXT_KEYS[2]);
+        // SAFETY: every thread has an `errno`.
+        unsafe { *libc::__errno_location() = error };
+    }
 }
 
 /// The start itself waits for all writes.
