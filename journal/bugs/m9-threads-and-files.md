@@ -31,3 +31,6 @@ now lets such a thread finish its requests first, for up to 25 ms (`rank/src/bur
 The price is that a thread which never stops asking slows the other's waits to about 25 a second, from 70. Trusting the cache for files that nobody writes was rejected, since another rank may begin to.
 
 A later overrun of that control was timed again, with five jobs on four cores: its undisturbed run took 13 to 18 s of its 40, and 33 s or more without the wait for bursts.
+
+`io-thread-deadlock.sh` once reported two hangs on a loaded host. It counts its 10 s from the launch, and a local pool's start takes 2 s of processor time, with tens of thousands of looks at the home folder and `/proc`.
+Beside 14 busy loops on three cores, the first byte came after 9 and 12 s, and no later gap reached a second.

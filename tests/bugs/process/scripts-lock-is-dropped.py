@@ -19,7 +19,7 @@ int main(int argc, char **argv) {
 """
 # The ranks, the script's end, whether the launcher is replaced, and whether the lock is free once the program has closed it.
 CASES = [(1, "flock 9; exec", False, True), (2, "flock -s 9; exec", False, True), (1, "flock 9\n", False, False),
-         (1, "flock 9; exec", True, True)]
+         (1, "flock 9; exec", True, True), (1, "flock 9; until test -e closed; do sleep 0.1; done & exec", False, False)]
 
 
 def is_free(job, stage):

@@ -74,11 +74,12 @@ impl Script {
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
         let mut script =
             Script { name, child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
-        let shell = Pid::from_child(&script.child);
-        let gather = |pid, descriptors: &mut [_]| commands.locks.gather(rank, pid, descriptors, pid != shell);
+        let mut locks = Vec::new();
+        let gather = |pid, descriptors: &mut [_]| locks = super::script_locks::gather(pid, descriptors);
         let reached = script.await_program(listener, &streams, gather, |signals, pid| {
             commands.signals.follow(signals, rank, is_under_timeout(pid))
         })?;
+        commands.locks.add(rank, locks, script.has_processes());
         let progress = script.progress(reached);
         Ok((script, progress))
     }

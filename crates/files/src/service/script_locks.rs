@@ -13,7 +13,7 @@ use crate::wire::script::{HAS_EXCLUSIVE_LOCK, HAS_SHARED_LOCK, Origin};
 
 pub(super) struct ScriptLock {
     pub description: OwnedFd,
-    /// The script goes on after the program, and has the lock until then.
+    /// Other processes of the script's may have it too.
     pub is_borrowed: bool,
 }
 
@@ -34,17 +34,20 @@ fn lock_of(program: Pid, number: i32) -> Option<(u32, FileId, OwnedFd)> {
     Some((flag, disk::status(rustix::fs::fstat(&description).ok()?).id, description))
 }
 
+/// Marks the `descriptors` of the `program` that have one.
+pub(super) fn gather(program: Pid, descriptors: &mut [(i32, Origin)]) -> Vec<(FileId, OwnedFd)> {
+    Vec::from_iter(descriptors.iter_mut().filter_map(|(number, origin)| {
+        let (Origin::File { flags, .. } | Origin::SharedFile { flags, .. }) = origin else { return None };
+        let (flag, id, description) = lock_of(program, *number)?;
+        *flags |= flag;
+        Some((id, description))
+    }))
+}
+
 impl ScriptLocks {
-    /// Marks the `descriptors` of the `program` that have one.
-    pub fn gather(&self, rank: u32, program: Pid, descriptors: &mut [(i32, Origin)], is_borrowed: bool) {
-        for (number, origin) in descriptors {
-            if let Origin::File { flags, .. } | Origin::SharedFile { flags, .. } = origin
-                && let Some((flag, id, description)) = lock_of(program, *number)
-            {
-                *flags |= flag;
-                self.0.lock().expect("a panic aborts").insert((rank, id), ScriptLock { description, is_borrowed });
-            }
-        }
+    pub fn add(&self, rank: u32, found: Vec<(FileId, OwnedFd)>, is_borrowed: bool) {
+        let locks = found.into_iter().map(|(id, description)| ((rank, id), ScriptLock { description, is_borrowed }));
+        self.0.lock().expect("a panic aborts").extend(locks);
     }
 
     pub fn take(&self) -> ByFile {
