@@ -73,9 +73,9 @@ impl Open {
 
     /// Containers often forbid `kcmp`. Then a status flag is flipped on one, to see whether the other follows.
     fn moves_with(&self, other: &Open) -> bool {
-        let _ = rustix::fs::fcntl_setfl(self.file(), self.flags ^ OFlags::NONBLOCK);
+        let _ = rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(self.file(), self.flags ^ OFlags::NONBLOCK));
         let seen = rustix::fs::fcntl_getfl(other.file());
-        let _ = rustix::fs::fcntl_setfl(self.file(), self.flags);
+        let _ = rustix::io::retry_on_intr(|| rustix::fs::fcntl_setfl(self.file(), self.flags));
         seen.is_ok_and(|seen| (seen ^ other.flags).contains(OFlags::NONBLOCK))
     }
 
@@ -120,13 +120,12 @@ pub fn save(draft: &mut Draft, provided: &[RawFd]) -> Result<(), Failure> {
 
 impl Saver<'_, '_> {
     fn origin(&mut self, open: &Open, name: &mut [u8]) -> Result<(Origin, u64), Failure> {
-        // A standard stream may be /dev/null, which does not make every /dev/null that stream.
-        let may_be_stream = open.number < 3 || !open.is_stateless_device();
-        let stream = may_be_stream.then(|| inheritance::stream_at(open.number, &open.status)).flatten();
+        // /dev/null is opened anew, since the restorer's may lack the access that this one has.
+        let stream = (!open.is_stateless_device()).then(|| inheritance::stream_at(open.number, &open.status)).flatten();
         if self.provided.contains(&open.number) {
             return Ok((Origin::Provided, 0));
         }
-        if let Some(stream) = stream.filter(|&stream| stream == open.number as u64 || !open.is_stateless_device()) {
+        if let Some(stream) = stream {
             return Ok((Origin::Stream, stream));
         }
         let mut in_place =

@@ -224,12 +224,17 @@ impl UndoFolder {
             let replaced = dry_run.replaced.iter().map(|path| path.display().to_string());
             let replaced = replaced.reduce(|all, next| all + ", " + &next).map(|paths| {
                 format!(
-                    "another file has taken the name {paths}, so the job may not get the inputs that it had. Nothing has \
-                     changed; put that right, or pass --force, which keeps and names each file that must make way"
+                    "another file has taken the name {paths}, or a copy that has lost its time, so the job may not get the \
+                     inputs that it had. Nothing has changed; put that right, or pass --force, which keeps and names each file \
+                     that must make way"
                 )
             });
+            let lost = dry_run.lost_temporary.map(|path| {
+                let path = path.display();
+                format!("the job's temporary file {path} is gone. Nothing has changed; put it back, or pass --force")
+            });
             // One `--force` overrides them all, so the user must hear of them all.
-            Ok([unseen, shared, lapsed, replaced]
+            Ok([unseen, shared, lapsed, replaced, lost]
                 .into_iter()
                 .flatten()
                 .reduce(|all, next| format!("{all}. Also, {next}")))

@@ -1,13 +1,13 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use holdfast_launcher::{Legacy, Task, UndoFolder, records};
-use holdfast_protocol::JobId;
+use holdfast_launcher::{Chunk, Legacy, Task, UndoFolder, Unpublished, records};
 use holdfast_protocol::cluster::{JobSpec, LauncherState, Pool, Protect};
+use holdfast_protocol::{JobId, Lane};
 use holdfast_sandbox::{Access, Grants, Policy};
 use holdfast_wire::{Place, Program};
 
-use crate::auto_restart::AutoRestart;
+use crate::auto_restart::{AutoRestart, is_failed_replay};
 use crate::confinement::{self, Confinement};
 use crate::console::say;
 use crate::contact::{PoolOptions, Sight};
@@ -16,6 +16,8 @@ use crate::launch::{Launch, Output, Telling};
 
 /// How long a standby gives a launcher to answer, once the pool says that it is silent.
 const LAST_CHANCE: Duration = Duration::from_secs(1);
+/// A restart first checks every byte of its set, and the pool does not hear if it gives up.
+const RESTART_TIME: Duration = Duration::from_secs(600);
 
 /// Become a job's launcher: print the output that no launcher has printed, follow it, and exit with its code
 ///
@@ -47,7 +49,7 @@ pub struct Attach {
 }
 
 impl Attach {
-    pub fn run(self) -> Result<i32> {
+    pub fn run(mut self) -> Result<i32> {
         let contact = self.pool.contact()?;
         let mut sight = contact.look()?;
         let (id, job) = sight.job(self.job.as_deref())?;
@@ -58,6 +60,7 @@ impl Attach {
             cannot()
         );
         let (progress, mut folder) = (self.telling.progress()?, JobFolder::find(id, &job.spec)?);
+        let has_archive = holdfast_wire::decode::<Program>(&job.spec.program).is_some_and(|it| it.archive.is_some());
         let mut policy = None;
         if job.ending.is_none() {
             let policy = policy.insert(self.policy(&folder, &job.spec, &sight.pool).with_context(cannot)?);
@@ -69,14 +72,20 @@ impl Attach {
         if self.standby
             && let Some(code) = stand_by(&mut sight, id)
         {
-            return Ok(code);
+            let Some(next) = await_restart(&mut sight, id) else { return Ok(code) };
+            self.job = Some(next.to_string());
+            return self.run();
         }
         folder.take_over(self.force || self.standby).with_context(cannot)?;
         let (diary, is_recorded) = (folder.diary(), folder.grants().is_some());
         let (addresses, sync_files) = (contact.addresses.clone(), folder.syncing());
-        let output = Output::spooled(folder, true)?;
+        let mut output = Output::spooled(folder, true)?;
         sight.refresh()?;
         if let Some(ending) = &sight.job(Some(&id.to_string()))?.1.ending {
+            // A restart prints it instead, and may have done so.
+            if ending.may_precede_output() && !has_archive {
+                print_unpublished(&mut output, &sight.pool, &contact.secret, id)?;
+            }
             ending.reason.iter().for_each(say);
             let code = output.code(ending.code);
             output.retire();
@@ -132,4 +141,40 @@ fn stand_by(sight: &mut Sight, id: JobId) -> Option<i32> {
             ending => return Some(ending.and_then(Option::as_ref).map_or(1, |ending| ending.code)),
         }
     }
+}
+
+/// For a job that the pool has ended. Its files may be another's by now.
+fn print_unpublished(output: &mut Output, pool: &Pool, secret: &[u8], id: JobId) -> Result<()> {
+    let known = std::collections::BTreeMap::from_iter(output.published.iter().copied());
+    let Unpublished { pieces, warnings } =
+        Unpublished::fetch(pool, secret, id, |it| known.get(&it).map_or(0, |it| *it));
+    for (stream, bytes) in pieces.into_iter().filter(|(stream, _)| stream.lane != Lane::Files) {
+        let sink = if stream.lane == Lane::Stdout { &mut output.stdout } else { &mut output.stderr };
+        sink.publish(&[Chunk { rank: stream.from.0, bytes }], &mut Err)?;
+    }
+    warnings.iter().for_each(say);
+    Ok(output.stdout.sync().and(output.stderr.sync())?)
+}
+
+/// The job as which this one goes on, if `--auto-restart` is to follow its end.
+fn await_restart(sight: &mut Sight, id: JobId) -> Option<JobId> {
+    let archive = |spec: &JobSpec| {
+        holdfast_wire::decode::<Program>(&spec.program)?
+            .archive
+            .filter(|terms| terms.auto_restart)
+            .map(|terms| terms.id)
+    };
+    let ended = sight.pool.jobs.get(&id).filter(|job| job.ending.as_ref().is_some_and(is_failed_replay))?;
+    let (wanted, began) = (archive(&ended.spec)?, Instant::now());
+    say(format!("a replay of job {id} has failed; waiting ten minutes at most for its restart"));
+    while began.elapsed() < RESTART_TIME {
+        if let Some((next, _)) =
+            sight.pool.jobs.iter().find(|(next, job)| **next > id && archive(&job.spec) == Some(wanted))
+        {
+            return Some(*next);
+        }
+        std::thread::sleep(LAST_CHANCE / 4);
+        sight.refresh().ok();
+    }
+    None
 }

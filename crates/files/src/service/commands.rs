@@ -1,5 +1,7 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
+pub(super) mod setup;
+
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ffi::{CString, OsStr, OsString};
 use std::fs::File;
@@ -17,7 +19,7 @@ use rustix::fs::{FlockOperation, MemfdFlags, flock, memfd_create};
 use rustix::io::Errno;
 use rustix::process::Pid;
 
-use super::background::{self, Background, is_held};
+use super::background::{self, Background, Place, USUAL_PLACES, is_held};
 use super::capture::{Capture, Shared};
 use super::command_input::taken;
 use super::disk;
@@ -34,12 +36,15 @@ use super::waiter::{End, Orders, Record, Waiter};
 use crate::inherited::{self, BY_MARK};
 use crate::wire::command_input::Taken;
 use crate::wire::{Answer, Variables};
+use setup::Setup;
 
 /// A rank, and its number for a filter.
 type FilterKey = (u32, u64);
 /// With the record of its waiter.
 type Filter = (Running, Option<Record>);
 
+/// A command's stdout and stderr.
+type Outputs = ([Arc<File>; 2], [Place; 2]);
 /// Each name, with its new value or with none.
 type Changes = Vec<(OsString, Option<OsString>)>;
 
@@ -67,12 +72,13 @@ pub(super) struct Commands {
     /// None if no command has left anything running when it ended.
     background: Mutex<Option<LateOutput>>,
     /// By process, the stdout and stderr of the commands that have not ended.
-    unfinished: Mutex<BTreeMap<u32, [Arc<File>; 2]>>,
+    unfinished: Mutex<BTreeMap<u32, Outputs>>,
 }
 
 pub(super) struct Running {
     child: Child,
     output: [Arc<File>; 2],
+    places: [Place; 2],
     /// Unless the waiter has it.
     capture: Option<Shared>,
     supervised: Option<Supervised>,
@@ -144,7 +150,7 @@ impl Commands {
     pub fn spawn(
         &self,
         rank: u32,
-        mut shell: Command,
+        (mut shell, (setup, places)): (Command, Setup),
         input: Stdio,
         terms: Option<Terms>,
         orders: Option<&Orders>,
@@ -152,8 +158,9 @@ impl Commands {
         let output = [unnamed_file()?, unnamed_file()?];
         let mut capture = Some(Capture::new(&mut shell, [held(&output[0])?, held(&output[1])?])?);
         // A record that stays would say that the command has not begun.
-        let interpose =
-            |it: &Orders| Waiter::interpose(&mut shell, it, &output, &mut capture).inspect_err(|_| it.record.remove());
+        let interpose = |it: &Orders| {
+            Waiter::interpose(&mut shell, it, (&output, &places), &mut capture).inspect_err(|_| it.record.remove())
+        };
         let waiter = orders.map(interpose).and_then(Result::ok);
         self.surround(rank, &mut shell)?;
         let output = output.map(Arc::new);
@@ -161,6 +168,7 @@ impl Commands {
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
         let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell| {
+            setup::apply(&setup, shell);
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
         });
         if let Some(report) = report.filter(|_| supervised.is_none()) {
@@ -178,8 +186,8 @@ impl Commands {
             }
             Some((waiter, id))
         });
-        self.unfinished().insert(child.id(), output.clone());
-        Ok(Running { child, output, capture, supervised, waiter })
+        self.unfinished().insert(child.id(), (output.clone(), places.clone()));
+        Ok(Running { child, output, places, capture, supervised, waiter })
     }
 
     fn waited(&self) -> MutexGuard<'_, Option<HashSet<Pid>>> {
@@ -228,7 +236,7 @@ impl Commands {
         (terms, orders): (Option<Terms>, Option<&Orders>),
         spawn: impl FnOnce(&mut Command) -> io::Result<Child>,
     ) -> (io::Result<Child>, Option<Supervised>) {
-        let making = Some(self.policy.clone());
+        let (making, is_logged) = (Some(self.policy.clone()), terms.is_some());
         // A supervisor that gets no answer takes its launcher for lost, and asks for no more names.
         let answer = |event| {
             if let Event::Changes(_, logged) = event {
@@ -260,7 +268,7 @@ impl Commands {
             // Its directory may exist only in the sandbox, which enters it.
             command.current_dir("/");
         }
-        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy).ok());
+        let supervisor = terms.and_then(|it| Supervisor::start(&mut command, it, &self.policy, is_logged).ok());
         self.policy.retry_library.iter().filter(|_| supervisor.is_some()).for_each(|it| preload(&mut command, it));
         let child = spawn(&mut command);
         drop(command);
@@ -277,7 +285,7 @@ impl Commands {
     /// Ends its input, and waits for it.
     pub fn finish(
         &self,
-        Running { child, output, capture, supervised, waiter }: Running,
+        Running { child, output, places, capture, supervised, waiter }: Running,
         input: Option<File>,
     ) -> io::Result<Answer> {
         let (id, (status, kept_from)) = (child.id(), self.wait(child, waiter)?);
@@ -291,10 +299,10 @@ impl Commands {
         let told = kept_from.unwrap_or([output[0].metadata()?.len(), output[1].metadata()?.len()]);
         let (stdout, stderr) = (disk::read(&output[0], 0, told[0])?.into(), disk::read(&output[1], 0, told[1])?.into());
         capture.iter().try_for_each(|capture| capture.lock().expect("a panic aborts").hold(held))?;
-        for (stream, (file, told)) in output.into_iter().zip(told).enumerate() {
+        for ((file, told), place) in output.into_iter().zip(told).zip(places) {
             if is_held(&file) || file.metadata()?.len() > told {
                 self.background().get_or_insert_default().add(
-                    stream,
+                    place,
                     file,
                     if kept_from.is_some() { ON_DISK } else { told },
                 );
@@ -306,7 +314,7 @@ impl Commands {
     pub fn open_filter(
         &self,
         key: FilterKey,
-        shell: Command,
+        shell: (Command, Setup),
         terms: Option<Terms>,
         orders: Option<Orders>,
     ) -> io::Result<()> {
@@ -338,7 +346,7 @@ impl Commands {
     /// Counts whatever writes to the `script`'s pipes as left running. With a `background`, a later launcher learns of that.
     pub fn await_rest_of(&self, script: Script, background: Option<&Background>) -> io::Result<()> {
         let text = b"the job's script";
-        let watch = |it| background::Watch::new(it, &CString::new(script.name.clone()).ok()?, text).ok();
+        let watch = |it| background::Watch::new(it, &CString::new(script.name.clone()).ok()?, text, &USUAL_PLACES).ok();
         let watch = background.filter(|_| script.has_processes()).and_then(watch);
         let (output, mut pipes) = ([unnamed_file()?, unnamed_file()?], [None, None]);
         let streams = Vec::from_iter(script.into_late_output());
@@ -347,7 +355,11 @@ impl Commands {
             let (mut held, told) = (held(&output[stream])?, if watch.is_some() { ON_DISK } else { 0 });
             held.write_all(&first)?;
             pipes[stream] = pipe.map(|pipe| (pipe.into(), held));
-            self.background().get_or_insert_default().add(stream, output[stream].try_clone()?.into(), told);
+            self.background().get_or_insert_default().add(
+                Place::Stream(stream),
+                output[stream].try_clone()?.into(),
+                told,
+            );
         }
         match watch {
             Some(watch) => watch.keep_on_thread(output, Capture::of(pipes), self.has_left.clone()),
@@ -364,15 +376,15 @@ impl Commands {
         self.background.lock().expect("a panic aborts")
     }
 
-    fn unfinished(&self) -> MutexGuard<'_, BTreeMap<u32, [Arc<File>; 2]>> {
+    fn unfinished(&self) -> MutexGuard<'_, BTreeMap<u32, Outputs>> {
         self.unfinished.lock().expect("a panic aborts")
     }
 
     /// With what the commands that still run have printed so far.
-    pub fn take_late_output(&self) -> [Vec<u8>; 2] {
+    pub fn take_late_output(&self) -> Vec<(Place, Vec<u8>)> {
         let unfinished = std::mem::take(&mut *self.unfinished());
-        for (stream, file) in unfinished.into_values().flat_map(|output| output.into_iter().enumerate()) {
-            self.background().get_or_insert_default().add(stream, file, 0);
+        for (file, place) in unfinished.into_values().flat_map(|(output, places)| output.into_iter().zip(places)) {
+            self.background().get_or_insert_default().add(place, file, 0);
         }
         self.background().as_mut().map(LateOutput::take).unwrap_or_default()
     }

@@ -9,9 +9,11 @@
 mod appended;
 mod commands;
 mod copies;
+mod digests;
 mod doubled;
 mod dry_run;
 mod ends;
+mod fences;
 mod gone;
 mod later;
 mod made;
@@ -42,8 +44,9 @@ use super::nameless::{Name, UNKNOWN_NAME};
 use super::paths::Place;
 use super::unsynced::sync_path;
 use crate::wire::{FileId, Status};
-pub(super) use commands::{FIRST_OF_CHILDREN, Unlogged};
+pub(super) use commands::{FIRST_OF_CHILDREN, REST_OF_SCRIPT, Unlogged};
 pub use copies::Copies;
+pub(super) use digests::note_open;
 pub(super) use doubled::doubled_appends;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
@@ -69,6 +72,8 @@ pub struct UndoLog {
     length: File,
     last_change: File,
     originals: File,
+    /// What is left of [`digests::BUDGET`].
+    digest_budget: u64,
     /// A rank's request that changes something is under way.
     is_changing: bool,
     changed: HashMap<FileId, Changed>,
@@ -92,6 +97,7 @@ pub struct UndoLog {
     watcher: watcher::Watcher,
     ends: ends::Ends,
     stamps: stamps::Stamps,
+    writers: fences::Writers,
     /// The file whose time the request under way may change.
     stamping: Option<PathBuf>,
     /// The times of birth of the files that the other fields know by their inode numbers.
@@ -166,10 +172,12 @@ impl UndoLog {
         let (log, data, ..) = ((create(LOG)?, 0), (create(DATA)?, 0), create(GONE)?, create(notes::NOTES)?);
         let (length, last_change) = (create(LENGTH)?, create(later::LAST_CHANGE)?);
         let originals = create(originals::ORIGINALS)?;
-        create(own_appends::PROOFS)?;
-        create(ends::END_PROOFS)?;
+        [own_appends::PROOFS, ends::END_PROOFS, stamps::STAMP_PROOFS, digests::DIGESTS]
+            .into_iter()
+            .try_for_each(|it| create(it).map(drop))?;
         let ends = ends::Ends::new(folder, create(ends::ENDS)?, create(own_pages::PAGES)?);
-        let stamps = stamps::Stamps::new(create(stamps::STAMPS)?)?;
+        let stamps = stamps::Stamps::new(folder, create(stamps::STAMPS)?)?;
+        let writers = fences::Writers::new(create(fences::WRITERS)?);
         note_length(&length, 0)?;
         sync_folder(&draft)?;
         fs::rename(&draft, folder)?;
@@ -183,6 +191,7 @@ impl UndoLog {
             length,
             last_change,
             originals,
+            digest_budget: digests::BUDGET,
             is_changing: false,
             changed,
             modes: HashSet::new(),
@@ -198,6 +207,7 @@ impl UndoLog {
             watcher: Default::default(),
             ends,
             stamps,
+            writers,
             stamping: None,
             births: HashMap::new(),
             unwritten: HashMap::new(),
@@ -364,6 +374,7 @@ impl UndoLog {
             self.named.push(from);
             return Ok(());
         }
+        digests::note_renamed(&self.folder, &from, &moved, &mut self.digest_budget);
         self.append(Record::Moved { from: from.into(), to: (&to).into(), old: moved })
     }
 
