@@ -73,6 +73,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         stack::use_second_stacks();
         crate::cycle_counter::install();
     }
+    holdfast_rank::handle_stop_signal();
     holdfast_rank::set_hooks(Hooks {
         before_attach,
         after_attach,
@@ -137,7 +138,9 @@ fn join_if_due() {
         if is_program() || when != "init" && is_python && python_imports::lead_to_mpi(&arguments()) {
             stand_in::stand_in(None);
         }
-        return joining::changes::watch();
+        joining::changes::watch();
+        is_python.then(stand_in::watch_inputs);
+        return;
     }
     // The program's children have no ticket. Such a one may be a tool that is linked against MPI and never starts it.
     if holdfast_rank::launched().is_some() {
@@ -223,7 +226,9 @@ fn after_attach(world: World) {
     wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.
     SETTING.get().inspect(|setting| files::installed::note_scripts_program(setting.is_kept));
-    if let Err(problem) = redirect::install().and_then(|()| openmp::install()) {
+    if let Err(problem) =
+        redirect::install().and_then(|()| openmp::install()).and_then(|()| crate::library_ids::find_place())
+    {
         holdfast_rank::abort(1, &format!("rank {} cannot take over libc's file calls: {problem}", world.rank));
     }
     crate::fortran::install();
