@@ -21,7 +21,7 @@ def outcome(cwd, program, look, pool, loses_record=False):
     pool.crash(job.where(0)["machine"]) if pool else job.kill_rank(0)
     job.until("the rank is restored", lambda: job.where(0)["epoch"])
     (cwd / "hold").unlink()
-    return "stopped" if job.wait() == 1 and "changed since" in job.stderr else (job.wait(0), job.stdout)
+    return "stopped" if job.wait() == (69 if pool else 1) and "changed since" in job.stderr else (job.wait(0), job.stdout)
 
 
 def test(folder):
