@@ -20,7 +20,7 @@ The test is `tests/bugs/operations/restart-copies-edits-amid-the-run.py`.
 
 **Edits while a command or child had the file** passed for the job's too, since its stamp was taken at their end. Now it is the last time that [the watcher](../proven-appends.md) has proven:
 nobody else had opened the file for writing by then. Without a proof the stamp stays as it was, so any change costs a copy. That is so on a network file system,
-for what a child writes through its rank's descriptor, and for an open that does not wait, as `touch`'s. A file that the restart only removes is kept by a link, which takes no room.
+for what a child writes through its rank's descriptor, and for a file that was there before the command, unless that appends ([A143](a143-watchers-lease-fails-readers.md)). A file that the restart only removes is kept by a link, which takes no room.
 Each such open costs two more questions to the watcher. The test is `restart-copies-edits-amid-a-command.py`.
 
 **What a wrapper script did after its program** was not undone, though the restart said so: the program read the next month's input. From the program's end or crash on, the script now counts as a command.

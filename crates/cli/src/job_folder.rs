@@ -251,7 +251,10 @@ impl JobFolder {
     }
 
     fn take_lock(&mut self, fence: bool) -> Result<Marker> {
-        signal_hook::flag::register_conditional_shutdown(MAKE_WAY.as_raw(), TAKEN_OVER, MAKES_WAY_AT_ONCE.clone())?;
+        // Amid an automatic restart, that signal is likelier to be for the ranks.
+        if !crate::stop_signals::are_held() {
+            signal_hook::flag::register_conditional_shutdown(MAKE_WAY.as_raw(), TAKEN_OVER, MAKES_WAY_AT_ONCE.clone())?;
+        }
         let last = self.last_holder();
         let is_here = last.as_ref().is_none_or(|it| it.host == host_name() && it.boot_id == holdfast_files::boot_id());
         let mut patience = if fence { COURTESY } else { HANDOVER_TIME };

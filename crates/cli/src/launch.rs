@@ -261,7 +261,7 @@ fn start_relay(
 ) -> Sender<Addressed> {
     let ranks = signal_relay::start(contact.clone(), submitter, folder.map(JobFolder::signals));
     if let Task::Restart(_, legacy) = task {
-        legacy.signals.iter().for_each(|signal| _ = ranks.send((*signal, None)));
+        legacy.signals.iter().flat_map(|it| [-it, *it]).for_each(|signal| _ = ranks.send((signal, None)));
     }
     ranks
 }
@@ -270,6 +270,8 @@ fn take_signals(owns_pool: bool) -> Result<Signals> {
     let signals = Signals::new(signals_to_heed(owns_pool))?;
     crate::stop_signals::remember()?;
     MAKES_WAY_AT_ONCE.store(false, Relaxed);
+    let mut held = crate::stop_signals::take_held().into_iter().filter(is_for_ranks);
+    held.try_for_each(|details| signal_hook::low_level::raise(details.si_signo))?;
     Ok(signals)
 }
 

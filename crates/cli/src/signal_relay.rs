@@ -25,7 +25,7 @@ pub const PASSED_ON: [i32; 3] = [SIGUSR1, SIGALRM, SIGQUIT];
 const HANGUP_SPREAD: Duration = Duration::from_secs(30);
 const TELL_AGAIN: Duration = Duration::from_secs(2);
 
-/// A signal, and its rank unless it is for all.
+/// A signal, and its rank unless it is for all. Its negative comes first if ranks are to get it only once they have a handler.
 pub type Addressed = (i32, Option<u32>);
 
 static HISTORY: Mutex<Vec<(i32, Duration)>> = Mutex::new(Vec::new());
@@ -47,17 +47,20 @@ pub fn start(contact: LastingContact, submitter: Option<MachineId>, record: Opti
 type Stamps = BTreeMap<Addressed, u64>;
 
 fn read(record: &Path) -> Option<Stamps> {
-    holdfast_wire::decode(&frames::read(&records::open(record, File::options().read(true)).ok()?, &mut 0).ok()??)
+    let bytes = frames::read(&records::open(record, File::options().read(true)).ok()?, &mut 0).ok()??;
+    let (stamps, history) = holdfast_wire::decode(&bytes)?;
+    *HISTORY.lock().expect("a panic aborts") = history;
+    Some(stamps)
 }
 
 fn write(record: &Path, stamps: &Stamps) -> std::io::Result<()> {
     let file = records::open(record, File::options().write(true).create(true))?;
-    frames::write(&file, 0, &holdfast_wire::encode(stamps)).and_then(|_| file.sync_all())
+    frames::write(&file, 0, &holdfast_wire::encode(&(stamps, history()))).and_then(|_| file.sync_all())
 }
 
 fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Receiver<Addressed>, record: Option<&Path>) {
     let (mut stamps, mut sight) = (record.and_then(read).unwrap_or_default(), None::<Sight>);
-    let mut hung_up_at = None::<Instant>;
+    let (mut hung_up_at, mut awaiting) = (None::<Instant>, None);
     loop {
         let received = signals.recv_timeout(TELL_AGAIN);
         match received {
@@ -66,7 +69,10 @@ fn relay(contact: &LastingContact, submitter: Option<MachineId>, signals: &Recei
                 continue;
             }
             Ok((SIGHUP, _)) if hung_up_at.is_some_and(|at| at.elapsed() < HANGUP_SPREAD) => continue,
+            Ok(mark @ (negative @ ..=-1, _)) => (_, awaiting) = (stamps.insert(mark, 0), Some(negative)),
             Ok(addressed @ (signal, _)) => {
+                // A new one must also reach a rank that takes it without a handler.
+                (awaiting.take() != Some(-signal)).then(|| stamps.remove(&(-signal, None)));
                 // The time puts it above the stamps of the job's earlier launchers.
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
                 stamps.entry((signal, None)).or_insert(now.as_millis() as u64 / 100 * Mail::STAMPS);

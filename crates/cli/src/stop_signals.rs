@@ -5,24 +5,26 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, LazyLock};
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock, Mutex};
 use std::time::{Duration, Instant};
 
 use rustix::fs::{Mode, OFlags, RawDir};
+use signal_hook::iterator::SignalsInfo;
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
 use crate::job_folder::MAKES_WAY_AT_ONCE;
 
 const STOPPING: [c_int; 2] = [libc::SIGINT, libc::SIGTERM];
 /// Those that must not end a launcher between two sessions. The last is one only on a named pool.
-const HELD: [c_int; 3] = [libc::SIGUSR1, libc::SIGQUIT, libc::SIGHUP];
+const HELD: [c_int; 4] = [libc::SIGUSR1, libc::SIGALRM, libc::SIGQUIT, libc::SIGHUP];
 /// A thread that takes no signal for so long, as on a mount that hangs, is left to the `exec`.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The last that has come since the session began, or 0.
 static RECEIVED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
-/// Whether each of the [`HELD`] ones has come before the session.
-static IS_DUE: LazyLock<[Arc<AtomicBool>; 3]> = LazyLock::new(Default::default);
+/// Collects those until the session begins.
+static HOLDER: Mutex<Option<SignalsInfo<WithRawSiginfo>>> = Mutex::new(None);
 
 /// For the start of a session. One may come too late to stop that, and must then prevent the next.
 pub fn remember() -> io::Result<()> {
@@ -30,8 +32,16 @@ pub fn remember() -> io::Result<()> {
         signal_hook::flag::register_usize(signal, RECEIVED.clone(), signal as usize)?;
     }
     change_actions(|action| action.sa_mask = set_of(&STOPPING));
-    let mut due = HELD.into_iter().zip(&*IS_DUE).filter(|(_, is_due)| is_due.load(SeqCst));
-    due.try_for_each(|(signal, _)| signal_hook::low_level::raise(signal))
+    Ok(())
+}
+
+pub fn are_held() -> bool {
+    HOLDER.lock().expect("a panic aborts").is_some()
+}
+
+/// Those that have come since [`heed_blocked`]. None is held any more.
+pub fn take_held() -> Vec<libc::siginfo_t> {
+    HOLDER.lock().expect("a panic aborts").take().map(|mut it| it.pending().collect()).unwrap_or_default()
 }
 
 /// The launcher's, if one has come.
@@ -43,13 +53,13 @@ pub fn exit_code() -> Option<i32> {
 pub fn heed_blocked() -> io::Result<()> {
     let blocked = mask(libc::SIG_BLOCK, &[]);
     // SAFETY: the set is valid.
-    for signal in STOPPING.into_iter().chain(HELD).filter(|it| unsafe { libc::sigismember(&blocked, *it) } == 1) {
-        match HELD.iter().position(|held| *held == signal) {
-            Some(index) => signal_hook::flag::register(signal, IS_DUE[index].clone())?,
-            None => signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, MAKES_WAY_AT_ONCE.clone())?,
-        };
-        mask(libc::SIG_UNBLOCK, &[signal]);
+    let is_blocked = |signal: &c_int| unsafe { libc::sigismember(&blocked, *signal) } == 1;
+    for signal in STOPPING.into_iter().filter(is_blocked) {
+        signal_hook::flag::register_conditional_shutdown(signal, 128 + signal, MAKES_WAY_AT_ONCE.clone())?;
     }
+    let held = Vec::from_iter(HELD.into_iter().filter(is_blocked));
+    *HOLDER.lock().expect("a panic aborts") = (!held.is_empty()).then(|| SignalsInfo::new(&held)).transpose()?;
+    mask(libc::SIG_UNBLOCK, &[&STOPPING[..], &held].concat());
     Ok(())
 }
 

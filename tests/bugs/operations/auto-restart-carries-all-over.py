@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Bug A100.
-"""A job whose stdout has closed gets a signal, and restarts by itself amid further ones (A101, O100). Its launcher is then killed. The standby
-must take over (O101) and print every line, and the ranks must have had each signal once."""
+"""A job whose stdout has closed sets a handler and gets its signal (A101, A140), and restarts by itself amid further ones (O100, O140, O141).
+Its launcher is then killed. The standby must take over (O101) and print every line, and the ranks must have had each signal once."""
 import os
 import signal
 import subprocess
@@ -13,12 +13,14 @@ SOURCE = PRELUDE + r'''
 static volatile int got[NSIG];
 static void count(int number) { got[number]++; }
 static void model(char **argv) {
-    signal(SIGUSR1, count), signal(SIGQUIT, count), say("before the set"), await("go"), say("after the set");
+    signal(SIGALRM, count), signal(SIGUSR1, count), say("before the set"), await("go"), say("after the set");
+    for (int step = 0; step < 150; step++) usleep(20000), MPI_Barrier(MPI_COMM_WORLD);
+    signal(SIGQUIT, count);
     for (int ends = 0; !ends; usleep(20000)) {
         unsigned long value, sum;
         __asm__ volatile("rdrand %0" : "=r"(value));
         MPI_Allreduce(&value, &sum, 1, MPI_LONG, MPI_BXOR, MPI_COMM_WORLD);
-        if (!rank) put("draft", 10 * got[SIGUSR1] + got[SIGQUIT]), rename("draft", "signals"), ends = !access("end", F_OK);
+        if (!rank) put("draft", 10 * got[SIGQUIT] + got[SIGUSR1] * got[SIGALRM]), rename("draft", "signals"), ends = !access("end", F_OK);
         MPI_Bcast(&ends, 1, MPI_INT, 0, MPI_COMM_WORLD);
     }
 }
@@ -34,17 +36,18 @@ def scenario(desk):
     need("a set", lambda: events.exists() and '"archived"' in events.read_text())
     standby = desk.start("attach", pool, "--standby", "1")
     standby.until("it stands by", lambda: "standing by" in standby.said())
-    job.send_signal(signal.SIGUSR1)
     (desk.work / "go").touch()
+    need("the handler", signals.exists)
+    job.send_signal(signal.SIGQUIT)
     need("the signal", lambda: signals.exists() and signals.read_text() == "10\n")
     # The next launcher waits as it opens this.
     events.unlink(), os.mkfifo(events)
     desk.crash(max(desk.agents, key=lambda name: len(desk.family([desk.agents[name]]))))
     need("the restart", lambda: b"\0restart\0" in (desk.root / f"/proc/{job.pid}/cmdline").read_bytes())
-    job.send_signal(signal.SIGHUP), job.send_signal(signal.SIGQUIT)
+    job.send_signal(signal.SIGHUP), job.send_signal(signal.SIGUSR1), job.send_signal(signal.SIGALRM)
     desk.agents["reader"] = subprocess.Popen(["cat", events], stdout=subprocess.DEVNULL)
     within(60, lambda: "job 2" in standby.said() or job.poll() is not None)
-    within(30, lambda: signals.exists() and signals.read_text() == "11\n")
+    within(60, lambda: signals.exists() and signals.read_text() == "11\n")
     early = job.poll()
     job.kill()
     (desk.work / "end").touch()

@@ -9,7 +9,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use super::Job;
 
 impl Job {
-    /// Each process hears once of each signal and stamp, as soon as it has joined.
+    /// Each process hears once of each signal and stamp, as soon as it has joined. If the signal's negative is listed too, it
+    /// comes from before a restart, and waits until the process has set its handler again.
     pub(crate) fn pass_on_signals(&mut self, signals: &[((i32, Option<u32>), u64)]) {
         let Some(arena) = &self.arena else { return };
         for (rank, process) in &mut self.processes {
@@ -19,6 +20,10 @@ impl Job {
                     signals.iter().filter(|((it, only), _)| *it == signal && only.is_none_or(|it| it == rank.0));
                 let stamp = meant.fold(0, |sum: u64, (_, number)| sum.wrapping_add(*number));
                 if stamp.is_multiple_of(Mail::STAMPS) || process.signal_stamps.get(&signal) >= Some(&stamp) {
+                    continue;
+                }
+                let awaits_handler = signals.iter().any(|((it, _), _)| *it == -signal);
+                if awaits_handler && is_in_sets(pid, signal, ["SigCgt:"]) == [false] {
                     continue;
                 }
                 process.signal_stamps.insert(signal, stamp);

@@ -131,6 +131,13 @@ impl Claims {
         self.let_go(name, claim);
     }
 
+    /// For a folder that is about to be renamed. Gives the names in it, which nobody has written any more.
+    pub fn forget_writers_in(&mut self, folder: &[u8]) -> Vec<Vec<u8>> {
+        let inside =
+            self.by_name.iter_mut().filter(|it| it.0.strip_prefix(folder).is_some_and(|it| it.starts_with(b"/")));
+        inside.map(|(name, claim)| (claim.writers.clear(), name.clone()).1).collect()
+    }
+
     /// Carries out [`crate::wire::Request::Claim`].
     pub fn claim(&mut self, rank: u32, name: &[u8]) -> Result<()> {
         if !self.hold(name) && !self.by_name.contains_key(name) {

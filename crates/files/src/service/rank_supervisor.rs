@@ -360,7 +360,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
     /// Where it leads and its flags, if it opens a file of the job.
     fn note_open(&mut self, change: &Change) -> Option<(PathBuf, OFlags)> {
         let Change::Open(name, flags) = change else { return None };
-        let path = self.jobs_path((&self.agents_name(name), true))?;
+        let path = self.jobs_path((&self.agents_name(name), true)).filter(|_| !flags.contains(OFlags::PATH))?;
         self.repeated.before_open(name, &path, *flags);
         Some((path, *flags))
     }

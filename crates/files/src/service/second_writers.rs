@@ -85,6 +85,8 @@ pub(super) enum Effect {
     /// An exclusive creation, of a name that is there.
     Contend,
     Remove,
+    /// Likewise, by a rename.
+    MoveAway,
     /// Opened for writing, with or without reading. Of a rank the writes themselves are seen.
     Open {
         reads: bool,
@@ -101,6 +103,7 @@ pub(super) fn effects(folders: &TemporaryFolders, change: &Change) -> Vec<(PathB
     };
     let of = |path, follow, effect| named(path, follow).map(|name| (name, effect));
     let all = match change {
+        Change::Open(_, flags) if flags.contains(OFlags::PATH) => return Vec::new(),
         Change::Open(path, flags) => {
             let Some(name) = named(path, true) else { return Vec::new() };
             let is_fresh = !name.exists() || flags.contains(OFlags::TRUNC);
@@ -114,7 +117,9 @@ pub(super) fn effects(folders: &TemporaryFolders, change: &Change) -> Vec<(PathB
         }
         Change::Truncate(path, 0) => [of(path, true, Effect::Write(Start::Emptied)), None],
         Change::Remove(path) => [of(path, false, Effect::Remove), None],
-        Change::Rename(from, to, _) => [of(to, false, Effect::Write(Start::Anywhere)), of(from, false, Effect::Remove)],
+        Change::Rename(from, to, _) => {
+            [of(to, false, Effect::Write(Start::Anywhere)), of(from, false, Effect::MoveAway)]
+        }
         Change::Truncate(..) | Change::Make(_) | Change::SetMode(_) => [None, None],
     };
     all.into_iter().flatten().collect()
@@ -277,7 +282,7 @@ impl OpenFiles {
         let (rival, is_another_jobs) = match effect {
             Effect::Write(start) => (claims.rival(rank, name, Some(start)), !claims.hold(name)),
             Effect::Contend => (claims.rival(rank, name, None), false),
-            Effect::Remove | Effect::Open { .. } => (None, claims.is_another_jobs(name)),
+            Effect::Remove | Effect::MoveAway | Effect::Open { .. } => (None, claims.is_another_jobs(name)),
         };
         if let Some(rival) = rival {
             return Err(format!(
@@ -293,7 +298,13 @@ impl OpenFiles {
         }
         match effect {
             Effect::Write(start) => claims.note_writer(rank, name, start),
-            Effect::Remove => claims.note_removal(rank, name),
+            Effect::MoveAway if path.is_dir() => {
+                self.unrecorded
+                    .claims
+                    .extend(claims.forget_writers_in(name).into_iter().filter(|_| self.records.is_some()));
+                claims.note_removal(rank, name);
+            }
+            Effect::Remove | Effect::MoveAway => claims.note_removal(rank, name),
             Effect::Contend | Effect::Open { .. } => {}
         }
         self.unrecorded.claims.extend(self.records.is_some().then(|| name.into()));

@@ -246,12 +246,16 @@ impl UndoLog {
 
     /// For before a command opens `path` for writing.
     fn watch_stamp(&mut self, path: &Path, size: Option<u64>, flags: OFlags) -> io::Result<()> {
-        // An open that does not wait, such as that of another `touch`, would fail during the watcher's leases.
-        if flags.contains(OFlags::NONBLOCK) {
+        // An old file would take a lease, during which others' opens fail if they do not wait. Only appends are worth that.
+        if size.is_some() && flags & (OFlags::APPEND | OFlags::TRUNC) != OFlags::APPEND {
             return self.stamps.before_unseen(path);
         }
         if let Some(slot) = self.stamps.watch(path)? {
-            self.watcher.order(Order::Watch(path.into(), size));
+            self.watcher.order(if size.is_some() {
+                Order::Watch(path.into(), size)
+            } else {
+                Order::WatchNew(path.into())
+            });
             self.watcher.order(Order::ProveIn(path.into(), slot));
         }
         Ok(())

@@ -86,6 +86,7 @@ struct Watched {
     announced: (u64, Instant),
     /// It had no reader at first, so that each reader's close takes back an open that was counted.
     knows_readers: bool,
+    may_lease: bool,
     has_news: bool,
     has_had_stranger: bool,
     /// Each with whether its command has ended, so that the next proof is its last.
@@ -105,12 +106,13 @@ impl Watches {
         Ok(Watches { inotify: inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?, files: HashMap::new() })
     }
 
-    pub fn watch(&mut self, path: &Path, size: Option<u64>) {
+    pub fn watch(&mut self, path: &Path, size: Option<u64>, may_lease: bool) {
         let is_sound = |it: &Watched| !it.has_had_stranger && it.is_at(path);
         if !self.files.get(path).is_some_and(is_sound) {
             self.retain(|other| other != path);
             self.add(path, size).is_none().then(|| self.retain(|other| other != path));
         }
+        self.files.get_mut(path).into_iter().for_each(|file| file.may_lease |= may_lease);
     }
 
     pub fn prove_in(&mut self, path: &Path, slot: Slot) {
@@ -163,8 +165,16 @@ impl Watches {
         let knows_readers = lease.iter().flatten().all(|it| it.take(libc::F_WRLCK));
         self.count_events();
         let tallies = [Tally { watch, opens: (knows_readers && lease.is_some()).into(), closes: 0 }, Tally::default()];
-        let file =
-            Watched { tallies, id: None, announced, knows_readers, has_news: false, has_had_stranger: false, slots };
+        let file = Watched {
+            tallies,
+            id: None,
+            announced,
+            knows_readers,
+            may_lease: false,
+            has_news: false,
+            has_had_stranger: false,
+            slots,
+        };
         let (file, found) = (self.files.entry(path.into()).or_insert(file), status(path));
         found.map_or(Some(()), |found| file.identify(&self.inotify, path, found.id))?;
         (found.map(|it| it.size) == size && lease.is_none_or(|it| it.is_some())).then_some(())
@@ -209,7 +219,7 @@ impl Watches {
 
     /// While there is no writer, all that there have been are among the closes.
     fn prove_by_lease(&mut self, path: &Path) -> Option<()> {
-        let lease = Lease::open(path)?;
+        let lease = self.files.get(path)?.may_lease.then(|| Lease::open(path))??;
         let (has_no_writer, found) = (lease.take(libc::F_RDLCK), disk::status(rustix::fs::fstat(&lease.0).ok()?));
         self.count_events();
         drop(lease);

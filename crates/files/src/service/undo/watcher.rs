@@ -30,6 +30,8 @@ const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 100_000_000 };
 pub(super) enum Order {
     /// A command is about to open a file of this size, or one that is not there, to append.
     Watch(OsString, Option<u64>),
+    /// It is about to make one, whose proofs take no lease.
+    WatchNew(OsString),
     /// That file's proofs go here too.
     ProveIn(OsString, Slot),
     /// Something of the job is about to open it for writing.
@@ -46,7 +48,7 @@ pub(super) struct Watcher(Option<UnixStream>);
 
 impl Watcher {
     pub fn order(&mut self, order: Order) {
-        if self.0.is_none() && matches!(order, Order::Watch(..)) {
+        if self.0.is_none() && matches!(order, Order::Watch(..) | Order::WatchNew(_)) {
             self.0 = start().ok();
         }
         self.0.take_if(|socket| socket.write_all(&frame(&order)).and_then(|()| socket.read_exact(&mut [0])).is_err());
@@ -90,7 +92,8 @@ pub fn watch_appends() -> io::Result<()> {
 
 fn obey(launcher: &mut UnixStream, watches: &mut Watches) -> io::Result<()> {
     match receive(&*launcher)? {
-        Order::Watch(path, size) => watches.watch(path.as_ref(), size),
+        Order::Watch(path, size) => watches.watch(path.as_ref(), size, true),
+        Order::WatchNew(path) => watches.watch(path.as_ref(), None, false),
         Order::ProveIn(path, slot) => watches.prove_in(path.as_ref(), slot),
         Order::Announce(path) => watches.announce_open(path.as_ref()),
         Order::Prove => watches.prove(),
