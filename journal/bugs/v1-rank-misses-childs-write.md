@@ -8,5 +8,5 @@
 - **Cost.** A determinant and a wait for each read while a child lives.
 - **Not taken.** Doubting caches at `waitpid` and at reads of pipes misses signals and shared memory.
 - **Later.** Without a transcript, any thread's `read`, `readv` or `recv` beside a living child now refreshes them too. The test's way for that is `mapping-beside-shared-memory`.
-- **Signals and semaphores.** So does, on a thread that uses MPI, the end of a wait for a signal or a shared semaphore, or of a sleep (`mapping-misses-signalling-child.py`). That costs a `stat` for each mapping and such wait beside a child.
+- **Signals and semaphores.** So does, on a thread that uses MPI, a wait that takes a signal or a shared semaphore (`mapping-misses-signalling-child.py`). That costs a `stat` for each mapping and such wait beside a child, and [V20](v20-mapped-input-bars-second-run.md) holds if timing decides their number.
 - **Left.** A mapping stays stale until the next such call if the rank learns of the write by memory alone: a flag, also a handler's, or a lock that processes share (`mapping-misses-childs-flag.py`). Only a mapping of the real file would follow that, and no replay could repeat what it shows.

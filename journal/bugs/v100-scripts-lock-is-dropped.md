@@ -3,7 +3,7 @@
 - **Found by** independent testing of children and scripts.
 - **How it showed.** A script took `flock 9` and ended in `exec ./model`. Another program got the lock at once, and its update was lost, with code 0. Without `exec`, an `attach` did the same.
 - **Cause.** The lock ended with the script's process. The rank only opened the file again.
-- **Fix.** The launcher takes the script's open file description, and the rank asks for the lock as its own, so the keeper has it too (`files/src/service/script_locks.rs`). It is not released by the rank if the script waits for the program, or has left anything running.
+- **Fix.** After `exec`, the launcher takes the script's open file description, and the rank asks for the lock as its own, so the keeper has it too (`files/src/service/script_locks.rs`). It is not released by the rank if the script has left anything running.
 - **Test.** `tests/bugs/process/scripts-lock-is-dropped.py`.
 - **Cost.** [M11](../lapsed-locks.md) now holds for such a job: `restart` needs `--force`. Ranks whose scripts all want one exclusive lock wait for each other, as under any MPI.
-- **Left.** Record locks are not passed on; no shell takes those. Nor is any lock where the kernel refuses `pidfd_getfd`. After `exec`, the lock ends when the rank closes the file, even if a process outside the script's group still has that.
+- **Left.** The lock of a script that waits for its program still ends with the launcher ([V140](v140-fixes-for-locks-and-second-runs.md); `scripts-lock-ends-with-launcher.sh`). Record locks are not passed on; no shell takes those. Nor is any lock where the kernel refuses `pidfd_getfd`. After `exec`, the lock ends when the rank closes the file, even if a process outside the script's group still has that.

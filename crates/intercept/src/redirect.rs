@@ -275,7 +275,7 @@ pub(crate) fn install_for_writes() {
     ];
     let all = on_descriptors().into_iter().chain(on_names()).chain(on_processes());
     redirect(&Vec::from_iter(all.filter(|(names, _)| wanted.contains(&names[0])))).ok();
-    if crate::files::children::has_unreadable_file() {
+    if crate::files::children::must_watch_reads() {
         let reads = on_descriptors().into_iter().filter(|(names, _)| [c"read", c"readv", c"mmap"].contains(&names[0]));
         redirect(&Vec::from_iter(reads)).ok();
     }

@@ -36,8 +36,8 @@ type ClockSleep = unsafe extern "C" fn(clockid_t, c_int, *const timespec, *mut t
 
 /// Passes on the `result` of a wait in which a child may have told the program something.
 #[inline]
-fn after_wait<T>(result: T) -> T {
-    if children::maps_beside_children() && !stack::is_on_second() {
+fn after_wait(result: c_int) -> c_int {
+    if result >= 0 && children::maps_beside_children() && !stack::is_on_second() {
         // SAFETY: the entry point has the type of its closure.
         unsafe {
             aside!(c_int, {
@@ -62,7 +62,7 @@ fn until_handled(mut wait: impl FnMut() -> c_int) -> (c_int, i64) {
         while error == EINTR && !Sleep::is_interrupted() {
             error = wait();
         }
-        after_wait((error, aside!(i64, Sleep::end().map_or(-1, |slept| slept as i64))))
+        (error, aside!(i64, Sleep::end().map_or(-1, |slept| slept as i64)))
     }
 }
 

@@ -4,4 +4,4 @@
 from harness import main
 from views import none_stale
 
-main(lambda folder: none_stale(folder, {"mapping-follows-child": "sem_wait sem_timedwait sem_trywait sigwait sigwaitinfo sleep"}))
+main(lambda folder: none_stale(folder, {"mapping-follows-child": "sem_wait sem_timedwait sem_trywait sigwait sigwaitinfo"}))

@@ -2,6 +2,7 @@
 # Bug V100.
 """A script's `flock` must last for as long as the script or its program has the file open, and no longer."""
 import subprocess
+import sys
 
 from harness import Job, Pool, build, fresh, main
 
@@ -20,6 +21,8 @@ int main(int argc, char **argv) {
 # The ranks, the script's end, whether the launcher is replaced, and whether the lock is free once the program has closed it.
 CASES = [(1, "flock 9; exec", False, True), (2, "flock -s 9; exec", False, True), (1, "flock 9\n", False, False),
          (1, "flock 9; exec", True, True), (1, "flock 9; until test -e closed; do sleep 0.1; done & exec", False, False)]
+if sys.argv[1:] == ["waiting"]:
+    CASES = [(1, "flock 9\n", True, False)]
 
 
 def is_free(job, stage):

@@ -104,9 +104,6 @@ static void mapping_follows_child(void) {
         if (by("sigwait")) sigwait(&signals, &number);
         if (by("sigwaitinfo")) sigwaitinfo(&signals, NULL);
         while (by("sem_trywait") && sem_trywait(done)) sched_yield();
-        if (by("sleep")) do usleep(1000); while (*flag != step);
-        /* The flag may have come after the last sleep. */
-        if (by("sleep")) usleep(1);
         while (by("spin") && *flag != step) sched_yield();
         stale += *mapped != step;
         collect();

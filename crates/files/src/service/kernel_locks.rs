@@ -8,16 +8,27 @@ use rustix::io::{Errno, Result};
 
 use crate::wire::{Lock, LockFamily, LockMode};
 
-/// An open file description that is there to own them.
-pub(super) struct KernelLocks(pub OwnedFd);
+/// An open file description that is there to own them; and another for record locks, if that one lacks the access for those.
+pub(super) struct KernelLocks(pub OwnedFd, Option<OwnedFd>);
 
 impl KernelLocks {
+    pub fn new(description: OwnedFd) -> KernelLocks {
+        KernelLocks(description, None)
+    }
+
+    /// For a description of `file` that a script may have opened.
+    pub fn with_records(self, file: &File, changeable: bool) -> KernelLocks {
+        let is_full = |it: &OwnedFd| fs::fcntl_getfl(it).is_ok_and(|flags| flags.contains(OFlags::RDWR));
+        let other = (!is_full(&self.0)).then(|| KernelLocks::on(file, changeable).ok()).flatten();
+        KernelLocks(self.0, other.map(|it| it.0).filter(is_full))
+    }
+
     /// Of a file that is not `changeable`, no record can be locked exclusively.
     pub fn on(file: &File, changeable: bool) -> Result<KernelLocks> {
         let path = format!("/proc/self/fd/{}", file.as_raw_fd());
         let open = |access| fs::open(&path, access | OFlags::CLOEXEC | OFlags::NONBLOCK, Mode::empty());
         let opened = open(if changeable { OFlags::RDWR } else { OFlags::RDONLY });
-        opened.or_else(|_| open(fs::fcntl_getfl(file)? & OFlags::ACCMODE)).map(KernelLocks)
+        opened.or_else(|_| open(fs::fcntl_getfl(file)? & OFlags::ACCMODE)).map(KernelLocks::new)
     }
 
     /// False if another process is in the way. A file system without locks has none in the way.
@@ -75,7 +86,7 @@ impl KernelLocks {
         let l_len = i64::try_from(lock.end).map_or(0, |end| end - l_start);
         let mut range = libc::flock { l_type: kind as i16, l_whence: libc::SEEK_SET as i16, l_start, l_len, l_pid: 0 };
         // SAFETY: both commands take that structure.
-        match unsafe { libc::fcntl(self.0.as_raw_fd(), command, &raw mut range) } {
+        match unsafe { libc::fcntl(self.1.as_ref().unwrap_or(&self.0).as_raw_fd(), command, &raw mut range) } {
             0 => Ok(range),
             _ => Err(super::paths::errno(std::io::Error::last_os_error())),
         }

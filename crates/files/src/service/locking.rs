@@ -52,7 +52,7 @@ impl Drop for Locking {
 /// For a job that has ended, and has its `records` in that folder.
 pub fn release_kept_locks(records: &Path) {
     let Ok((keeper, kept)) = Keeper::find(records) else { return };
-    for kernel in kept.into_values().map(KernelLocks) {
+    for kernel in kept.into_values().map(KernelLocks::new) {
         kernel.release();
         keeper.forget(kernel.0.as_fd()).ok();
     }
@@ -115,7 +115,8 @@ impl OpenFiles {
         let inherited = self.locking.of_scripts.remove(&(key.0, self.handles[&key].real_id));
         if let Some(lock) = inherited.filter(|_| !self.locking.kernel.contains_key(&id)) {
             self.share_with_keeper(&lock.description);
-            self.locking.kernel.insert(id, KernelLocks(lock.description));
+            let Opened { file, changeable, .. } = &self.handles[&key];
+            self.locking.kernel.insert(id, KernelLocks::new(lock.description).with_records(file, *changeable));
             self.locking.borrowed.extend(lock.is_borrowed.then_some(id));
         }
     }
@@ -177,7 +178,7 @@ impl OpenFiles {
         for ((real_id, is_pin), description) in kept {
             match is_pin {
                 true => _ = self.locking.pins.insert(real_id, pins::Pin::new(description.into())),
-                false => self.locking.handed_over.push((real_id, KernelLocks(description))),
+                false => self.locking.handed_over.push((real_id, KernelLocks::new(description))),
             }
         }
     }
@@ -187,8 +188,8 @@ impl OpenFiles {
             self.locking.freed_by = Keeper::dismiss(records).then(|| Instant::now() + DISMISSAL_TIME);
         }
         for (real_id, kernel) in std::mem::take(&mut self.locking.handed_over) {
-            match self.handles.values().find(|opened| opened.real_id == real_id).map(|opened| opened.id) {
-                Some(id) => _ = self.locking.kernel.insert(id, kernel),
+            match self.handles.values().find(|opened| opened.real_id == real_id) {
+                Some(it) => _ = self.locking.kernel.insert(it.id, kernel.with_records(&it.file, it.changeable)),
                 None => self.locking.let_go(&kernel),
             }
         }

@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::channel;
 use std::time::{Duration, Instant};
 
-use holdfast_image_format::supervision::SIGNALS;
+use holdfast_image_format::supervision::{SIGNALS, STATUS_CHANGES};
 use holdfast_sandbox::{Access, Policy};
 use libc::{c_long, seccomp_notif};
 use rustix::event::PollFlags;
@@ -233,6 +233,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
             _ => {}
         }
         if is_overwrite(&call) {
+            if STATUS_CHANGES.contains(&call.data.nr.into()) && self.guards.pass_on(&call.into(), &self.maker) {
+                return;
+            }
             let logged = Change::of(&call).ok().flatten().map(|change| self.before_change(&call, change));
             return self.maker.respond(&call, logged.and_then(Result::err).map(Err));
         }

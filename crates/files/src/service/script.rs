@@ -165,7 +165,6 @@ impl Script {
         let streams = [streams[0].filter(|_| !is_file || shares_input(pid)), streams[1], streams[2]];
         invocation.environment.extend(changed_limits(limits));
         let mut descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
-        gather_locks(pid, &mut descriptors);
         let masks =
             disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
         let is_needed = descriptors.iter().any(|(_, it)| matches!(it, Origin::Pipe { .. } | Origin::SharedFile { .. }));
@@ -179,6 +178,7 @@ impl Script {
             relay(signals, pid)?;
         } else {
             // The script has become the program, so nothing of it is left to wait.
+            gather_locks(pid, &mut descriptors);
             self.stand_in.take().expect("just put").write_all(&frame(&Cue::Exit { code: 0 }))?;
             self.await_end()?;
         }

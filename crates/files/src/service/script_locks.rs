@@ -1,4 +1,4 @@
-//! The `flock`s that a program inherits from its script. Its rank asks for each again, and the launcher grants that on the
+//! The `flock`s that a program inherits from a script that has become it. Its rank asks for each again, and the launcher grants that on the
 //! script's own open file description, so the lock is never free in between.
 
 use std::collections::HashMap;

@@ -74,6 +74,12 @@ pub struct Question {
     pub differs: u64,
 }
 
+impl From<libc::seccomp_notif> for Question {
+    fn from(call: libc::seccomp_notif) -> Question {
+        Question { call, sight: [0; 2], changed_at: 0, differs: 0 }
+    }
+}
+
 /// The launcher's file that a rank is about to lend.
 #[derive(Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names say it all")]

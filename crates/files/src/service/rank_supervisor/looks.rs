@@ -33,7 +33,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
     /// Notes what a child is about to find among the job's files, for its rank to record and its guard to compare.
     /// None if it must find nothing, as its first run did before it made that name.
     pub(super) fn note_sight(&mut self, call: seccomp_notif) -> Option<Question> {
-        let mut question = Question { call, sight: [0; 2], changed_at: 0, differs: 0 };
+        let mut question = Question::from(call);
         let is_childs = self.rank.process().is_some() && self.as_raw(&call).is_none();
         let Some((name, opens)) = is_childs.then(|| sights::name_seen_by(&call)).flatten() else {
             return Some(question);

@@ -189,6 +189,11 @@ pub(super) fn is_changed_since(status: &Stat, time: u64) -> bool {
     FileType::from_raw_mode(status.st_mode).is_file() && changed_at(status) > time
 }
 
+/// Whether it is a folder whose last change was its making, or one of the names in it.
+fn is_only_filled(it: Stat) -> bool {
+    FileType::from_raw_mode(it.st_mode).is_dir() && (it.st_ctime, it.st_ctime_nsec) == (it.st_mtime, it.st_mtime_nsec)
+}
+
 /// The folders on the way to it.
 fn folders_of(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
     (1..path.len()).filter(|end| path[*end] == b'/').map(|end| &path[..end])
@@ -355,6 +360,7 @@ impl Guard {
                 return !is_changed;
             }
             _ if is_refused(if exists { path } else { parent }) => return true,
+            Use::SetMode(_) if is_last_act && status.is_some_and(is_only_filled) => return true,
             Use::SetMode(mode) => return status.is_none_or(|it| is_old(&it) || (it.st_mode ^ mode) & 0o7777 == 0),
             Use::SetTimes(Some([_, libc::UTIME_OMIT])) => return true,
             // This run has given the folder its present time.

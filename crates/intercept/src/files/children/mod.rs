@@ -60,7 +60,7 @@ pub(crate) use monitor::after_snapshot;
 pub(super) use offers::Offers;
 pub(super) use others_writes::before_notice;
 pub(crate) use others_writes::expect_offers;
-pub(crate) use refusals::{before_seek, has_unreadable_file, note_result};
+pub(crate) use refusals::{before_seek, must_watch_reads, note_result};
 pub(super) use sights::record_sights;
 pub(crate) use successor::{has_outlived_exec, make_way_for, park_after_exec};
 pub(super) use telling::after_call;

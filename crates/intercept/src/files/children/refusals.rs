@@ -27,14 +27,18 @@ fn loan_mark(descriptor: RawFd) -> Option<LoanMark> {
     LoanMark::of(on_placeholder(libc::SYS_fcntl, [descriptor, F_GETSIG, 0]).ok()? as i32)
 }
 
-/// Whether this process has inherited anything that it cannot read, although its rank may.
-pub(crate) fn has_unreadable_file() -> bool {
+/// Whether this process has inherited anything that it cannot read although its rank may, or a lent file that it can map.
+pub(crate) fn must_watch_reads() -> bool {
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     let numbers = (0..*RUNTIME.start()).take(limit as usize).filter_map(|it| borrowed(it).ok());
     let mut all = Vec::from_iter(numbers.map(|it| PollFd::from_borrowed_fd(it, PollFlags::empty())));
     rustix::event::poll(&mut all, Some(&Default::default())).ok();
     let mut open = all.iter().filter(|it| !it.revents().contains(PollFlags::NVAL)).map(|it| it.as_fd().as_raw_fd());
-    open.any(|it| has_mode(it, PIPE_FOR_FILE) || loan_mark(it) == Some(LoanMark::Repeated))
+    let is_readable =
+        |it| on_placeholder(libc::SYS_fcntl, [it, libc::F_GETFL, 0]).is_ok_and(|it| it as i32 & libc::O_RDWR != 0);
+    open.any(|it| {
+        has_mode(it, PIPE_FOR_FILE) || loan_mark(it).is_some_and(|mark| mark == LoanMark::Repeated || is_readable(it))
+    })
 }
 
 pub(super) fn watch(pipe: &OwnedFd) {
@@ -43,7 +47,8 @@ pub(super) fn watch(pipe: &OwnedFd) {
 
 /// Runs before each redirected call. The supervisor must hear of a child's first use by position of a lent file.
 #[inline]
-pub(crate) fn before_seek(number: c_long, [descriptor, offset, origin, ..]: Arguments) {
+pub(crate) fn before_seek(number: c_long, arguments @ [descriptor, offset, origin, ..]: Arguments) {
+    (number == libc::SYS_mmap).then(|| before_mapping(arguments));
     if !holdfast_rank::supervision::is_passive(number) || holdfast_rank::under_agent() {
         return;
     }
@@ -55,6 +60,15 @@ pub(crate) fn before_seek(number: c_long, [descriptor, offset, origin, ..]: Argu
             (libc::SYS_lseek, _) if offset == 0 => Ok(0),
             _ => rustix::io::pwrite(file, &[], 0).map(|_| 0),
         });
+    }
+}
+
+/// A shared mapping may change any part of a lent file. A second run's is taken at its word, if it is only for reading.
+fn before_mapping([_, _, access, flags, descriptor, _]: Arguments) {
+    let is_shared = flags as i32 & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED;
+    let may_write = |mark| mark != LoanMark::Repeated || access as i32 & libc::PROT_WRITE != 0;
+    if is_shared && loan_mark(descriptor as RawFd).is_some_and(may_write) {
+        before_seek(libc::SYS_pwrite64, [descriptor, 0, 0, 0, 0, 0]);
     }
 }
 

@@ -62,7 +62,7 @@ pub(crate) fn maps_beside_children() -> bool {
     super::HAS_UNENDED.load(Relaxed) && HAS_FOLLOWED.load(Relaxed)
 }
 
-/// For the end of a wait for a signal or a shared semaphore, or of a sleep between looks at a flag. It keeps `errno`.
+/// For a wait that has taken a signal or a shared semaphore. It keeps `errno`.
 /// On a thread without MPI, timing would decide where among the rank's requests this one falls.
 pub(crate) fn after_wait() {
     let may_have_heard = !super::IS_TRANSCRIBING.load(Relaxed) || crate::supervisor::has_seen_other_channel();
