@@ -205,9 +205,11 @@ impl Files {
         let mut watched = name.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32 | MAPPED, 0).ok());
         // The name may be another file's by now.
         watched.take_if(|it| self.client.id_of(*it) != id).into_iter().for_each(|other| self.client.close_own(other));
-        // A file that has no name at all gets no new writer.
+        // A file that has no name at all gets no new writer, but a child may have it open already.
         if watched.is_none()
-            && (has_writer || expects_writers && self.client.status(handle).is_ok_and(|it| it.links > 0))
+            && (has_writer
+                || expects_writers
+                    && (super::children::has_started() || self.client.status(handle).is_ok_and(|it| it.links > 0)))
         {
             let path = format!("{OPEN_FILES}{}", handle.0);
             watched = self.client.open(path.as_bytes(), libc::O_RDONLY as u32 | MAPPED, 0).ok();

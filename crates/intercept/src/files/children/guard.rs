@@ -45,6 +45,8 @@ pub(super) struct Guard {
     is_done: bool,
     made: BTreeSet<Vec<u8>>,
     read: BTreeSet<Vec<u8>>,
+    /// Those whose mode or times this run has been the first to set.
+    touched: BTreeSet<Vec<u8>>,
     /// What earlier runs have found, by the looks that this one has yet to take.
     sights: BTreeSet<Sight>,
     /// When this run was started.
@@ -202,9 +204,21 @@ fn folders_of(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
 impl Guard {
     pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool, sights: BTreeSet<Sight>) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
-        let (made, read) = Default::default();
+        let (made, read, touched) = Default::default();
         let second_start = super::starts::nanoseconds(rustix::time::ClockId::RealtimeCoarse);
-        Guard { rank: files.rank, process, places, first_start, standing, is_done, made, read, sights, second_start }
+        Guard {
+            rank: files.rank,
+            process,
+            places,
+            first_start,
+            standing,
+            is_done,
+            made,
+            read,
+            touched,
+            sights,
+            second_start,
+        }
     }
 
     /// Whether this file has changed since the child was first started.
@@ -353,20 +367,24 @@ impl Guard {
         let is_alone = self.standing == Standing::Alone && self.is_in_group(process);
         let is_last_act = self.standing >= Standing::LastAct;
         let is_untouched = status.is_some_and(|it| FileType::from_raw_mode(it.st_mode).is_file()) && !is_changed;
-        let is_old = |status: &Stat| changed_at(status) <= self.first_start;
+        let is_old = status.is_some_and(|it| changed_at(&it) <= self.first_start);
         let makes = match how {
             Use::Read => {
                 self.read.extend(exists.then(|| path.to_vec()));
                 return !is_changed;
             }
             _ if is_refused(if exists { path } else { parent }) => return true,
+            Use::SetMode(_) | Use::SetTimes(_) if is_old || self.touched.contains(path) => {
+                self.touched.insert(path.to_vec());
+                return true;
+            }
             Use::SetMode(_) if is_last_act && status.is_some_and(is_only_filled) => return true,
-            Use::SetMode(mode) => return status.is_none_or(|it| is_old(&it) || (it.st_mode ^ mode) & 0o7777 == 0),
+            Use::SetMode(mode) => return status.is_none_or(|it| (it.st_mode ^ mode) & 0o7777 == 0),
             Use::SetTimes(Some([_, libc::UTIME_OMIT])) => return true,
             // This run has given the folder its present time.
             Use::SetTimes(_) if self.made.iter().any(|it| folders_of(it).next_back() == Some(path)) => return true,
             Use::SetTimes(time) => {
-                let is_harmless = |it: Stat| is_old(&it) || time == Some([it.st_mtime, it.st_mtime_nsec as i64]);
+                let is_harmless = |it: Stat| time == Some([it.st_mtime, it.st_mtime_nsec as i64]);
                 let own = holdfast_rank::marked::lstat(path).ok().map(|it| [it.st_mtime, it.st_mtime_nsec as i64]);
                 return status.is_none_or(is_harmless) || time == own;
             }
