@@ -1,9 +1,12 @@
 //! The calls that start commands and child processes, and those whose effects no replay can repeat or undo, which are named.
 
 use libc::{FILE, c_char, c_int, pid_t, posix_spawn_file_actions_t as Actions, posix_spawnattr_t as Attributes};
-use rustix::fs::FileType;
+use rustix::fs::{FileType, Mode, OFlags};
 use rustix::io::{Errno, Result};
+use std::collections::BTreeMap;
 use std::ffi::CStr;
+use std::os::fd::AsRawFd;
+use std::sync::{Mutex, MutexGuard};
 
 use crate::files::children::{self, Way};
 use crate::kernel::{Arguments, hidden, interpose, last_error, returned};
@@ -104,6 +107,28 @@ unsafe fn run_here(command: *const c_char) -> c_int {
     }
 }
 
+/// The children of `popen`, by stream, where `pclose` would collect them unseen: glibc 2.28 does so by a function that it hides.
+fn forked() -> MutexGuard<'static, BTreeMap<usize, pid_t>> {
+    static FORKED: Mutex<BTreeMap<usize, pid_t>> = Mutex::new(BTreeMap::new());
+    FORKED.lock().expect("a panic aborts")
+}
+
+/// # Safety
+/// As for `pclose`, which is `real`.
+unsafe fn close_child(stream: *mut FILE, real: impl Fn() -> c_int) -> c_int {
+    let Some(pid) = crate::from_program().then(|| forked().remove(&(stream as usize))).flatten() else { return real() };
+    let Ok(null) = holdfast_rank::open(c"/dev/null", OFlags::CLOEXEC, Mode::empty()) else { return real() };
+    let mut status = -1;
+    // SAFETY: the caller says so.
+    unsafe {
+        libc::fflush(stream);
+        // That closes the pipe, and leaves libc a descriptor to close.
+        libc::dup3(null.as_raw_fd(), libc::fileno(stream), libc::O_CLOEXEC);
+        while libc::waitpid(pid, &raw mut status, 0) < 0 && last_error() == Errno::INTR {}
+    }
+    real().max(status)
+}
+
 /// Binds a socket by `real`. If it has a path, a replay finds the socket there that the first run has made.
 ///
 /// # Safety
@@ -155,12 +180,15 @@ interpose! {
                 return std::ptr::null_mut();
             }
             children::note_pipe(libc::fileno(stream));
+            if crate::from_program() && holdfast_glibc::version() < (2, 29) {
+                forked().extend(started.ok().map(|pid| (stream as usize, pid as pid_t)));
+            }
             stream
         })
     };
 
     fn pclose(stream: *mut FILE) -> c_int =
-        |real| files::filters::close(stream).map_or_else(|| real(stream), |status| returned(status) as c_int);
+        |real| files::filters::close(stream).map_or_else(|| close_child(stream, || real(stream)), |status| returned(status) as c_int);
 
     fn posix_spawn(
         pid: *mut pid_t, path: *const c_char, actions: *const Actions, attributes: *const Attributes,

@@ -321,9 +321,10 @@ pub(crate) fn prepare_if_child() {
     }
 }
 
-/// The id of the child that libc has just started. Before glibc 2.29, that of `popen` is not known.
+/// The id of the child that libc has just started. Before glibc 2.29, `popen` forks, so it is this thread's latest.
 pub(crate) fn spawned() -> usize {
-    SPAWNED.load(Relaxed) as usize
+    let latest = || std::fs::read_to_string("/proc/thread-self/children").ok()?.split_whitespace().last()?.parse().ok();
+    Some(SPAWNED.load(Relaxed)).filter(|id| *id != pid_t::MAX).or_else(latest).unwrap_or(pid_t::MAX) as usize
 }
 
 impl Setup {
