@@ -190,6 +190,7 @@ impl FileService {
         if !whole {
             self.spent[0].drain(..).for_each(|record| record.remove());
             self.spent.swap(0, 1);
+            self.files.unpin_unneeded();
         }
         self.input.observe();
         let snapshot = Snapshot {
@@ -262,7 +263,7 @@ impl FileService {
     /// For a launcher that stops before its job is done: kills the commands, so that the undo log learns how they have left things.
     /// If the job `goes_on`, those whose ends will be on record go on too.
     pub fn end_commands(&mut self, goes_on: bool) {
-        goes_on.then(|| self.files.keep_what_children_removed(true));
+        goes_on.then(|| self.files.keep_all_nameless());
         let left = if goes_on { self.errands.leave_commands() } else { Vec::new() };
         self.errands.kill_commands();
         self.files.records_of_commands().filter(|_| !goes_on).into_iter().for_each(end_recorded_commands);
@@ -329,6 +330,13 @@ impl FileService {
         Ok(postcard::to_allocvec(&snapshot).expect("plain data"))
     }
 
+    /// Keeps checksums of the files that are open in a [`Self::checkpoint`], beside its `log`. That may take a while.
+    pub fn note_digests(checkpoint: &[u8], log: &Path, last_log: &Path) -> io::Result<()> {
+        let files = Snapshot::sum(&[checkpoint]).map_err(io::Error::other)?.files;
+        let open = files.identities().map(|(path, it)| ((it.size, it.inode, it.modified), path));
+        super::undo::note_open(log, last_log, open.collect())
+    }
+
     /// Fails unless a service could go on from a [`Self::checkpoint`] after the rollback of which this is the `dry_run`.
     /// Gives a file on which a rank had a lock then.
     pub fn check_rollback(dry_run: &mut DryRun, checkpoint: &[impl AsRef<[u8]>]) -> io::Result<Option<PathBuf>> {
@@ -361,6 +369,7 @@ impl FileService {
                     if Some(doubt) == last_name && change.is_done() == Some(true) =>
                 {
                     (*kind == Kind::Frees).then(|| files.remove_folder(renamed_to.as_ref().unwrap_or(path)));
+                    (*kind == Kind::Frees).then(|| files.forget_claim(path));
                     renamed_to.iter().for_each(|to| files.rename(path.as_ref(), to.as_ref()));
                     self.lasting_doubts.insert(*rank, Doubt::Done(*rank));
                 }
@@ -374,6 +383,7 @@ impl FileService {
                 _ => {}
             }
         }
+        self.files.find_keeper();
         let mut notices = self.files.reopen(files)?;
         notices.extend(self.files.take_over_locks()?);
         self.actions.extend(notices.into_iter().map(Action::Notice));

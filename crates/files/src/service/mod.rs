@@ -38,16 +38,18 @@ mod nameless;
 mod offers;
 mod open_files;
 mod ordering;
+mod other_openers;
 mod paths;
 mod rank_filter;
 mod rank_folders;
 mod rank_supervisor;
 mod raw_calls;
 mod relay;
-mod removed_by_children;
+mod removed_by_others;
 mod reopening;
 mod repeated_writes;
 mod script;
+mod script_locks;
 mod script_processes;
 mod script_signals;
 mod second_writers;
@@ -240,14 +242,14 @@ impl FileService {
 
     /// Answers [`Action::StartScript`].
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<std::process::Command>) {
-        self.errands.start_script(rank, command, self.files.background());
+        self.errands.start_script(rank, command, &mut self.files);
     }
 
     /// The next thing to do.
     pub fn poll(&mut self) -> Option<Action> {
         self.check_unfollowed(None);
         self.judge_commands();
-        self.files.keep_what_children_removed(false);
+        self.files.keep_nameless_if_due();
         self.follow_commands();
         while self.actions.is_empty() {
             if self.awaiting_turn.is_empty() {
@@ -287,10 +289,8 @@ impl FileService {
         self.lasting_doubts.remove(&rank);
         if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
-            self.files.doubt_paths();
-            self.files.doubt_contents();
-            self.files.keep_all_nameless();
-            self.files.undo_log.iter_mut().for_each(UndoLog::after_command);
+            self.files.locking.of_scripts.extend(self.errands.take_script_locks());
+            self.files.after_command();
         }
         self.reply(rank, reply);
         self.advance(rank);
@@ -400,6 +400,7 @@ impl FileService {
         let write = request.as_write();
         let request = write.as_ref().unwrap_or(request);
         self.files.note_unsynced(rank, request);
+        self.files.executables.before(request);
         let logged =
             if starts_command || self.is_done(rank) { Ok(()) } else { self.files.log_change(rank, request, later) };
         if let Some((refused, text)) = self.stream(rank).refused.take()
@@ -437,7 +438,7 @@ impl FileService {
                 self.hold_for_errand(rank, request);
                 match cue {
                     Cue::Start => self.actions.push_back(Action::StartScript { rank }),
-                    _ => self.errands.cue_script(rank, cue.clone(), self.files.background()),
+                    _ => self.errands.cue_script(rank, cue.clone(), &mut self.files),
                 }
             }
             _ => {

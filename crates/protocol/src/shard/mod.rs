@@ -71,6 +71,8 @@ pub(crate) struct JobShard {
     generation: Generation,
     losses: u32,
     frozen: bool,
+    /// The job has last waited for a rank's copies, and no replay was in doubt.
+    lacks_only_copies: bool,
     fitness: Fitness,
     securing: Securing,
     caching: Caching,
@@ -343,7 +345,7 @@ impl JobShard {
 
     pub fn handle_report(&mut self, context: &mut Context, host: &mut dyn JobHost, report: Report) {
         self.stirred |= !matches!(report, Report::Wrote(_) | Report::Consumed(_) | Report::AwaitsReply(..));
-        if matches!(report, Report::Snapshotted(..) | Report::Crashed(..)) {
+        if matches!(report, Report::Snapshotted(..) | Report::Crashed(..) | Report::ReplayRefused(..)) {
             self.collect_outcomes(host);
         }
         match report {
@@ -385,6 +387,9 @@ impl JobShard {
             Report::Crashed(rank, crash) => self.with_local_rank(context, host, rank, |local_rank, context, around| {
                 local_rank.handle_crashed(context, around, crash)
             }),
+            Report::ReplayRefused(rank, reason) => self.with_local_rank(context, host, rank, |it, context, around| {
+                it.handle_refused_replay(context, around, reason)
+            }),
             Report::CannotRun(rank, reason) => {
                 self.with_local_rank(context, host, rank, |local_rank, context, around| {
                     local_rank.handle_cannot_run(context, reason, around.gate);
@@ -404,6 +409,7 @@ impl JobShard {
         }
         self.streams.failure.iter().filter_map(|it| context.job.report(it)).for_each(|it| context.propose(it));
         self.report_need_of_launcher(context, host);
+        self.lacks_only_copies = context.job.lacks_only_copies();
         self.fitness.advance(context, host);
         self.children.advance(context);
         let protected = context.job.spec.protect != Protect::None;
