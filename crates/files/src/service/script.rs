@@ -264,10 +264,18 @@ fn ends_with_program(text: &str, program: &str) -> bool {
     starts_it(&last) && !last.contains([';', '&', '|']) && !is_continued && !lines.any(casts_doubt)
 }
 
+fn runs_other_text(text: &str) -> bool {
+    const PREFIXES: [&str; 11] = ["!", "{", "if", "then", "elif", "else", "while", "until", "do", "command", "builtin"];
+    let is_name = |word: &&str| !PREFIXES.contains(word) && !word.contains(['=', '<', '>']);
+    let mut names =
+        text.split(['\n', ';', '&', '|', ')']).filter_map(|command| command.split_whitespace().find(is_name));
+    names.any(|name| matches!(name, "." | "source" | "eval"))
+}
+
 /// Whether another file than the script's `text` may have given its `shell` something to do at its exit. Bash then catches `SIGTERM`.
 fn may_have_trap(shell: u32, text: &str) -> bool {
     if !std::fs::read_link(format!("/proc/{shell}/exe")).is_ok_and(|it| it.ends_with("bash")) {
-        return text.split([' ', '\t', '\n', ';', '&', '|']).any(|word| matches!(word, "." | "source" | "eval"));
+        return runs_other_text(text);
     }
     let status = std::fs::read_to_string(format!("/proc/{shell}/status")).unwrap_or_default();
     let caught = status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("SigCgt:")?.trim(), 16).ok());
@@ -327,4 +335,12 @@ fn a_program_is_a_scripts_last_command_only_if_nothing_can_follow_it() {
         "post &\n./model",
     ];
     assert!(!subtle.into_iter().any(is_last));
+}
+
+#[test]
+fn a_dot_sources_a_file_only_as_a_commands_name() {
+    assert!(
+        [". ./site", "[ -e a ] && . a", "if true; then X=1 source a; fi", "eval $(a)"].into_iter().all(runs_other_text)
+    );
+    assert!(!["cd .", "cp ../deck . && ls", "# source code", "cp -r . source"].into_iter().any(runs_other_text));
 }
