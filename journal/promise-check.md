@@ -447,7 +447,7 @@ The check ran after late waits, held sends and the new collectives, on a host wi
 
 | Seed | Outcome |
 | --- | --- |
-| 351613: 118 faults, 299 restores, 40 moves | 17 of 18 histories held. **`bulk-by-launcher` broke P7 and P9:** it made one round in 75 s after the majority had been lost. The load may explain that, but nothing has shown it. `history.py --seed 351613 --share 2 3` repeats the run. |
+| 351613: 118 faults, 299 restores, 40 moves | 17 of 18 histories held. **`bulk-by-launcher` broke P7 and P9:** it made one round in 75 s after the majority had been lost. The load may explain that, but nothing has shown it. `history.py --seed 351613 --share 2 3` repeats the run; a later build passed that once, with no stall over 5 s. |
 | 373764, and 903410 with `--sync-determinants` | Held |
 
 **Open, in the simulator.** With `merges_sends` off, seed 7 of `a_rank_that_loses_both_holders_in_a_pause_is_saved_again` reports that rank 0 runs in a paused job.

@@ -2,7 +2,7 @@
  * something else at every 20th step. That stands in for a race, or a sick machine, whose outcome the script decides.
  * Once there is a file `unsaved`, a socket bars further checkpoints.
  *
- *     fickle STEPS value|size|abort|exit
+ *     fickle STEPS print|value|size|abort|exit
  */
 #include <arpa/inet.h>
 #include <mpi.h>
@@ -25,6 +25,7 @@ int main(int argc, char **argv) {
     for (long step = 1; step <= atol(argv[1]); step++) {
         const char *way = rank == 1 && step % 20 == 0 && is_switched() ? argv[2] : "";
         long numbers[2] = {step + !strcmp(way, "value")};
+        if (!strcmp(way, "print")) puts("error: out of range"), fflush(stdout), usleep(300000), MPI_Abort(MPI_COMM_WORLD, 7);
         if (!strcmp(way, "abort")) MPI_Abort(MPI_COMM_WORLD, 7);
         if (!strcmp(way, "exit")) exit(7);
         if (rank == 1) MPI_Send(numbers, 1 + !strcmp(way, "size"), MPI_LONG, 0, 0, MPI_COMM_WORLD);
