@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug K140. Expected to fail.
-"""A rank and its receiver are killed, and the replay aborts at a step whose result has been printed. The job must halt."""
+"""A rank and its receivers are killed, and the replay aborts at a step whose result has been printed. The job must halt."""
 import sys
 
 sys.dont_write_bytecode = True
@@ -10,7 +10,7 @@ from rig import main
 
 def scenario(pool):
     pool.found(3)
-    job = replay_otherwise(pool, "abort", with_receiver=True)
+    job = replay_otherwise(pool, "abort", with_receivers=True)
     return job.code() == 69, f"code {job.code()}: {job.said()}"
 
 
