@@ -220,7 +220,7 @@ interpose! {
         children::note_other_channel();
         let suspended = files::enter();
         let result = usize::try_from(real(name, flags, mode)).map_err(|_| crate::kernel::last_error());
-        if let Some(mut files) = suspended.filter(|_| flags & libc::O_ACCMODE == libc::O_RDWR && !is_private) {
+        if let Some(mut files) = suspended.filter(|_| flags & libc::O_ACCMODE == libc::O_RDWR && !is_private && result.is_ok()) {
             files.announce_segment(std::ffi::CStr::from_ptr(name).to_bytes());
         }
         crate::kernel::returned(result) as c_int

@@ -5,24 +5,33 @@ use holdfast_rank::stack::{self, EntryPoint};
 use crate::kernel::hidden;
 
 macro_rules! jumps {
-    ($($name:literal),*) => {$(const _: () = {
-        static LIBCS: EntryPoint = holdfast_rank::entry_point!(|_none: usize| {
+    ($($libcs:ident = $name:literal),*) => {
+        /// A later search would clear `dlerror`, and might be made in a handler.
+        pub(crate) fn find_libcs() {
+            $($libcs();)*
+        }
+
+        $(fn $libcs() -> usize {
             // SAFETY: only its address is used.
             unsafe { hidden!($name, EntryPoint) as usize }
-        });
-
-        /// # Safety
-        /// As for libc's.
-        #[unsafe(naked)]
-        #[unsafe(export_name = $name)]
-        unsafe extern "C" fn jump() {
-            std::arch::naked_asm!(
-                "push rdi; push rsi; push 0; call [rip + {}]; pop rsi; pop rsi; pop rdi; jmp {}",
-                sym LIBCS,
-                sym stack::jump_out,
-            )
         }
-    };)*};
+
+        const _: () = {
+            static LIBCS: EntryPoint = holdfast_rank::entry_point!(|_none: usize| $libcs());
+
+            /// # Safety
+            /// As for libc's.
+            #[unsafe(naked)]
+            #[unsafe(export_name = $name)]
+            unsafe extern "C" fn jump() {
+                std::arch::naked_asm!(
+                    "push rdi; push rsi; push 0; call [rip + {}]; pop rsi; pop rsi; pop rdi; jmp {}",
+                    sym LIBCS,
+                    sym stack::jump_out,
+                )
+            }
+        };)*
+    };
 }
 
-jumps!("longjmp", "_longjmp", "siglongjmp", "__longjmp_chk");
+jumps!(plain = "longjmp", without_mask = "_longjmp", with_mask = "siglongjmp", checked = "__longjmp_chk");

@@ -6,8 +6,9 @@
 use holdfast_rank::marked;
 use libc::Elf64_Phdr;
 use rustix::fs::{Mode, OFlags};
+use std::collections::BTreeMap;
 use std::ffi::{CStr, c_char};
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 
 use crate::loaded::{_r_debug, any_object};
 
@@ -18,6 +19,7 @@ const SPOILT: u64 = 1 << 63;
 const MAP_WORDS: usize = 136;
 
 type FileId = [u64; 2];
+type Paths = BTreeMap<FileId, Vec<u8>>;
 
 /// The public start of that structure.
 #[repr(C)]
@@ -30,6 +32,13 @@ struct LinkMap {
 
 /// Where in it the id lies, in words.
 static ID_AT: OnceLock<usize> = OnceLock::new();
+
+/// The working directory of the last loading; and by their ids, the whole paths of the libraries that have relative names.
+static FOLDERS: Mutex<(Vec<u8>, Paths)> = Mutex::new((Vec::new(), BTreeMap::new()));
+
+fn working_folder() -> Vec<u8> {
+    rustix::process::getcwd([]).unwrap_or_default().into_bytes()
+}
 
 /// Calls `visit` with each library's entry, path and headers, while the list cannot change.
 fn each_library(mut visit: impl FnMut(*mut LinkMap, &CStr, &[Elf64_Phdr])) {
@@ -50,12 +59,13 @@ fn each_library(mut visit: impl FnMut(*mut LinkMap, &CStr, &[Elf64_Phdr])) {
     });
 }
 
-fn id_at(path: &CStr) -> Option<FileId> {
+fn id_at(path: impl rustix::path::Arg) -> Option<FileId> {
     marked::stat(path).ok().map(|status| [status.st_dev, status.st_ino])
 }
 
 /// For a process that has not been restored. The place is found by a library whose file is still there.
 pub(crate) fn find_place() -> Result<(), String> {
+    FOLDERS.lock().expect("a panic aborts").0 = working_folder();
     let mut has_tried = false;
     each_library(|map, path, _| {
         if let Some(id) = ID_AT.get().is_none().then(|| id_at(path)).flatten() {
@@ -74,12 +84,24 @@ pub(crate) fn find_place() -> Result<(), String> {
 pub(crate) fn before_loading(name: &CStr) {
     let Some(&at) = ID_AT.get() else { return };
     let wanted = name.to_bytes().contains(&b'/').then(|| id_at(name)).flatten();
+    // A child may have been forked while another thread had this.
+    let Ok((folder, known)) = FOLDERS.try_lock().map(|it| it.clone()) else { return };
+    let mut paths = BTreeMap::new();
     each_library(|map, path, headers| {
         // SAFETY: the id lies there, and the library is mapped as its headers say.
         unsafe {
             let kept = map.cast::<u64>().add(at);
             let id = [*kept & !SPOILT, *kept.add(1)];
-            let is_there = id_at(path) == Some(id);
+            let whole = || {
+                known
+                    .get(&id)
+                    .filter(|it| it.ends_with(path.to_bytes()))
+                    .cloned()
+                    .unwrap_or_else(|| [&folder[..], b"/", path.to_bytes()].concat())
+            };
+            let whole = (!path.to_bytes().starts_with(b"/")).then(whole).filter(|it| id_at(&it[..]) == Some(id));
+            let is_there = whole.is_some() || id_at(path) == Some(id);
+            paths.extend(whole.map(|whole| (id, whole)));
             let holds = match wanted == Some(id) && name != path {
                 true => compare(name, (*map).base, headers).unwrap_or(is_there),
                 false => is_there,
@@ -87,6 +109,9 @@ pub(crate) fn before_loading(name: &CStr) {
             kept.write_volatile(if holds { id[0] } else { id[0] | SPOILT });
         }
     });
+    if let Ok(mut folders) = FOLDERS.try_lock() {
+        *folders = (working_folder(), paths);
+    }
 }
 
 /// Whether that file is the library. None if they have no build id, and could differ only in their variables.

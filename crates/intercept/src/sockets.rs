@@ -5,10 +5,12 @@ use libc::{MSG_DONTWAIT, MSG_NOSIGNAL, MSG_OOB, MSG_PEEK, MSG_WAITALL, c_int, c_
 use rustix::fs::OFlags;
 use rustix::net::SocketType;
 use rustix::net::sockopt::{self, Timeout};
-use std::os::fd::BorrowedFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
 
-use crate::kernel::interpose;
+use crate::kernel::{hidden, interpose};
 use crate::sharing::note_rights;
+
+type Poll = unsafe extern "C" fn(*mut libc::pollfd, libc::nfds_t, c_int) -> c_int;
 
 /// Calls `transfer` with the count of bytes so far and the flags, until all are done or the kernel would have stopped too.
 pub(crate) fn whole(
@@ -27,10 +29,20 @@ pub(crate) fn whole(
     let would_wait = || {
         // SAFETY: it has just taken or given bytes.
         let socket = unsafe { BorrowedFd::borrow_raw(socket) };
-        let is_ahead = |limit: std::time::Duration| i128::from(now() - began) < limit.as_nanos() as i128;
+        // Another call would use up the socket's error, which the program's next must get.
+        let is_ready = |limit: Option<std::time::Duration>| {
+            let left =
+                limit.map(|it| (it.as_millis() as i64 - (now() - began) / 1_000_000).clamp(0, c_int::MAX.into()));
+            let events = if is_receive { libc::POLLIN } else { libc::POLLOUT };
+            let mut wait = libc::pollfd { fd: socket.as_raw_fd(), events, revents: 0 };
+            // SAFETY: that is one entry.
+            left != Some(0)
+                && unsafe { hidden!("poll", Poll)(&raw mut wait, 1, left.unwrap_or(-1) as c_int) } == 1
+                && wait.revents & libc::POLLERR == 0
+        };
         rustix::fs::fcntl_getfl(socket).is_ok_and(|flags| !flags.contains(OFlags::NONBLOCK))
             && sockopt::socket_type(socket) == Ok(SocketType::STREAM)
-            && sockopt::socket_timeout(socket, way).is_ok_and(|limit| limit.is_none_or(is_ahead))
+            && sockopt::socket_timeout(socket, way).is_ok_and(is_ready)
     };
     while (1..length as isize).contains(&done) && handled() == before && would_wait() {
         let more @ 1.. = transfer(done as usize, flags | MSG_NOSIGNAL) else { break };

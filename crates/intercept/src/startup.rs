@@ -61,6 +61,7 @@ fn set_pointer_guard(guard: u64) {
 }
 
 extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
+    crate::jumps::find_libcs();
     if std::env::var_os("HOLDFAST_RANK").is_none() {
         return;
     }

@@ -38,9 +38,9 @@ pub(crate) fn substitute(name: &[u8]) -> Option<CString> {
     (!holdfast_rank::has_started_threads()).then(holdfast_rank::note_jobs_library);
     // The loader would not look at the file for a name that it has, and would know the same file under another.
     let digest = wanted.as_ref().ok().map(|bytes| mix((tidy(&path), bytes)));
-    let (known, is_loaded) = (&files.libraries.given, |it: &&(Vec<u8>, u64)| loaded.contains(&it.0));
-    let same =
-        known.get(name).filter(is_loaded).or_else(|| known.values().filter(is_loaded).find(|it| Some(it.1) == digest));
+    files.libraries.given.retain(|_, it| loaded.contains(&it.0));
+    let known = &files.libraries.given;
+    let same = known.get(name).or_else(|| known.values().find(|it| Some(it.1) == digest));
     let given = match (same.cloned(), wanted) {
         (Some(same), _) => same,
         _ if loaded.iter().any(|it| it == name) => return None,

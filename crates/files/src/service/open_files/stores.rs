@@ -2,7 +2,7 @@
 
 use rustix::io::{Errno, Result};
 
-use super::{OpenFiles, Opened};
+use super::{Key, OpenFiles};
 use crate::service::mappings::Mapped;
 use crate::service::other_openers::has_no_other_writer;
 use crate::wire::{Answer, FileId, Stores, Target};
@@ -41,10 +41,15 @@ impl OpenFiles {
         Ok(Answer::Done)
     }
 
-    /// A mapping keeps its file open for writing.
-    pub(super) fn stores_to(&self, opened: &Opened) -> Option<Stores> {
-        let is_noted =
-            |to: &Stores| !self.claims.by_name.is_empty() && self.claims.by_name.contains_key(&key(opened.id, *to));
-        BOTH.into_iter().find(is_noted).filter(|to| *to == Stores::Elsewhere || !has_no_other_writer(&opened.file))
+    /// A mapping keeps its file open for writing. Once none does, the note goes, since the launcher's own handles may bar later leases.
+    pub(super) fn stores_to(&mut self, handle: Key) -> Option<Stores> {
+        let opened = self.handles.get(&handle).filter(|_| !self.claims.by_name.is_empty())?;
+        let to = BOTH.into_iter().find(|to| self.claims.by_name.contains_key(&key(opened.id, *to)))?;
+        if to == Stores::InPlace && has_no_other_writer(&opened.file) {
+            self.claims.by_name.remove(&key(opened.id, to));
+            self.unrecorded.claims.extend(self.records.is_some().then(|| key(opened.id, to)));
+            return None;
+        }
+        Some(to)
     }
 }

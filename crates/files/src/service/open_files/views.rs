@@ -37,13 +37,13 @@ impl OpenFiles {
         if_changed: bool,
     ) -> Result<Answer> {
         self.read_watches(None);
+        let stores = self.stores_to((rank, handle));
         let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
         let has_had_children = self.has_had_children();
         has_had_children.then(|| disk::revalidate_open(&opened.file));
         let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&opened.file)?), Some(opened)) };
         // A doubt costs a mapping a whole copy, which the rank's own writes alone must not.
         let may_doubt = !self.files[&opened.id].is_mapped() || has_had_children;
-        let stores = self.stores_to(opened);
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
         // If no rank has changed it, something outside the job has.
         usage.changes +=

@@ -1,0 +1,13 @@
+#!/usr/bin/env -S python3 -B
+# Bug I149. Expected to fail.
+"""A rank must be saved once it has only a read-only mapping of its own, removed file in /dev/shm."""
+from shm_tables import check
+
+
+def await_checkpoints(job, _):
+    most = len(job.events("saved", rank=0)) + 1
+    job.until("rounds of checkpoints", lambda: len(job.events("saved", rank=1)) > most + 3)
+    return len(job.events("saved", rank=0)) <= most and "rank 0 is not saved"
+
+
+check("own", await_checkpoints, every="300ms")
