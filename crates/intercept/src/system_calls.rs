@@ -73,7 +73,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             }
             libc::SYS_wait4 | libc::SYS_waitid => {
                 files::joining::before_poll();
-                return files::dispatch(number, arguments);
+                return holdfast_rank::signals::collecting(|| files::dispatch(number, arguments));
             }
             libc::SYS_getpid => return Ok(identity::pid() as usize),
             libc::SYS_kill => {

@@ -15,7 +15,7 @@ mod reminder;
 
 pub use moments::{Sleep, change_timer, let_through, note_semaphore, point};
 pub(crate) use moments::{before_send, before_snapshot, same_point};
-pub use origin::skip_timer;
+pub use origin::{collecting, skip_timer};
 
 use std::cell::Cell;
 use std::ffi::{c_int, c_long};

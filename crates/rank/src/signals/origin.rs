@@ -1,7 +1,7 @@
 //! Where a signal comes from, which decides whether its moment is recorded.
 
 use std::ffi::c_int;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use holdfast_shm::Mail;
 use rustix::process::Pid;
@@ -12,6 +12,20 @@ use super::{kernel, reminder};
 static KEPT: [[AtomicU64; 4]; 65] = [const { [const { AtomicU64::new(0) }; _] }; _];
 /// The value of an [`Origin::OtherThread`].
 const PASSED: u64 = u64::from_le_bytes(*b"passed  ");
+
+static IS_COLLECTING: AtomicBool = AtomicBool::new(false);
+
+/// Runs a `wait` for a child. The kernel may collect the last before it delivers that one's signal.
+pub fn collecting<T>(wait: impl FnOnce() -> T) -> T {
+    IS_COLLECTING.store(holdfast_image::has_children(), Relaxed);
+    let result = wait();
+    IS_COLLECTING.store(false, Relaxed);
+    result
+}
+
+fn has_had_children() -> bool {
+    IS_COLLECTING.load(Relaxed) || holdfast_image::has_children()
+}
 
 /// What timers, users and scripts send. A profiler's `SIGPROF` is of no use at another moment.
 pub(super) fn may_be_recorded(signal: c_int) -> bool {
@@ -69,9 +83,7 @@ impl Details {
             _ if self.signal() == libc::SIGQUIT => Origin::Family,
             libc::SI_KERNEL => Origin::Timer,
             libc::SI_TIMER => Origin::Other,
-            _ if sender as i32 == rustix::process::getpid().as_raw_pid() || holdfast_image::has_children() => {
-                Origin::Family
-            }
+            _ if sender as i32 == rustix::process::getpid().as_raw_pid() || has_had_children() => Origin::Family,
             _ => Origin::Other,
         }
     }
