@@ -7,4 +7,4 @@
 - **Test.** `tests/bugs/process/background-output-leaves-log.py`.
 - **Cost.** One more small file for each such command.
 - **Rejected.** Giving every command the log itself: each would then count as changing a file, for which archived sets wait.
-- **Still open.** It comes after the rank's own later lines (`background-output-misses-log.py`, expected to fail). It goes to stdout if the log is a pipe or has been renamed, or a job with an archive fails.
+- **Still open.** It comes after the rank's own later lines (`background-output-misses-log.py`, expected to fail). It goes to stdout if the log is a pipe, has been closed, or has been [written since](e140-late-output-spoils-rewritten-file.md), or a job with an archive fails.

@@ -13,7 +13,7 @@ use crate::kernel::{self, Arguments};
 pub(crate) const NICENESS_BASE: usize = 20;
 
 /// A bit for each resource whose limit the program has set.
-static CHANGED: AtomicU16 = AtomicU16::new(0);
+pub(crate) static CHANGED: AtomicU16 = AtomicU16::new(0);
 
 /// Those of the resources that have a bit in `set`.
 pub(crate) fn limits(set: u16) -> Vec<(u32, Limit)> {

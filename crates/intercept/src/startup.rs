@@ -222,6 +222,7 @@ fn after_attach(world: World) {
     joining::withdraw_offer();
     clocks::after_attach();
     files::children::expect_offers();
+    CALLER_STATE.get().map(|it| crate::settings::CHANGED.fetch_or(it.changed_limits, Relaxed));
     files::start(world.rank, SETTING.get().cloned(), CALLER_STATE.get().cloned().unwrap_or_default());
     wrappers::report();
     // Until the calls are redirected, the working directory is the one that the loader has had.

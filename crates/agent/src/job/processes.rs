@@ -162,6 +162,7 @@ impl Job {
     fn open_pipe(&self, rank: Rank, process: &mut Process, lane: Lane) -> io::Result<OwnedFd> {
         let (reader, writer) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
         rustix::fs::fcntl_setfl(&reader, OFlags::NONBLOCK)?;
+        (lane == Lane::Stderr).then(|| rustix::fs::fchmod(&writer, holdfast_files::wire::supervisor::PIPE_FOR_STDERR));
         self.watch(rank, &reader)?;
         process.pipes.push((lane, reader));
         Ok(writer)

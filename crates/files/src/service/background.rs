@@ -42,10 +42,9 @@ const GRACE_PERIOD: Duration = Duration::from_secs(1);
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum Place {
     Stream(usize),
-    /// The `stream` stands in for one that is gone.
+    /// A rank's open file. The `stream` stands in for one that is no longer as the rank has left it.
     File {
-        path: OsString,
-        inode: u64,
+        key: (u32, crate::wire::Handle),
         stream: usize,
     },
     Nowhere,

@@ -17,6 +17,7 @@ use super::background::{Background, Place};
 use super::command_input;
 use super::commands::{self, CommandHooks, Commands};
 use super::input::Input;
+use super::late_output::LeftFiles;
 use super::open_files::OpenFiles;
 use super::script::Script;
 use super::second_writers::Watch;
@@ -45,6 +46,7 @@ pub(super) struct Errands {
     pub records: HashMap<u32, (Record, bool)>,
     /// Likewise, where no diary names it.
     own_records: HashMap<u32, Record>,
+    pub left_files: LeftFiles,
     scripts: Waiting,
     /// With an archive, by rank, the numbers as commands of the scripts that still have processes.
     script_numbers: HashMap<u32, u64>,
@@ -117,6 +119,7 @@ impl Errands {
             filters: HashMap::new(),
             records: HashMap::new(),
             own_records: HashMap::new(),
+            left_files: LeftFiles::default(),
             scripts: Waiting::default(),
             script_numbers: HashMap::new(),
             resumed: Vec::new(),
@@ -201,7 +204,7 @@ impl Errands {
                 self.start(rank, move || inherit(record, report));
             }
             Request::Run { command, folder, ref variables, ref input, ref setup } => {
-                let setup = commands::setup::complete(rank, setup, files);
+                let setup = commands::setup::complete(rank, setup);
                 let input = command_input::prepare(rank, input, files, standard);
                 let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
@@ -215,7 +218,7 @@ impl Errands {
                 });
             }
             Request::OpenFilter { filter, command, folder, ref variables, ref setup } => {
-                let setup = commands::setup::complete(rank, setup, files);
+                let setup = commands::setup::complete(rank, setup);
                 let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, false));
                 self.filters.insert((rank, filter), Instant::now());
                 let orders = self.orders(None, files, command);
@@ -333,7 +336,8 @@ impl Errands {
         });
     }
 
-    pub fn cue_script(&self, rank: u32, cue: Cue, files: &mut OpenFiles) {
+    pub fn cue_script(&mut self, rank: u32, cue: Cue, files: &mut OpenFiles) {
+        matches!(cue, Cue::Exit { .. }).then(|| self.left_files.note(rank, files));
         let (background, reporter) = (files.background(), self.reporter.clone());
         let ending = self.script_numbers.get(&rank).copied().filter(|_| matches!(cue, Cue::Exit { .. }));
         ending.inspect(|_| self.follow_rest_of_script(rank, files));

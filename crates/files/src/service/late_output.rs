@@ -1,5 +1,6 @@
 //! What is printed after the end of its command or script, by something that was left running. No rank hears of it.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::ffi::OsStrExt;
@@ -9,9 +10,10 @@ use std::sync::Arc;
 use rustix::fs::{Mode, OFlags};
 
 use super::background::{Place, is_held};
+use super::open_files::OpenFiles;
 use super::{FileService, disk};
 use crate::wire::script::Cue;
-use crate::wire::{Request, first_frame};
+use crate::wire::{Handle, Request, first_frame};
 
 /// How much has been passed on of a file whose rest goes to the [`super::background`].
 pub(super) const ON_DISK: u64 = i64::MAX as u64;
@@ -47,12 +49,30 @@ impl LateOutput {
     }
 }
 
+/// The version of each open file as its rank's script went on after the program.
+#[derive(Default)]
+pub(super) struct LeftFiles(HashMap<(u32, Handle), Version>);
+
+/// The size, and the time of the last write.
+type Version = Option<(u64, i64, i64)>;
+
+fn version(file: &File) -> Version {
+    file.metadata().ok().map(|it| (it.size(), it.mtime(), it.mtime_nsec()))
+}
+
+impl LeftFiles {
+    pub fn note(&mut self, rank: u32, files: &OpenFiles) {
+        self.0.extend(files.handles.iter().filter(|(key, _)| key.0 == rank).map(|(key, it)| (*key, version(&it.file))));
+    }
+}
+
 impl FileService {
     /// Runs what follows the program in the script of a rank that has crashed with this `code`.
     /// False if there is no such script.
     pub fn resume_script(&mut self, rank: u32, code: i32) -> bool {
         let has_script = self.errands.has_script(rank);
         if has_script {
+            self.errands.left_files.note(rank, &self.files);
             self.files.log_change(rank, &Request::Script(Cue::Exit { code }), &[]).ok();
             self.files.unsynced.is_anywhere = true;
             self.errands.follow_rest_of_script(rank, &mut self.files);
@@ -96,8 +116,7 @@ impl FileService {
         for (place, bytes) in kept.into_iter().flatten().chain(self.errands.take_late_output()) {
             match place {
                 _ if bytes.is_empty() => {}
-                Place::File { path, inode, .. }
-                    if may_write && self.append_late(path.as_bytes(), inode, &bytes).is_ok() => {}
+                Place::File { key, .. } if may_write && self.append_late(key, &bytes).is_ok() => {}
                 Place::File { stream, .. } | Place::Stream(stream) => printed[stream % 2].extend(bytes),
                 Place::Nowhere => {}
             }
@@ -105,12 +124,17 @@ impl FileService {
         printed
     }
 
-    fn append_late(&mut self, path: &[u8], inode: u64, bytes: &[u8]) -> io::Result<()> {
+    /// Fails if the rank has closed the file, or its script has written it since. It may hold something else by now.
+    fn append_late(&mut self, key: (u32, Handle), bytes: &[u8]) -> io::Result<()> {
+        let (opened, left) =
+            (self.files.handles.get(&key).ok_or(io::ErrorKind::NotFound)?, &mut self.errands.left_files.0);
+        let (path, inode) = (opened.path(), opened.file.metadata()?.ino());
         let flags = OFlags::WRONLY | OFlags::APPEND | OFlags::NONBLOCK;
-        let mut file = File::from(self.files.paths.open(path, flags, Mode::empty())?.0);
-        if file.metadata()?.ino() != inode {
+        let mut file = File::from(self.files.paths.open(path.as_os_str().as_bytes(), flags, Mode::empty())?.0);
+        if file.metadata()?.ino() != inode || left.get(&key).is_some_and(|it| *it != version(&file)) {
             return Err(io::ErrorKind::NotFound.into());
         }
+        left.remove(&key);
         file.write_all(bytes).and_then(|()| file.sync_data())
     }
 }

@@ -26,6 +26,8 @@ pub enum Outlet {
     Own,
     /// The job's stdout.
     Stdout,
+    /// The job's stderr.
+    Stderr,
     /// `/dev/null`.
     Null,
     /// One of the job's files.

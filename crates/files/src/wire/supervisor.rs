@@ -155,6 +155,9 @@ pub const PIPE_FOR_FILE: Mode = Mode::RUSR.union(Mode::WUSR).union(Mode::XGRP);
 /// Its mode once a call has failed on it that would work on the file.
 pub const PIPE_HAS_REFUSED: Mode = PIPE_FOR_FILE.union(Mode::XUSR);
 
+/// That of a rank's stderr, which tells it from its stdout under any descriptor.
+pub const PIPE_FOR_STDERR: Mode = Mode::RUSR.union(Mode::WUSR).union(Mode::XOTH);
+
 /// Whether this is a pipe with that mode.
 pub fn is_pipe_with(status: &Stat, mode: Mode) -> bool {
     FileType::from_raw_mode(status.st_mode).is_fifo() && Mode::from_raw_mode(status.st_mode) == mode

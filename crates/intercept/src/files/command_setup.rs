@@ -3,6 +3,7 @@
 use holdfast_files::wire::command_setup::{CommandSetup, Limit, Outlet};
 use holdfast_files::wire::frame;
 use holdfast_files::wire::script::{self, LIMITS_VARIABLE};
+use holdfast_files::wire::supervisor::{PIPE_FOR_STDERR, is_pipe_with};
 use std::rc::Rc;
 
 use super::{Files, borrowed, is_ours};
@@ -28,6 +29,7 @@ impl Files {
         let [stdout, stderr] = [1, 2].map(|number| match self.handle_of(number) {
             Some(handle) => Outlet::File(handle),
             None if kernels(number).is_some_and(|it| it.st_rdev == rustix::fs::makedev(1, 3)) => Outlet::Null,
+            None if kernels(number).is_some_and(|it| is_pipe_with(&it, PIPE_FOR_STDERR)) => Outlet::Stderr,
             None => Outlet::Own,
         });
         let appended = |number| {

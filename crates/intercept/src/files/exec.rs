@@ -29,6 +29,7 @@ pub(crate) struct CallerState {
     /// That with which the rank first joined.
     pub(super) environment: Option<BTreeMap<Vec<u8>, Vec<u8>>>,
     pub(super) masks: Option<(u32, u32)>,
+    pub(crate) changed_limits: u16,
     /// The kernel's working directory, and the job's folder that it stands for.
     pub(super) folder: Option<(Vec<u8>, Vec<u8>)>,
     pub(super) kept: Vec<Kept>,
@@ -80,6 +81,7 @@ impl Files {
         CallerState {
             environment: Some(self.environment.0.clone()),
             masks: self.masks,
+            changed_limits: crate::settings::CHANGED.load(std::sync::atomic::Ordering::Relaxed),
             folder: rustix::process::getcwd([]).ok().map(|here| (here.into_bytes(), self.folder.clone())),
             kept,
             input: self.descriptors.values().find_map(ahead).unwrap_or_default(),

@@ -220,8 +220,8 @@ impl Drop for Entered {
     }
 }
 
-pub(crate) fn start(rank: u32, setting: Option<Setting>, caller_state: exec::CallerState) {
-    let exec::CallerState { environment, masks, folder, kept, input, starts, numbered_calls, wrapper } = caller_state;
+pub(crate) fn start(rank: u32, setting: Option<Setting>, state: exec::CallerState) {
+    let exec::CallerState { environment, masks, folder, kept, input, starts, numbered_calls, wrapper, .. } = state;
     let variable = |name| std::env::var_os(name).unwrap_or_default().as_bytes().to_vec();
     let launched_in = variable("HOLDFAST_DIR");
     let here = rustix::process::getcwd([]).map(std::ffi::CString::into_bytes).unwrap_or_default();

@@ -8,19 +8,16 @@ use std::process::Command;
 use std::ptr::{null, null_mut};
 
 use crate::service::background::Place;
-use crate::service::open_files::OpenFiles;
 use crate::wire::command_setup::{CommandSetup, Outlet};
 
 /// With the places of the output of what the command leaves running.
 pub(in crate::service) type Setup = (CommandSetup, [Place; 2]);
 
-pub(in crate::service) fn complete(rank: u32, setup: &CommandSetup, files: &OpenFiles) -> Setup {
+pub(in crate::service) fn complete(rank: u32, setup: &CommandSetup) -> Setup {
     let place = |stream: usize| match setup.outlets[stream] {
-        Outlet::File(handle) if let Some(opened) = files.handles.get(&(rank, handle)) => {
-            let inode = rustix::fs::fstat(&opened.file).map_or(0, |it| it.st_ino);
-            Place::File { path: opened.path().into(), inode, stream }
-        }
-        Outlet::Own | Outlet::File(_) => Place::Stream(stream),
+        Outlet::File(handle) => Place::File { key: (rank, handle), stream },
+        Outlet::Own => Place::Stream(stream),
+        Outlet::Stderr => Place::Stream(1),
         Outlet::Stdout => Place::Stream(0),
         Outlet::Null => Place::Nowhere,
     };

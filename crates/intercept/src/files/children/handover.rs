@@ -58,7 +58,7 @@ pub(in crate::files) fn redirections() -> Vec<(u64, Redirection)> {
 /// Passes over what the program has read of the rank's inputs while it was a child. A replay runs it again, so no record is needed.
 pub(in crate::files) fn follow_inputs(files: &mut crate::files::Files) {
     for input in Vec::from_iter(files.descriptors.values().cloned()) {
-        let moved = input.borrow().shared_input.as_ref().and_then(|it| it.take_move());
+        let moved = input.borrow().shared_input.as_ref().and_then(|it| it.take_move(0));
         moved.into_iter().for_each(|position| files.go_on_at(&mut input.borrow_mut(), position));
     }
 }

@@ -99,7 +99,7 @@ pub(in crate::files) fn set_aside(descriptor: impl AsFd) -> Result<OwnedFd> {
 /// bytes left to read, since writes through a pipe need no shared file system.
 pub(super) fn with_input(files: &mut Files, way: Way) -> BTreeMap<RawFd, Input> {
     let input = |files: &mut Files, number| {
-        files.follow_children(&mut Rc::clone(files.descriptors.get(&number)?).borrow_mut());
+        files.follow_children(&mut Rc::clone(files.descriptors.get(&number)?).borrow_mut(), 0);
         if let Some(input) = stream_at(files, number) {
             return Some((number, input));
         }

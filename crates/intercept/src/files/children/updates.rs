@@ -167,7 +167,7 @@ impl Update {
     /// Has the rank go on where its child has ended. Only for the thread that has started that does a replay repeat this point.
     pub fn finish(self, is_starter: bool) {
         if let Some(Share(shared)) = &self.shared {
-            let moved = observe_move(shared);
+            let moved = observe_move(shared, 0);
             let Some(mut files) = (is_starter || moved.is_some()).then(enter).flatten() else { return };
             files.client.doubt_caches();
             let Some((description, position)) = self.description.upgrade().zip(moved) else { return };
@@ -190,8 +190,8 @@ impl Update {
 }
 
 /// Any entry of another thread's would spoil the transcript, so that makes none while the children leave its input alone.
-fn observe_move(shared: &SharedInput) -> Option<u64> {
-    let moved = shared.take_move();
+fn observe_move(shared: &SharedInput, claimed: u64) -> Option<u64> {
+    let moved = shared.take_move(claimed);
     let is_own = || with_children(|it| it.transcript.as_ref().is_some_and(|it| it.thread == this_thread()));
     let live = || (moved.map(|it| it as usize).ok_or(Errno::AGAIN), Vec::new());
     (moved.is_some() || is_own()).then(|| observe(libc::SYS_lseek, 0, live).0.ok()).flatten().map(|it| it as u64)
@@ -206,11 +206,11 @@ impl Files {
         }
     }
 
-    /// Has the rank go on in an `input` after what its children have read of it so far.
-    pub(in crate::files) fn follow_children(&mut self, input: &mut Description) {
+    /// Has the rank go on in an `input` after what its children have read of it so far. The next `claimed` bytes are its own.
+    pub(in crate::files) fn follow_children(&mut self, input: &mut Description, claimed: u64) {
         let Some(shared) = input.shared_input.take() else { return };
         let has_children = shared.has_children();
-        let moved = if has_children { observe_move(&shared) } else { shared.take_move() };
+        let moved = if has_children { observe_move(&shared, claimed) } else { shared.take_move(0) };
         moved.into_iter().for_each(|position| self.go_on_at(input, position));
         input.shared_input = has_children.then_some(shared);
     }
@@ -224,10 +224,17 @@ impl Files {
         if !matches!(operation, Operation::Read { at: None, .. } | Operation::Seek { .. } | Operation::CountUnread(_)) {
             return self.operate_on(input, operation);
         }
-        self.follow_children(input);
+        let claimed =
+            if let Operation::Read { into, .. } = &operation { into.iter().map(|it| it.len() as u64).sum() } else { 0 };
+        // A file system may refuse a position that is further on.
+        let claimed = u64::min(claimed, 1 << 40);
+        self.follow_children(input, claimed);
         let (before, result) = (input.position, self.operate_on(input, operation));
-        let after = input.position.filter(|_| input.position != before);
-        input.shared_input.iter().zip(after).for_each(|(shared, position)| shared.move_to(position));
+        match (&input.shared_input, input.position, claimed.saturating_sub(result.unwrap_or(0) as u64)) {
+            (Some(shared), _, unread @ 1..) => shared.give_back(unread),
+            (Some(shared), Some(position), _) if claimed == 0 && input.position != before => shared.move_to(position),
+            _ => {}
+        }
         result
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! They have one open file on this machine. The rank looks at that before it uses its own position, and sets it afterwards.
 
-use holdfast_rank::marked::{seek, tell};
+use holdfast_rank::marked::seek;
 use rustix::fs::SeekFrom;
 use rustix::io::Result;
 use std::os::fd::OwnedFd;
@@ -22,9 +22,14 @@ struct State {
 }
 
 impl State {
-    fn look(&mut self) {
-        if let Some(now) = self.file.as_ref().and_then(|(file, first)| Some(first + tell(file).ok()?)) {
-            self.has_moved |= std::mem::replace(&mut self.known, now) != now;
+    /// Moves on by `step` in the same call, so that no child comes between.
+    fn look(&mut self, step: i64) {
+        if let Some(now) =
+            self.file.as_ref().and_then(|(file, first)| Some(first + seek(file, SeekFrom::Current(step)).ok()?))
+        {
+            self.has_moved |= std::mem::replace(&mut self.known, now).wrapping_add_signed(step) != now;
+        } else {
+            self.known = self.known.saturating_add_signed(step);
         }
     }
 
@@ -64,12 +69,17 @@ impl SharedInput {
         self.with(|state| state.children > 0)
     }
 
-    /// Where children have moved since the rank last asked or moved.
-    pub fn take_move(&self) -> Option<u64> {
+    /// Where children have moved since the rank last asked or moved. They then leave the next `claimed` bytes to the rank.
+    pub fn take_move(&self, claimed: u64) -> Option<u64> {
         self.with(|state| {
-            state.look();
-            std::mem::take(&mut state.has_moved).then_some(state.known)
+            state.look(claimed as i64);
+            std::mem::take(&mut state.has_moved).then(|| state.known - claimed)
         })
+    }
+
+    /// For bytes that the rank has claimed, but not got.
+    pub fn give_back(&self, length: u64) {
+        self.with(|state| state.look(-(length as i64)));
     }
 
     pub fn move_to(&self, position: u64) {
@@ -97,7 +107,7 @@ impl Share {
 impl Drop for Share {
     fn drop(&mut self) {
         self.0.with(|state| {
-            state.look();
+            state.look(0);
             state.children -= 1;
             state.file.take_if(|_| state.children == 0)
         });

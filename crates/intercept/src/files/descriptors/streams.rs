@@ -121,7 +121,7 @@ impl Files {
     pub(in crate::files) fn input_for_command(&mut self) -> CommandInput {
         let Some(shared) = self.descriptors.get(&0).cloned() else { return CommandInput::Nothing };
         let description = &mut *shared.borrow_mut();
-        self.follow_children(description);
+        self.follow_children(description, 0);
         let is_readable = description.flags & libc::O_ACCMODE != libc::O_WRONLY;
         match (&description.backing, description.position.filter(|_| is_readable)) {
             (Backing::Input(ahead), _) => CommandInput::Standard(Vec::from(ahead.clone()).into()),
