@@ -70,3 +70,27 @@ Tests that only gained cases or a new field, or are no longer expected to fail, 
 | `notices-without-majority-lose-job.py`, 18ff7496 | **Lost** the job's going on: it now only sees that the copies arrive. The whole old test is `notices-to-newcomers-lose-job.py`, expected to fail. |
 | `paused-rank-loses-both-holders.py` | **Justified.** Its last wait is always 60 s. The 15 s only cut short a run that was sure to fail before K1's fix. It demands the same bytes. |
 | `auto-restart-needs-named-agent.py` | **Justified.** Its line has a fixed width, since a shorter replay shows only at the next output, which the test withheld. Its assertions are the same. |
+
+## Since 1c47e1a8
+
+This covers up to c05d3870. Tests that only gained cases or a new field, or are no longer expected to fail, are not listed. Each restored check passed five runs of five at 8ca83078, on three cores of a heavily loaded host.
+
+| Test | Verdict |
+| --- | --- |
+| `dead-link-after-blackout.py` | **Lost** its limit: 20 s became 60 s, with no reason given. **Restored.** The pool resumed after 8.7 to 15.7 s. The new wait for three seats is justified, as the fault presumes them. |
+| `notices-to-newcomers-lose-job.py` | **Lost** the launcher that lives through the second notices, which it had when it failed for an unknown cause. **Restored** for the old case. |
+| `child-loses-lines-on-a-full-disk.py` | It has more writers, but **lost** the case where the job's own directory is on the full disk. **Restored.** |
+| `command-races-write-with-id.py` | **Lost** the `WAIT` without an `ID`. **Restored.** |
+| `reader-of-shm-file-stays-stale.py`, `shares_memory.c` | It has more ways, but **lost** the file that is removed while it is mapped. **Restored.** |
+| `removed-file-is-split.py`, `removed-name-still-counts-as-link.py` | **Lost** the rank that has the file open only to read. Both old plans are **restored.** |
+| `scripts-kill-misses-program.py` | It demands the code too, but **lost** the script that ends without `wait`. **Restored.** The program now sleeps for 30 s instead of 3, so a late kill passes. The old script passed three runs. |
+| `ctrl-c-after-auto-restart-leaves-job.py`, `ctrl-c-between-launchers.sh` | **Justified:** the old job could give up before the signal, which now lands at the `exec` every time. It **lost** a little: no signal comes between the notice and the `exec`, and the restart may take 60 s instead of 25. Not restored. |
+| `unused-memory-is-saved.py` | **Justified:** the first checkpoint may rightly have the live field. The bound is the same. It **lost** a little, as scratch that goes within two more checkpoints passes. |
+| `command-calls-interrupted.py`, `command-calls-amid-signals.sh` | The first is **as strict.** The storm has the same command, which now gets the library back, so it no longer tests one that lacks it. |
+| `slurm-agent-keeps-ended-pool.py` | **As strict.** The new wait ends at once if the pool answered as the agent began. |
+| `checker.py`, `history.py`, `file_runs.py`, `child-finds-its-own-removal.py` | **As strict.** On a named pool a refused replay has code 69 instead of 1, by T4. Each cause still has a single code. |
+| `static-child-is-seen.py`, `restart-in-copy-knows-its-files.py`, `waits_in_threads.c`, `second-run-sets-mode-again.py` | **Stricter.** Each keeps its cases, and demands more. |
+| `file_plans.py` | **Stricter:** the calls that were left out for V64 and V65 are back. Old seeds give other plans. |
+| The simulator's checker of progress | **Stricter:** `Scenario::large` is back at 30 s. |
+| The unit test in `config_file.rs` | **Justified.** The old one was wrong: in a run, MPICH cut `x#y` to `x`. |
+| The golden files of format 5 | **Justified** only while that format is unreleased. Nothing checks any longer that the logs of 1c47e1a8 fold to the same states. |

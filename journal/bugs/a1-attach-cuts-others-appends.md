@@ -18,3 +18,7 @@ Only a refusal is right in both, and every job that shares nothing would then ne
 
 **That argument does not hold for names.** A launcher could make a draft, record it, and rename it into place. The draft's absence would then prove that the name was made. That is not done yet: each new file would take
 its own syncs, others would see the drafts, and NFS cannot rename without replacing. `attach-makes-removed-name-again.py` is expected to fail.
+
+**An independent check, by reading.** The proof for appends holds, given that others may never see a placeholder in the file. It shows that no successor can always go on rightly, not that the loss must be silent.
+The refusal's cost is overstated: it is needed only where the bytes are found and nothing proves whose they are. Withdrawing the claim for names is right, so that part is an open bug.
+The draft is a proof only if it is durable before its record, and nobody else removes it, as `rm -r` of its folder would.

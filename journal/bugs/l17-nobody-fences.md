@@ -32,6 +32,10 @@ that can be asked only by moving the file from under the descriptor, which takes
 A late removal or rename goes by its folder's handle, so the same holds for the job's directory and whoever works in it. Only waiting is right in both histories, and `attach` does so without `--force` or `--standby`.
 A server that can evict a client, as Lustre's and CephFS's can, closes the gap from outside.
 
+**An independent check, by reading.** The second proof holds for a server that keeps no state, as in NFS 3, and a successor that cannot change the file's owner. So no fence is right on every server.
+Step 1 is too wide for NFS 4. There a write under an `fcntl` lock is refused once the server has revoked that lock, and Linux by default fails it. That takes only POSIX calls, but it covers no names,
+shuts out others' locks, and has not been tried. Waiting is right only without a limit. The first argument holds for a frozen kernel. A process that stands still in its own code can be killed by a timer, so that part is a cost, as follows.
+
 **Tried, and taken out.** Each direct write ran under a timer that had the kernel kill the rank at the lease's end, and none began in the lease's second half. The script then passed.
 But the kernel cannot tell a rank that has yet to write from one that is writing, or has just written. A pause of 5 s amid the writes ended a job under `--protect none` with code 137.
 Where each process's first write took 5 s, a healthy rank was killed 9 times, and 5.6 s became 47 s. Slow disks and pauses are far more common than this bug, and after a crash nobody waits for the lease anyway.

@@ -17,7 +17,7 @@ def scenario(pool):
         sh("ip", "-n", pool.space(one), "route", "add", "blackhole", pool.address[other])
     for name in pool.alive:
         pool.start(name)
-    if within(60, lambda: pool.status()["majority"]):
+    if within(20, lambda: pool.status()["majority"]):
         return True, "the pool has resumed"
     return False, f"the pool has no majority: {pool.ask('status').stderr.strip()}"
 

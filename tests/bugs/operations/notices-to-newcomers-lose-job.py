@@ -35,7 +35,8 @@ def scenario(pool):
     time.sleep(5)
     for name in ("m2", "m3"):
         pool.destroy(name)
-    job.process.kill()
+    if IS_LATE:
+        job.process.kill()
 
     def rebuild():
         need("rebuild to succeed", lambda: pool.ask("rebuild", "--destroyed", "m0,m1,m2,m3").returncode == 0)
@@ -55,6 +56,7 @@ def scenario(pool):
     for name in newcomers:
         pool.agents[name].wait(150)
         pool.destroy(name)
+    job.process.kill()
     if not IS_REBUILT:
         rebuild()
     again = pool.attach("--force", 1)

@@ -23,7 +23,17 @@ WAYS = {
 }
 
 
+def in_jobs_directory(folder):
+    job = Job(cwd := full_disk(folder, "run"), "-n", 1, model(folder, 'pclose(popen("touch begun; seq 42 42 > result", "r"));'))
+    job.until("the child", (cwd / "begun").exists)
+    job.wait(2)
+    (cwd / "filler").unlink()
+    return job.wait(), (cwd / "result").read_text()
+
+
 def test(folder):
+    if (found := in_jobs_directory(folder)) != (0, "42\n"):
+        return False, f"with the job's directory on that disk, the code and the file are {found}"
     jobs = {}
     for way, body in WAYS.items():
         full_disk(cwd := fresh(folder, way), "disk")

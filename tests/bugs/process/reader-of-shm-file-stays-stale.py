@@ -9,7 +9,7 @@ from harness import Job, build, cleanups, fresh, main
 def test(folder):
     program, table = build(folder, "reads_shm_file.c", "-lrt"), Path("/dev/shm", folder.name)
     cleanups.append(lambda: table.unlink(missing_ok=True))
-    for ways in "late", "early", "early-update", "pread", "segment", "early-segment", "finished", "early-finished", "written":
+    for ways in "late", "removed", "early", "early-update", "pread", "segment", "early-segment", "finished", "early-finished", "written":
         job = Job(fresh(folder, ways), "-n", 2, "--machines", 3, "--checkpoint-every", "300ms", program, ways, table)
         job.until("some counts", lambda job=job: "counted" in job.stdout or job.process.poll())
         if ways.endswith(("finished", "written")) and not job.process.poll():
@@ -18,7 +18,7 @@ def test(folder):
         (job.cwd / "end").touch()
         if job.wait() != 0:
             return False, f"{ways}: {job.stderr[-400:]}"
-        table.unlink()
+        table.unlink(missing_ok=True)
     return True, "the reader found each count"
 
 

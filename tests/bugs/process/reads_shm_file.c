@@ -34,6 +34,7 @@ int main(int count, char **words) {
     if (rank == 1 && !word && !strstr(ways, "pread")) word = map(file, PROT_READ);
     for (int step = 0; !is_over; step++) {
         MPI_Barrier(MPI_COMM_WORLD);
+        if (rank == 0 && step == 0 && strstr(ways, "removed")) assert(!unlink(name));
         if (rank == 0 && word) *word = ++last;
         if (rank == 0 && step == 5) puts("counted"), fflush(stdout);
         if (rank == 0) usleep(10000), is_over = !access("end", F_OK);
