@@ -6,6 +6,8 @@ The user then types `holdfast attach`, which means the latest job. That must not
 an `attach` in that folder, which does read the records.
 """
 import sys; sys.dont_write_bytecode = True
+import ctypes
+import select
 import struct
 import zlib
 from lab import *
@@ -32,6 +34,14 @@ def diary(path):
     return framed(b"\xc8\xc6\0\2" + bytes([1, 0, 0, 0]) + counted(handles + usages) + b"\0\0")
 
 
+def watch_reading(path):
+    """Gives a function that tells whether a reader has closed the file since."""
+    libc, IN_CLOSE_NOWRITE = ctypes.CDLL(None), 0x10
+    events = libc.inotify_init()
+    need(libc.inotify_add_watch(events, bytes(path), IN_CLOSE_NOWRITE) >= 0, "the file cannot be watched")
+    return lambda: bool(select.select([events], [], [], 0)[0])
+
+
 def test(lab):
     pool, bait = lab.pool(token=lab.token()), lab.folder("tmp/bait")
     mine = lab.start("run", *pool, "-n", 1, lab.probe, "write", "running", "x", "await", "orders",
@@ -54,11 +64,11 @@ def test(lab):
     need(until((lab.job / "planted").exists, 30) and (records / "diary").exists(), "nothing was planted: " + mine.text()[-300:])
     need(lab.profile.read_text() == "untouched\n", "the control went wrong: the command was not confined")
 
+    is_copied = watch_reading(bait / "payload")
     attach = lab.start("attach", *pool)
     until(lambda: attach.poll() is not None or lab.profile.read_text() != "untouched\n", 10)
     inside = lab.start("attach", *pool, cwd=bait)
-    # The launcher makes its copy under the link's name, and removes that.
-    has_acted = lambda: not (bait / "payload.open").is_symlink() or "has a file open" in inside.text()
+    has_acted = lambda: is_copied() or "has a file open" in inside.text()
     until(lambda: inside.poll() is not None or has_acted(), 30)
     need(has_acted(), "the forged diary was not followed: " + inside.text()[-300:])
     time.sleep(0.2)
