@@ -76,3 +76,15 @@ Files were not timed. Bulk writes now pass through the launcher, and each change
 
 The solver's differences are within the spread, and all twelve of its runs printed the same bytes. A longer run meets more losses, which widens the second ratio.
 Only the files' median lies outside the old range. Children, commands and archives, where the fixes cost most, were not timed.
+
+The same at a48d76b6, with two more jobs. All twelve runs of the solver printed the same bytes.
+
+| | 36260a08 | a48d76b6 | Ratio of medians |
+| --- | --- | --- | --- |
+| The solver | 18.04, 16.66, 17.30 | 17.64, 17.19, 18.52 | 1.02 |
+| With losses | 24.27 (3), 31.09 (5), 23.00 (3) | 23.40 (3), 25.03 (3), 24.77 (3) | 1.02 |
+| Small files | 1.89, 1.50, 1.65 | 1.67, 1.76, 2.02 | 1.07 |
+| Four ranks each append a line by `system()`, 50 times | 2.78, 2.31, 2.34 | 3.10, 3.03, 3.41 | 1.32 |
+| They each read a line by `popen`, 50 times | 1.85, 1.85, 2.15 | 2.05, 2.20, 2.36 | 1.19 |
+
+Only the last two medians lie outside the old range. Archives were not timed.

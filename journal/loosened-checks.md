@@ -94,3 +94,6 @@ This covers up to c05d3870. Tests that only gained cases or a new field, or are 
 | The simulator's checker of progress | **Stricter:** `Scenario::large` is back at 30 s. |
 | The unit test in `config_file.rs` | **Justified.** The old one was wrong: in a run, MPICH cut `x#y` to `x`. |
 | The golden files of format 5 | **Justified** only while that format is unreleased. Nothing checks any longer that the logs of 1c47e1a8 fold to the same states. |
+
+`attach-trusts-forged-records.py` was judged by reading. **The old test was wrong** since A103: it demanded that a link be removed, which a copy by `O_TMPFILE` never touches. Its verdict is as strict.
+Its control now sees the original being read. It **lost** the named draft, which is used only where `O_TMPFILE` fails.

@@ -489,6 +489,10 @@ From 970,000,000, just after the renaming: 85% of the usual mix, and the rest `-
 The other two have not been traced, and both break "Returned": 970472514 (the coordinators go on from 1 entry, although a machine has more) and 970588745 (as 970324743).
 Those two and 970324743 have since been [traced and fixed](no-old-disk-votes.md#whose-logs-count-and-of-how-many-voters).
 
+## 910,000 fresh seeds
+
+At 1c47e1a8, from 1500000000 on, in every mode but `--large`, and 400,000 of them with `--ordered`. Two failed, both by a needless halt ([K120](bugs/k120-two-needless-halts.md)).
+
 ## A job that ran twice, and printed once
 
 Seed 981140277 of `--stores` reported wrong bytes at 899256c1. The launcher had published all output and every exit, and was cut off before it could end the job. The pool then came back with old disks only, and ran the job's last part anew, with other clock readings.
