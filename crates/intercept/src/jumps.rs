@@ -6,9 +6,11 @@ use crate::kernel::hidden;
 
 macro_rules! jumps {
     ($($libcs:ident = $name:literal),*) => {
-        /// A later search would clear `dlerror`, and might be made in a handler.
+        /// A later search would clear `dlerror`, and might be made in a handler. Where libc comes first, its own are called.
         pub(crate) fn find_libcs() {
-            $($libcs();)*
+            if crate::loaded::libc_comes_later() {
+                $($libcs();)*
+            }
         }
 
         $(fn $libcs() -> usize {

@@ -317,6 +317,10 @@ pub(crate) fn later_libraries(test: impl Fn(&[u8], &Symbols) -> bool) -> Vec<Vec
     found
 }
 
+pub(crate) fn libc_comes_later() -> bool {
+    !later_libraries(|path, _| path.ends_with(b"/libc.so.6")).is_empty()
+}
+
 /// An entry of an object's global offset table, for a symbol that it does not define.
 pub(crate) struct Import {
     pub name: CString,

@@ -31,9 +31,7 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
     }
     let mut preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default().into_vec();
     // `LD_PRELOAD=tool` drops this library from the list. In Fortran or Python it is then loaded after libc, and hides nothing.
-    let is_behind_libc = !preloaded.is_empty()
-        && loaded::later_libraries(|path, _| path.ends_with(b"/libc.so.6")).is_empty()
-        && is_needed_by_preloaded(&preloaded);
+    let is_behind_libc = !preloaded.is_empty() && !loaded::libc_comes_later() && is_needed_by_preloaded(&preloaded);
     if is_behind_libc {
         preloaded.extend([b":", loaded::own_path()].concat());
     }
