@@ -11,9 +11,14 @@ mpi.MPI_Init(None, None)
 def work():
     %s
 
+def is_over():
+    own, anys = ctypes.c_int(os.path.exists("end")), ctypes.c_int()
+    mpi.MPI_Allreduce(ctypes.byref(own), ctypes.byref(anys), 1, 0x4c000405, 0x58000001, 0x44000000)  # MPI_INT, MPI_MAX
+    return anys.value
+
 loop = asyncio.new_event_loop()
 threading.Thread(target=loop.run_forever, daemon=True).start()
-while not os.path.exists("end"):
+while not is_over():
     asyncio.run_coroutine_threadsafe(asyncio.to_thread(work), loop).result()
     mpi.MPI_Barrier(0x44000000)
     print("step", flush=True)
