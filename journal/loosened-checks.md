@@ -97,3 +97,5 @@ This covers up to c05d3870. Tests that only gained cases or a new field, or are 
 
 `attach-trusts-forged-records.py` was judged by reading. **The old test was wrong** since A103: it demanded that a link be removed, which a copy by `O_TMPFILE` never touches. Its verdict is as strict.
 Its control now sees the original being read. It **lost** the named draft, which is used only where `O_TMPFILE` fails.
+
+`event_loop.py` was judged likewise. **The old test was wrong:** one rank could enter the barrier while the other finalized. The new one is **as strict.** The old failed 6 of 183 runs, and the new none of 300.
