@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// This release's format. CONTRIBUTING.md says when to raise it.
-pub const FORMAT: u8 = 5;
+pub const FORMAT: u8 = 6;
 
 /// The first format whose stored values all decode as this one's.
 pub const FIRST_COMPATIBLE: u8 = 2;

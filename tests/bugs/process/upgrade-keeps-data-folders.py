@@ -12,6 +12,8 @@ import zlib
 from golden_files import FORMAT_99, contents, unpack
 from harness import HOLDFAST, Job, Pool, cleanups, fresh, main, wait_for
 
+PORTS = {2: (28030, 20970, 29180), 3: (22870, 20040, 20220), 4: (25040, 26140, 26250), 5: (25820, 29850, 20140)}
+
 
 class OldPool(Pool):
     """Agents on folders that are there already, and no `init`."""
@@ -93,7 +95,7 @@ def from_format_1(folder):
 
 def test(folder):
     holds, line = from_format_1(fresh(folder, "1"))
-    for number, ports in {2: (28030, 20970, 29180), 3: (22870, 20040, 20220), 4: (25040, 26140, 26250)}.items():
+    for number, ports in PORTS.items():
         if not holds or "rebuild" in sys.argv:
             break
         while cleanups:
