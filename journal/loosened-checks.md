@@ -83,9 +83,9 @@ This covers up to c05d3870. Tests that only gained cases or a new field, or are 
 | `command-races-write-with-id.py` | **Lost** the `WAIT` without an `ID`. **Restored.** |
 | `reader-of-shm-file-stays-stale.py`, `shares_memory.c` | It has more ways, but **lost** the file that is removed while it is mapped. **Restored.** |
 | `removed-file-is-split.py`, `removed-name-still-counts-as-link.py` | **Lost** the rank that has the file open only to read. Both old plans are **restored.** |
-| `scripts-kill-misses-program.py` | It demands the code too, but **lost** the script that ends without `wait`. **Restored.** The program now sleeps for 30 s instead of 3, so a late kill passes. The old script passed three runs. |
-| `ctrl-c-after-auto-restart-leaves-job.py`, `ctrl-c-between-launchers.sh` | **Justified:** the old job could give up before the signal, which now lands at the `exec` every time. It **lost** a little: no signal comes between the notice and the `exec`, and the restart may take 60 s instead of 25. Not restored. |
-| `unused-memory-is-saved.py` | **Justified:** the first checkpoint may rightly have the live field. The bound is the same. It **lost** a little, as scratch that goes within two more checkpoints passes. |
+| `scripts-kill-misses-program.py` | It demands the code too, but **lost** the script that ends without `wait`. **Restored.** The program slept for 30 s instead of 3, so a late kill passed. **Restored** too; eight runs passed. |
+| `ctrl-c-after-auto-restart-leaves-job.py`, `ctrl-c-between-launchers.sh` | **Justified:** the old job could give up before the signal, which now lands at the `exec` every time. It **lost** a little: no signal comes between the notice and the `exec`, and the restart could take 60 s instead of 25. The limit is **restored;** each passed eight runs. |
+| `unused-memory-is-saved.py` | **Justified:** the first checkpoint may rightly have the live field. The bound is the same. It **lost** a little, as scratch that went within two more checkpoints passed. They now count from the first step, so the one that is judged is the first that is sure to begin after that. |
 | `command-calls-interrupted.py`, `command-calls-amid-signals.sh` | The first is **as strict.** The storm has the same command, which now gets the library back, so it no longer tests one that lacks it. |
 | `slurm-agent-keeps-ended-pool.py` | **As strict.** The new wait ends at once if the pool answered as the agent began. |
 | `checker.py`, `history.py`, `file_runs.py`, `child-finds-its-own-removal.py` | **As strict.** On a named pool a refused replay has code 69 instead of 1, by T4. Each cause still has a single code. |
@@ -96,6 +96,6 @@ This covers up to c05d3870. Tests that only gained cases or a new field, or are 
 | The golden files of format 5 | **Justified** only while that format is unreleased. Nothing checks any longer that the logs of 1c47e1a8 fold to the same states. |
 
 `attach-trusts-forged-records.py` was judged by reading. **The old test was wrong** since A103: it demanded that a link be removed, which a copy by `O_TMPFILE` never touches. Its verdict is as strict.
-Its control now sees the original being read. It **lost** the named draft, which is used only where `O_TMPFILE` fails.
+Its control now sees the original being read. It **lost** the named draft, which is used only where `O_TMPFILE` fails. That is **restored** by `attach-copies-through-a-link.sh`.
 
 `event_loop.py` was judged likewise. **The old test was wrong:** one rank could enter the barrier while the other finalized. The new one is **as strict.** The old failed 6 of 183 runs, and the new none of 300.

@@ -56,7 +56,7 @@ def scenario(desk):
     if not CONTROL:
         time.sleep(0.7)
         desk.crash(max(desk.agents, key=lambda name: len(desk.family([desk.agents[name]]))))
-        job.until("the restart", lambda: ("as --auto-restart allows" if NAMED else "restarting from") in job.said(99), 60)
+        job.until("the restart", lambda: ("as --auto-restart allows" if NAMED else "restarting from") in job.said(99), 25)
     if NAMED:
         job.wait(20)
     else:

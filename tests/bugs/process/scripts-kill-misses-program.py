@@ -9,7 +9,7 @@ from short_models import model, script
 
 
 def test(folder):
-    cwd, program = fresh(folder, "run"), model(folder, 'put("running", ""), sleep(30), puts("alive");')
+    cwd, program = fresh(folder, "run"), model(folder, 'put("running", ""), sleep(3), puts("alive");')
     unawaited = Job(other := fresh(folder, "unawaited"), "-n", 1, script(other, f"{program} &\nuntil [ -e running ]; do sleep 0.05; done; kill -9 $!"))
     if unawaited.wait() is None or unawaited.stdout:
         return False, f"without a wait: code {unawaited.process.poll()} and {unawaited.stdout!r}"

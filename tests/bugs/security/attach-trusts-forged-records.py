@@ -3,10 +3,11 @@
 """A machine of the pool submits a job of its own, and has the user's confined job make up its records in a temporary folder.
 
 The user then types `holdfast attach`, which means the latest job. That must not change anything outside, and neither must
-an `attach` in that folder, which does read the records.
+an `attach` in that folder, which does read the records. With "named", no file system has `O_TMPFILE`, as NFS has not.
 """
 import sys; sys.dont_write_bytecode = True
 import ctypes
+import errno
 import select
 import struct
 import zlib
@@ -42,6 +43,17 @@ def watch_reading(path):
     return lambda: bool(select.select([events], [], [], 0)[0])
 
 
+def refuse_unnamed_files():
+    """From now on, `openat` with `O_TMPFILE` gives `EOPNOTSUPP` in this process and its children."""
+    LOAD, EQUALS, HAS_BIT, RETURN = 0x20, 0x15, 0x45, 0x06
+    steps = [(LOAD, 0, 0, 0), (EQUALS, 0, 3, 257), (LOAD, 0, 0, 32), (HAS_BIT, 0, 1, os.O_TMPFILE & ~os.O_DIRECTORY),
+             (RETURN, 0, 0, 0x50000 | errno.EOPNOTSUPP), (RETURN, 0, 0, 0x7FFF0000)]
+    code, libc = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *it) for it in steps)), ctypes.CDLL(None)
+    PR_SET_NO_NEW_PRIVS, PR_SET_SECCOMP = 38, 22
+    libc.prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)
+    need(libc.prctl(PR_SET_SECCOMP, 2, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0, "there is no seccomp")
+
+
 def test(lab):
     pool, bait = lab.pool(token=lab.token()), lab.folder("tmp/bait")
     mine = lab.start("run", *pool, "-n", 1, lab.probe, "write", "running", "x", "await", "orders",
@@ -65,6 +77,10 @@ def test(lab):
     need(lab.profile.read_text() == "untouched\n", "the control went wrong: the command was not confined")
 
     is_copied = watch_reading(bait / "payload")
+    if "named" in sys.argv:
+        refuse_unnamed_files()
+        # The launcher makes its copy under the link's name, and removes that.
+        is_copied = lambda: not (bait / "payload.open").is_symlink()
     attach = lab.start("attach", *pool)
     until(lambda: attach.poll() is not None or lab.profile.read_text() != "untouched\n", 10)
     inside = lab.start("attach", *pool, cwd=bait)
