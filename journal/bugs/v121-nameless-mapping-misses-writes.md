@@ -3,7 +3,7 @@
 - **Found by** the [file oracle](../file-oracle.md) (seed 10255), once it no longer avoided [V64](v64-removed-file-is-split.md).
 - **How it showed.** A child removed a file that both it and its rank had open. The rank mapped that, the child wrote it, and the mapping stayed as it was.
 - **Cause.** A file without a name was taken to have no writers but ranks.
-- **Fix.** A rank that has started a child watches such a mapping too.
-- **Test.** `tests/bugs/process/nameless-mapping-misses-child.py`.
-- **Cost.** That of [any watched mapping](m40-mapping-misses-writes.md).
-- **Left.** It is refreshed at a file call or message, but not by a read of the child's pipe. A rank without children misses any other process (`nameless-mapping-misses-outsider.py`).
+- **Fix.** Such a mapping is watched like any other. If it cannot be followed, as on a thread without MPI, the launcher watches the file by its descriptor, and stops the job at a write.
+- **Tests.** `nameless-mapping-misses-child.py`, `nameless-mapping-misses-outsider.py` and `threads-nameless-mapping-misses-writes.py` in `tests/bugs/process`.
+- **Cost.** That of [any watched mapping](m40-mapping-misses-writes.md), now also for a `tmpfile`.
+- **Left.** The write of a program outside the job, if the rank hears of it only from its child (`nameless-mapping-misses-relayed-write.py`). Asking the launcher there [was tried](v185-renamed-mapping-misses-child.md). From reading the code, `attach` may not renew the watch for a mapping that cannot be followed.

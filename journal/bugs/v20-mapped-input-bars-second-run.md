@@ -6,3 +6,4 @@
 - **Fix.** The rank asks only if its machine shows that the mapped file has changed since the last look. That finding is recorded under the number of its read or collection since the last start. At first only the transcript had it, so a replay amid the child missed the request, as the [file oracle](../file-oracle.md) showed.
 - **Test.** `mapped-input-bars-second-run.py`, `mapped-input-makes-replay-differ.py` and `changed-mapping-stops-replay.py` in `tests/bugs/process`.
 - **Left.** A loss amid a child may still stop the job if the mapped file does change meanwhile, and the replay reads the child's pipe in other pieces, or the child writes files anew.
+  So it may if the file has been [renamed, or removed beside a child](v185-renamed-mapping-misses-child.md) (`input-removed-beside-child-bars-second-run.py`).

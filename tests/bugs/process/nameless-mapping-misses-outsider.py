@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V121. Expected to fail.
+# Bug V121.
 """A mapping of a file that has lost its name must follow another program that still has that open."""
 from file_runs import agree
 from harness import main

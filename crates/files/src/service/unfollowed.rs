@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::mem::MaybeUninit;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
@@ -52,12 +52,14 @@ pub(super) struct Unfollowed {
 }
 
 impl Unfollowed {
-    fn insert(&mut self, id: FileId, file: MappedFile) {
+    /// The `link` is that of a descriptor, which leads to the file even if that has no name.
+    fn insert(&mut self, id: FileId, file: MappedFile, link: Option<OsString>) {
         if self.inotify.is_none() {
             self.inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
         }
+        let path = link.as_ref().unwrap_or(&file.path);
         // Stores through a mapping show only when the file is closed.
-        let add = |inotify| inotify::add_watch(inotify, &file.path, WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE).ok();
+        let add = |inotify| inotify::add_watch(inotify, path, WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE).ok();
         match self.inotify.as_ref().and_then(add) {
             Some(watch) => _ = self.watches.insert(watch, id),
             None => _ = self.unwatched.insert(id),
@@ -104,7 +106,7 @@ impl OpenFiles {
         found
             .filter(|it| file.state.is_some_and(|state| state.0 == it.id.inode))
             .inspect(|it| self.aliases.insert(it.id, id));
-        self.unfollowed.insert(id, file);
+        self.unfollowed.insert(id, file, None);
     }
 
     /// Carries out [`Request::Unfollowed`].
@@ -117,7 +119,7 @@ impl OpenFiles {
             file.mappings.push(mapping);
         } else {
             let file = MappedFile { path: opened.path().into(), state: None, mappings: vec![mapping] };
-            self.unfollowed.insert(id, file);
+            self.unfollowed.insert(id, file, Some(format!("/proc/self/fd/{}", opened.file.as_raw_fd()).into()));
         }
         // A writer may have come and gone while the copy was made.
         self.unfollowed.changed = self.unfollowed.changed.or(is_stale.then_some(id));

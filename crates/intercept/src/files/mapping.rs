@@ -5,7 +5,7 @@
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
-use holdfast_files::wire::{FileId, Handle, MAPPED, OPEN_FILES, Request};
+use holdfast_files::wire::{FileId, Handle, MAPPED, OPEN_FILES, Request, Status};
 use libc::c_int;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
@@ -60,6 +60,10 @@ fn before_unmapping(gone: Range<usize>) {
 pub(super) struct Followed {
     id: FileId,
     path: Vec<u8>,
+    /// None if the rank's machine lacked the file when it was mapped.
+    inode_here: Option<u64>,
+    /// It has been without a name while the rank had no child, so none can have it.
+    is_out_of_reach: bool,
     range: Range<u64>,
     copy: OwnedFd,
     /// Unless it takes only the rank's own writes, a handle to watch it by, and the count of changes that the copy has.
@@ -132,6 +136,15 @@ fn piece_of_copy(line: &str, inode: u64) -> Option<(Range<usize>, c_int, u64)> {
     Some((hexadecimal(start)?..hexadecimal(end)?, access.map(|it| it.1).sum(), hexadecimal(offset)? as u64))
 }
 
+fn is_beyond_children(status: Status) -> bool {
+    status.links == 0 && super::children::is_alone()
+}
+
+/// Whether this machine has the folder in which that name lies.
+fn has_folder_of(path: &[u8]) -> bool {
+    path.iter().rposition(|byte| *byte == b'/').is_some_and(|end| holdfast_rank::marked::stat(&path[..=end]).is_ok())
+}
+
 impl Files {
     /// Makes the shared mappings of the launcher's file show the machine's `file`.
     pub(super) fn replace_copies(&mut self, id: FileId, file: &File) {
@@ -166,7 +179,6 @@ impl Files {
         let followed = self.follow(handle, path, range, copy);
         if followed.as_ref().is_none_or(|it| it.watched.is_none())
             && let Ok(status) = self.client.status(handle)
-            && status.links > 0
         {
             let copied = followed.is_none().then_some((status.size, status.modified));
             self.client.request(&Request::Unfollowed { handle, copied }).ok();
@@ -200,24 +212,37 @@ impl Files {
         let is_polled = expects_writers
             && self.mappings.iter().filter(|it| it.is_polled).count() < POLLED_MAX
             && self.client.status(handle).is_ok_and(|it| it.mode & 0o222 != 0);
+        let is_out_of_reach = self.client.status(handle).is_ok_and(is_beyond_children);
         let copy = rustix::io::fcntl_dupfd_cloexec(copy, COPIES_FROM).ok()?;
         let name = (has_writer || expects_writers).then(|| self.launchers_name(path));
         let mut watched = name.and_then(|path| self.client.open(&path, libc::O_RDONLY as u32 | MAPPED, 0).ok());
         // The name may be another file's by now.
         watched.take_if(|it| self.client.id_of(*it) != id).into_iter().for_each(|other| self.client.close_own(other));
-        // A file that has no name at all gets no new writer, but a child may have it open already.
-        if watched.is_none()
-            && (has_writer
-                || expects_writers
-                    && (super::children::has_started() || self.client.status(handle).is_ok_and(|it| it.links > 0)))
-        {
+        let has_left_name = watched.is_none() && (has_writer || expects_writers);
+        if has_left_name {
             let path = format!("{OPEN_FILES}{}", handle.0);
             watched = self.client.open(path.as_bytes(), libc::O_RDONLY as u32 | MAPPED, 0).ok();
         }
         watched.inspect(|_| holdfast_rank::arm_after_receive());
         let is_due = !expects_writers || self.client.others_at(handle) != (changes, false);
         let watched = watched.map(|handle| (handle, changes));
-        Some(Followed { id, path: path.into(), range, copy, watched, is_polled, is_due, looks: 0, waits: 0 })
+        let inode_here = match has_left_name || may_change && holdfast_rank::may_be_repeating() {
+            true => has_folder_of(path).then_some(id.inode),
+            false => holdfast_rank::marked::stat(path).ok().map(|it| it.st_ino),
+        };
+        Some(Followed {
+            id,
+            path: path.into(),
+            inode_here,
+            is_out_of_reach,
+            range,
+            copy,
+            watched,
+            is_polled,
+            is_due,
+            looks: 0,
+            waits: 0,
+        })
     }
 
     /// That is recorded, since any thread may have unmapped them.
@@ -274,9 +299,14 @@ impl Files {
         }
     }
 
-    /// Whether this machine has any with such a status.
-    pub(super) fn has_mapped_file(&self, is_wanted: impl Fn(&rustix::fs::Stat) -> bool) -> bool {
-        self.mappings.iter().any(|it| holdfast_rank::marked::stat(&it.path[..]).is_ok_and(|it| is_wanted(&it)))
+    /// Whether this machine may have any with such a status. That of one which has left its name is unknown.
+    pub(super) fn may_have_mapped_file(&self, is_wanted: impl Fn(&rustix::fs::Stat) -> bool) -> bool {
+        self.mappings.iter().filter(|it| !it.is_out_of_reach).any(|it| {
+            match holdfast_rank::marked::stat(&it.path[..]) {
+                Ok(status) => it.inode_here.is_some_and(|inode| inode != status.st_ino) || is_wanted(&status),
+                Err(_) => it.inode_here.is_some(),
+            }
+        })
     }
 
     pub(super) fn refresh_after_message(&mut self) {
@@ -308,14 +338,16 @@ impl Files {
         if is_recorded && self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
             self.forget_unmapped();
         }
-        for Followed { range, copy, watched, is_polled, is_due, looks, .. } in &mut self.mappings {
+        for Followed { range, copy, watched, is_polled, is_due, looks, is_out_of_reach, .. } in &mut self.mappings {
             let Some((handle, seen)) = *watched else { continue };
             *looks += u64::from(is_recorded);
             if !(*is_due || may_have_changed || and_polled && *is_polled) {
                 holdfast_rank::arm_after_receive();
                 continue;
             }
-            let end = self.client.status(handle).map(|it| it.size.clamp(range.start, range.end));
+            let status = self.client.status(handle);
+            *is_out_of_reach = status.is_ok_and(|it| it.links == 0 && *is_out_of_reach || is_beyond_children(it));
+            let end = status.map(|it| it.size.clamp(range.start, range.end));
             let (changes, has_writer) = self.client.others_at(handle);
             if let (Ok(end), true) = (end, changes != seen) {
                 holdfast_rank::marked::ftruncate(&*copy, end - range.start).ok();

@@ -47,7 +47,8 @@ fn control(file: &OwnedFd, command: c_int, value: c_int) -> c_int {
     on_placeholder(libc::SYS_fcntl, [file.as_raw_fd(), command, value]).map_or(0, |it| it as c_int)
 }
 
-fn is_alone() -> bool {
+/// Whether the rank has no descendant.
+pub(in crate::files) fn is_alone() -> bool {
     !has_real_children() && Tree::own_orphan().is_none()
 }
 

@@ -56,6 +56,7 @@ pub(crate) use exit::before_exec;
 pub(super) use exit::finish;
 pub(super) use inheritance::set_aside;
 pub(crate) use inheritance::{prepare_if_child, spawned};
+pub(super) use loans::is_alone;
 pub(crate) use monitor::after_snapshot;
 pub(super) use offers::Offers;
 pub(super) use others_writes::before_notice;

@@ -129,7 +129,7 @@ pub(super) fn after_collection() {
 fn follow_mappings(next_key: &AtomicU64) {
     let Some(files) = enter_out_of_turn().filter(|files| !files.mappings.is_empty()) else { return };
     let looked_at = LOOKED_AT.fetch_max(nanoseconds(ClockId::RealtimeCoarse) - 1, Relaxed);
-    let is_changed = files.has_mapped_file(|status| is_changed_since(status, looked_at));
+    let is_changed = files.may_have_mapped_file(|status| is_changed_since(status, looked_at));
     drop(files);
     let key = next_key.fetch_add(1, Relaxed);
     let is_changed = crate::supervisor::finding(key, is_changed, || !holdfast_rank::has_more_to_replay());
