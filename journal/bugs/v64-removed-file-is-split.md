@@ -8,4 +8,5 @@
 - **Test.** `tests/bugs/process/removed-file-is-split.py`. The oracle no longer avoids the case.
 - **Cost.** While another process has such a file open, or no lease can tell, `attach` refuses if the keeper is lost too. With `--archive`, a rank's write to it then cannot be undone, which stderr says.
 - **Not taken.** A link beforehand would show in every open file's count of links.
-- **Left.** No lease tells of a network file system, or of another user's file. If a rank removes such a one outside the file system of the job's directory, and has had no child, it is copied all the same, or no Fortran scratch file would outlive the launcher's computer. So it is beside an undo log.
+- **Without leases.** None tells of a network file system, or of another user's file. Before it copies such a one, the launcher searches `/proc` for a descriptor of it, which costs a `readlink` for each that the user's processes have. The test is `removed-file-is-split-without-leases.py`, on a `ramfs`.
+- **Left.** That search misses other computers, other users, and a process that has only a mapping (`removed-file-is-split-from-mapping.py`). If a rank removes such a file outside the file system of the job's directory, and has had no child, it is copied all the same, or no Fortran scratch file would outlive the launcher's computer. So it is beside an undo log.

@@ -141,7 +141,7 @@ impl OpenFiles {
         let is_ours = || own.nlink() == log.links_to(opened.real_id) + u64::from(self.kept.contains(&id));
         (matches!(self.name_of(opened), Ok(Name::Unknown)) && is_ours()).then_some(())?;
         let place = Place::of(&kept.clone().unwrap_or_else(|| log.folder().join(PREFIX))).ok()?;
-        (self.is_open_elsewhere(id) != Some(true)).then_some(())?;
+        (self.is_found_elsewhere(id) != Some(true)).then_some(())?;
         let file = &self.handles_of(id).max_by_key(|it| it.writable)?.file;
         let copy = self.copy_to(file, Mode::from_raw_mode(own.mode()), &place, kept.is_some()).ok()?;
         // The copy has taken its name among the records, which must stay.
@@ -185,7 +185,7 @@ impl OpenFiles {
         let named = |files: &Self| files.found_at(path).map(|it| it.id);
         let Some(id) = named(self).filter(|id| self.files.contains_key(id)) else { return act(self) };
         let was_kept = self.kept.contains(&id);
-        let may_copy = |files: &mut Self| !files.is_open_elsewhere(id).unwrap_or_else(|| files.has_had_children());
+        let may_copy = |files: &mut Self| !files.is_found_elsewhere(id).unwrap_or_else(|| files.has_had_children());
         let copy = if self.leave_to_other_name(id, 1) { None } else { self.link_or_copy(id, may_copy)? };
         let outcome = act(self);
         self.doubt_path(id);

@@ -4,6 +4,8 @@
 
 use std::fs::File;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Result;
@@ -31,7 +33,7 @@ pub(super) fn bars_lease(file: &File, kind: libc::c_int) -> Option<bool> {
     Some(false)
 }
 
-fn is_local(file: &File) -> bool {
+pub(super) fn is_local(file: &File) -> bool {
     fs::fstatfs(file).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)))
 }
 
@@ -39,7 +41,26 @@ pub(super) fn has_no_other_writer(file: &File) -> bool {
     is_local(file) && [libc::F_RDLCK, libc::F_WRLCK].into_iter().any(|kind| bars_lease(file, kind) == Some(false))
 }
 
+/// Whether `/proc` shows a descriptor of `file` in another program. Names are compared first, since any other file's server may hang.
+fn is_seen_open(file: &File) -> Option<()> {
+    let id = |status: std::fs::Metadata| (status.dev(), status.ino());
+    let name = |link: &Path| link.read_link().ok()?.file_name().map(ToOwned::to_owned);
+    let own_name = name(format!("/proc/self/fd/{}", file.as_raw_fd()).as_ref())?;
+    let (own_id, own_program) = (id(file.metadata().ok()?), Path::new("/proc/self/exe").read_link().ok()?);
+    let processes = Path::new("/proc").read_dir().ok()?.flatten().map(|it| it.path());
+    let others = processes.filter(|it| it.join("exe").read_link().is_ok_and(|it| it != own_program));
+    let mut links = others.flat_map(|it| it.join("fd").read_dir()).flatten().flatten().map(|it| it.path());
+    links
+        .any(|it| name(&it).as_ref() == Some(&own_name) && it.metadata().is_ok_and(|it| id(it) == own_id))
+        .then_some(())
+}
+
 impl OpenFiles {
+    /// As [`Self::is_open_elsewhere`], but where the kernel cannot tell, this searches the computer's processes.
+    pub(super) fn is_found_elsewhere(&mut self, id: FileId) -> Option<bool> {
+        self.is_open_elsewhere(id).or_else(|| is_seen_open(&self.handles_of(id).next()?.file).map(|()| true))
+    }
+
     /// None if the kernel cannot tell: the file is another user's, or other computers may have it.
     pub(super) fn is_open_elsewhere(&mut self, id: FileId) -> Option<bool> {
         // Ranks that write it directly are told of a copy.
