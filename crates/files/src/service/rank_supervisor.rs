@@ -7,6 +7,7 @@
 
 mod logs;
 mod looks;
+mod mounts;
 mod room;
 
 use std::ffi::OsString;
@@ -78,6 +79,7 @@ impl RankSupervisor {
                     guards: Guards::default(),
                     episode: Episode::default(),
                     writers: ChildWriters::default(),
+                    mounts: Default::default(),
                     reads: ChildReads::default(),
                     sights: ChildReads::default(),
                     first_sights: FirstSights::default(),
@@ -153,6 +155,7 @@ struct Server<Rank> {
     guards: Guards,
     episode: Episode,
     writers: ChildWriters,
+    mounts: mounts::ChildMounts,
     reads: ChildReads,
     sights: ChildReads,
     first_sights: FirstSights,
@@ -285,6 +288,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             LEND => {
                 let name = std::fs::read_link(format!("/proc/{}/fd/{value}", call.pid)).or(Err(Errno::BADF))?;
                 let path = self.jobs_path((&self.agents_name(name.as_os_str().as_bytes()), true));
+                self.open_mounts(path.as_slice());
                 path.into_iter().for_each(|path| self.episode.note_lent(path));
             }
             WITHHOLD => {
@@ -441,12 +445,20 @@ impl<Rank: SupervisedRank> Server<Rank> {
         if !paths.is_empty() && self.as_raw(call).is_none() {
             self.writers.before_change(&self.rank, &change);
             self.save_first_sights(&change, &paths);
+            self.open_mounts(&paths);
         }
         if paths.is_empty() { Ok(()) } else { self.episode.before_change(&self.rank, change, &paths) }
     }
 
+    fn open_mounts(&mut self, paths: &[PathBuf]) {
+        if self.rank.outlives_power_cuts() {
+            paths.iter().for_each(|path| self.mounts.before_change(path, &self.maker.paths.policy));
+        }
+    }
+
     fn sync(&mut self) {
-        if let Err(problem) = self.episode.sync(|| FileSystems::all(self.maker.paths.policy.clone()).sync()) {
+        let synced = self.episode.sync(|| FileSystems::all(self.maker.paths.policy.clone()).sync());
+        if let Err(problem) = synced.and_then(|()| self.mounts.sync()) {
             self.rank.stop_job(format!(
                 "has had a child whose writes may be lost: {problem}; put that right and run the job again"
             ));
