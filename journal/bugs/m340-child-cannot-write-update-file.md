@@ -43,3 +43,5 @@ A child that had a pipe, since its rank was at the file's end, could not seek, a
 The third fix was attacked by 39 command lines of shells, archivers, compilers, Perl, Python and Fortran, with stdin and stdout in four modes. Only `zip` stopped the job ([M530](m530-childs-probe-stops-job.md), fixed).
 
 **Later** the [seccomp filter](../seccomp-filter.md) came to report what was unseen here. Since the second fix of [V40](v40-child-cannot-read-appended-file.md), calls by position work at the end of a file that has a name.
+
+**What is open** shows in `tests/bugs/process/child-cannot-read-temporary-file.py`, expected to fail.

@@ -9,6 +9,13 @@ use libc::*;
 pub const POSITIONED: [i64; 7] =
     [SYS_lseek, SYS_pread64, SYS_pwrite64, SYS_preadv, SYS_pwritev, SYS_preadv2, SYS_pwritev2];
 
+/// The mode of a pipe that a child has in place of its rank's file.
+pub const PIPE_FOR_FILE: mode_t = S_IRUSR | S_IWUSR | S_IXGRP;
+/// The command of `fcntl` that gives the mark of a lent file.
+pub const F_GETSIG: c_int = 11;
+/// That mark, for children that run again.
+pub const REPEATED_LOAN: c_int = 63;
+
 /// Where the dynamic loader lies in a rank's processes, whose addresses are not random.
 pub const LOADER: core::ops::Range<u64> = 0x2aaa_aaaa_b000..0x2aaa_aaae_0000;
 

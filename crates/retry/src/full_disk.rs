@@ -46,7 +46,7 @@ pub(crate) unsafe extern "C" fn write(file: usize, bytes: usize, length: usize, 
     let (file, mut done) = (file as c_int, 0);
     loop {
         // SAFETY: the caller says so.
-        match unsafe { write_once(file, (bytes + done) as _, length - done) } {
+        match unsafe { cancellable(libc::SYS_write, file, (bytes + done) as _, length - done) } {
             -1 if awaits_room(Some(file)) => {}
             ..=0 if done > 0 => return done,
             count @ 1.. if done + (count as usize) < length && is_on_disk(file) => done += count as usize,
@@ -55,16 +55,21 @@ pub(crate) unsafe extern "C" fn write(file: usize, bytes: usize, length: usize, 
     }
 }
 
-/// A thread can be cancelled in it, as in libc's.
+/// A `read` or `write` in which a thread can be cancelled, as in libc's.
 ///
 /// # Safety
 /// As for the system call.
-unsafe fn write_once(file: c_int, bytes: *const c_void, length: usize) -> libc::c_long {
+pub(crate) unsafe fn cancellable(
+    number: libc::c_long,
+    file: c_int,
+    bytes: *const c_void,
+    length: usize,
+) -> libc::c_long {
     let mut before = 0;
     // SAFETY: the caller says so.
     unsafe {
         pthread_setcanceltype(CANCEL_ASYNCHRONOUS, &raw mut before);
-        let count = libc::syscall(libc::SYS_write, file, bytes, length);
+        let count = libc::syscall(number, file, bytes, length);
         pthread_setcanceltype(before, &raw mut before);
         count
     }

@@ -69,6 +69,7 @@ pub(crate) fn on_load() {
             OWN_PATH.store(own.dli_fname.cast_mut(), Relaxed);
             let wanted = WRAPPERS.into_iter().filter(|(name, _)| added.is_some() || *name == c"execve");
             wanted.for_each(|(name, wrapper)| redirect(c"libc.so.6", name, wrapper));
+            added.inspect(|_| crate::inherited::on_load());
         }
     }
 }

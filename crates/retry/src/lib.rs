@@ -8,6 +8,7 @@
 
 mod full_disk;
 mod in_children;
+mod inherited;
 mod redirect;
 
 use core::ffi::{c_char, c_int, c_void};

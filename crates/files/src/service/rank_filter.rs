@@ -61,8 +61,17 @@ pub(super) fn filter(is_restored: bool, has_archive: bool) -> Steps {
     steps.extend(case(libc::SYS_execve as u32, &[allow_first_exec(), vec![NOTIFY]].concat()));
     let if_static = when(INSTRUCTION + UPPER, BPF_JEQ, 0, &only_if(0, BPF_JEQ, libc::SIGCHLD as u32));
     steps.extend(case(libc::SYS_rt_sigaction as u32, &[if_static, vec![ALLOW]].concat()));
+    let if_static = when(INSTRUCTION + UPPER, BPF_JEQ, 0, &maps_for_stores());
+    steps.extend(case(libc::SYS_mmap as u32, &[if_static, vec![ALLOW]].concat()));
     steps.push(ALLOW);
     steps
+}
+
+/// Such a mapping may change any part of a lent file. The library reports those of other programs.
+fn maps_for_stores() -> Steps {
+    let anonymous = when(argument(3), BPF_JSET, libc::MAP_ANONYMOUS as u32, &[ALLOW]);
+    let shared = test(BPF_JSET, libc::MAP_SHARED as u32, &only_if(2, BPF_JSET, libc::PROT_WRITE as u32));
+    [anonymous, shared].concat()
 }
 
 /// A static program lies in the lowest 4 GiB. Nothing retries its calls, and a shell takes `EINTR` for a missing file.
@@ -110,10 +119,14 @@ fn look(number: c_long) -> Steps {
     on_descriptor.chain(allow_from(LOADER)).chain([NOTIFY]).collect()
 }
 
-/// The number and arguments of the native call that does the same. None for a 32-bit call that changes a name.
+/// The number and arguments of the native call that does the same, which for `mmap` is `pwrite`.
+/// None for a 32-bit call that changes a name.
 pub(super) fn as_native(call: &seccomp_notif) -> Option<(c_long, [u64; 6])> {
     let arguments @ [descriptor, upper, lower, _, origin, _] = call.data.args;
     match call.data.nr as u32 {
+        number if call.data.arch == NATIVE && c_long::from(number) == libc::SYS_mmap => {
+            Some((libc::SYS_pwrite64, [arguments[4], 0, 0, 0, 0, 0]))
+        }
         number if call.data.arch == NATIVE => Some((number.into(), arguments)),
         I386_LLSEEK => Some((libc::SYS_lseek, [descriptor, upper << 32 | lower, origin, 0, 0, 0])),
         number => I386_OTHERS.iter().find(|it| it.0 == number).map(|it| (it.1, arguments)),

@@ -2,6 +2,7 @@
 //!
 //! A request is an operation of `seccomp` that the kernel does not have, so it fails with `EINVAL` where there is no supervisor.
 
+use holdfast_image_format::supervision;
 use rustix::fs::{FileType, Mode, Stat};
 use serde::{Deserialize, Serialize};
 
@@ -70,7 +71,7 @@ pub struct Question {
     pub sight: Sight,
     /// If a first run's look may lack a record: when that name last changed, in nanoseconds of the Unix epoch. Otherwise zero.
     pub changed_at: u64,
-    /// One if an earlier run has found something else there, and has then changed that itself.
+    /// One if an earlier run has found something else there, and has then changed that itself; or may have set this mode.
     pub differs: u64,
 }
 
@@ -122,7 +123,7 @@ pub struct Difference {
 /// Commands of `fcntl`.
 pub const F_SETSIG: i32 = 10;
 /// Likewise.
-pub const F_GETSIG: i32 = 11;
+pub const F_GETSIG: i32 = supervision::F_GETSIG;
 
 /// What a lent file has for its signal, which all its descriptors share and nothing sends. It is cleared once children may seek.
 #[derive(Clone, Copy, PartialEq)]
@@ -132,7 +133,7 @@ pub enum LoanMark {
     /// One waits to do more.
     Asked,
     /// They run again, and only their writes at the position can be compared.
-    Repeated,
+    Repeated = supervision::REPEATED_LOAN as isize,
 }
 
 impl LoanMark {
@@ -157,7 +158,7 @@ pub const DISCARD_UNTIL_EXEC: u8 = 2;
 pub const DISCARDED_MAX: u64 = 1 << 30;
 
 /// The mode of a pipe that a child has in place of its rank's file.
-pub const PIPE_FOR_FILE: Mode = Mode::RUSR.union(Mode::WUSR).union(Mode::XGRP);
+pub const PIPE_FOR_FILE: Mode = Mode::from_raw_mode(supervision::PIPE_FOR_FILE);
 /// Its mode once a call has failed on it that would work on the file.
 pub const PIPE_HAS_REFUSED: Mode = PIPE_FOR_FILE.union(Mode::XUSR);
 
@@ -173,7 +174,7 @@ pub fn is_pipe_with(status: &Stat, mode: Mode) -> bool {
 pub fn needs_file(number: i64, [_, offset, origin, ..]: [u64; 6]) -> bool {
     match number {
         libc::SYS_lseek => offset != 0 || origin as i32 == libc::SEEK_SET,
-        _ => number == libc::SYS_ftruncate || holdfast_image_format::supervision::POSITIONED.contains(&number),
+        _ => number == libc::SYS_ftruncate || supervision::POSITIONED.contains(&number),
     }
 }
 
