@@ -16,4 +16,13 @@
 - **Cost.** An append of 40 bytes or more for each name that a child makes or removes, kept until the job ends. A loss amid a child that has listed a folder and then added to it, or has sought a name twice and then made it, may now stop the job.
 - **Not taken.** Judging unrecorded looks by their folder's time would stop any child that has sought a missing file in the job's directory. The agent cannot add a determinant, since the rank counts its journal's offsets. Telling the launcher would hold children up while there is none.
 - **Without that file.** It is not synced, so a power cut may keep the change and lose the look; and a machine may be unable to write it. So it now has an entry for each start, with the boot's id. A second run that finds none, or another boot's, is judged by the times of the folders that it could have changed, and so stops more often. A sync for each name would slow a child that makes many; it is made only on a shared file system, where no boot's id tells.
-- **Left.** A folder that is opened as `mkdir -p` does it, with `O_NOFOLLOW` and no `O_CLOEXEC`, does not count as listed. A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.
+- **Left.** A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.
+
+## Listings that passed for something else
+
+- **How it showed.** A child opened a folder with `O_NOFOLLOW` and no `O_CLOEXEC`, as `mkdir -p` does, counted its names and added one. Its second run counted 1 for 0. A Python child asked three times for its folder's status and listed it, which passed for `import`. Both had code 0.
+- **Fix.** Such an open counts as a listing unless the program is called `mkdir` or `install`. A Python is let off only its first such listing of each folder, and only on the thread that began the program, since it keeps a finder from then on.
+- **Tests.** `childs-listing-passes-for-mkdir.py` and `childs-listing-passes-for-import.py`.
+- **Cost.** A loss stops the job amid a child of another name that enters folders so and adds to them.
+- **Not taken.** Picking `getdents64` would be exact for the first case, but a signal could then interrupt any `readdir`.
+- **Left.** That first listing. It may be the program's own, if that has searched for no module yet (`childs-first-listing-passes-for-import.py`). From reading the code, a module that has been removed, or a folder that has been added, also goes unnoticed.

@@ -1,6 +1,6 @@
 //! What a call finds at one of the job's names, in a form that a second run's call can be compared with.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::Metadata;
 use std::hash::{BuildHasher, BuildHasherDefault, Hash};
@@ -51,25 +51,39 @@ pub(super) fn sight(name: &[u8], path: &Path, opens: bool) -> Sight {
 /// Tells Python's search for modules from other listings. Only the files that it then opens depend on that.
 #[derive(Default)]
 pub(super) struct ModuleSearches {
-    /// By thread, the last name whose status it has asked for, and how often in a row.
-    last: HashMap<u32, (Vec<u8>, u32)>,
+    /// By the first thread of each program. Other threads and children of `fork` find its folders searched.
+    programs: HashMap<u32, Searches>,
+}
+
+#[derive(Default)]
+struct Searches {
+    /// The last name whose status it has asked for, and how often in a row.
+    last: Option<(Vec<u8>, u32)>,
+    /// Python keeps a finder for each, so any later listing is the program's own.
+    folders: HashSet<Vec<u8>>,
 }
 
 impl ModuleSearches {
     /// Python asks so often before it first lists a folder of `sys.path`: for its two hooks, and for its finder.
     const LOOKS_BEFORE: u32 = 3;
-    const THREADS_MAX: usize = 4096;
+    const SWEEP_EVERY: usize = 1024;
+
+    pub fn before_exec(&mut self, thread: u32) {
+        if self.programs.len().is_multiple_of(Self::SWEEP_EVERY) {
+            self.programs.retain(|thread, _| Path::new(&format!("/proc/{thread}")).exists());
+        }
+        self.programs.insert(thread, Searches::default());
+    }
 
     /// Takes each look in turn.
     pub fn is_search(&mut self, thread: u32, name: &[u8], opens: bool) -> bool {
-        let looks = self.last.remove(&thread).filter(|it| it.0 == name).map_or(0, |it| it.1);
-        if !opens {
-            (self.last.len() >= Self::THREADS_MAX).then(|| self.last.clear());
-            self.last.insert(thread, (name.into(), looks + 1));
-        }
+        let Some(Searches { last, folders }) = self.programs.get_mut(&thread) else { return false };
+        let looks = last.take().filter(|it| it.0 == name).map_or(0, |it| it.1);
+        *last = (!opens).then(|| (name.into(), looks + 1));
         opens
             && looks >= Self::LOOKS_BEFORE
             && module_folders(thread).into_iter().flatten().any(|it| it.as_os_str().as_bytes() == name)
+            && folders.insert(name.into())
     }
 }
 

@@ -19,14 +19,17 @@ use crate::service::system_calls::{Change, name_read_by};
 use crate::service::{disk, rank_filter, raw_calls, sights};
 use crate::wire::supervisor::{Question, Sight};
 
-/// Whether it opens a folder as `mkdir -p` does, to enter it. `opendir` and `fts` ask for `O_CLOEXEC`.
+/// Whether it opens a folder that it will not list. `mkdir -p` and `install -d` open each one on their way, to enter it.
 fn only_enters(call: &seccomp_notif) -> bool {
     let flags = OFlags::from_bits_retain(match call.data.nr.into() {
         libc::SYS_open => call.data.args[1] as u32,
         libc::SYS_openat => call.data.args[2] as u32,
         _ => 0,
     });
-    flags.contains(OFlags::PATH) || flags & (OFlags::NOFOLLOW | OFlags::CLOEXEC) == OFlags::NOFOLLOW
+    let never_lists = || {
+        std::fs::read(format!("/proc/{}/comm", call.pid)).is_ok_and(|it| matches!(&it[..], b"mkdir\n" | b"install\n"))
+    };
+    flags.contains(OFlags::PATH) || flags & (OFlags::NOFOLLOW | OFlags::CLOEXEC) == OFlags::NOFOLLOW && never_lists()
 }
 
 impl<Rank: SupervisedRank> Server<Rank> {
@@ -34,7 +37,9 @@ impl<Rank: SupervisedRank> Server<Rank> {
     /// None if it must find nothing, as its first run did before it made that name.
     pub(super) fn note_sight(&mut self, call: seccomp_notif) -> Option<Question> {
         let mut question = Question::from(call);
+        super::is_exec(&call).then(|| self.searches.before_exec(call.pid));
         let is_childs = self.rank.process().is_some() && self.as_raw(&call).is_none();
+        question.differs = (is_childs && self.may_set_mode_again(&call)).into();
         let Some((name, opens)) = is_childs.then(|| sights::name_seen_by(&call)).flatten() else {
             return Some(question);
         };
@@ -62,6 +67,16 @@ impl<Rank: SupervisedRank> Server<Rank> {
             }
         }
         Some(question)
+    }
+
+    /// Whether the call sets a folder's mode by name, as an earlier run may have.
+    fn may_set_mode_again(&mut self, call: &seccomp_notif) -> bool {
+        let Ok(Some(Change::SetMode(name))) = Change::of(call) else { return false };
+        let agents = self.agents_name(&name);
+        let path = Path::new(OsStr::from_bytes(&agents));
+        path.is_dir()
+            && (self.note_first_sight(call, [sights::hash((&name, "mode")), 0], path, false).is_some()
+                || self.first_sights.is_unrecorded(|| mark_of(call.pid)))
     }
 
     /// Whether a child on this machine can make or remove that name.

@@ -47,6 +47,8 @@ pub(super) struct Guard {
     read: BTreeSet<Vec<u8>>,
     /// Those whose mode or times this run has been the first to set.
     touched: BTreeSet<Vec<u8>>,
+    /// Those whose mode an earlier run may have set.
+    set_before: BTreeSet<Vec<u8>>,
     /// What earlier runs have found, by the looks that this one has yet to take.
     sights: BTreeSet<Sight>,
     /// When this run was started.
@@ -140,7 +142,7 @@ pub(super) fn serve(guard: &mut Guard, socket: RawFd) -> bool {
     }
     let (number, mut verdict) = (call.data.nr.into(), ALLOW);
     if (WATCHED.contains(&number) || STATUS_CHANGES.contains(&number))
-        && let Some(harm) = exclusively(|| guard.judge(call.pid, number, call.data.args))
+        && let Some(harm) = exclusively(|| guard.judge(&question))
     {
         match exclusively(|| guard.as_repeated_write(&call)) {
             Some(flags) => verdict = if flags as c_int & libc::O_CLOEXEC == 0 { DISCARD } else { DISCARD_UNTIL_EXEC },
@@ -204,7 +206,7 @@ fn folders_of(path: &[u8]) -> impl DoubleEndedIterator<Item = &[u8]> {
 impl Guard {
     pub fn new(files: &Files, first_start: u64, standing: Standing, is_done: bool, sights: BTreeSet<Sight>) -> Guard {
         let (process, places) = (rustix::process::getpid().as_raw_pid(), files.places.clone());
-        let (made, read, touched) = Default::default();
+        let (made, read, touched, set_before) = Default::default();
         let second_start = super::starts::nanoseconds(rustix::time::ClockId::RealtimeCoarse);
         Guard {
             rank: files.rank,
@@ -216,6 +218,7 @@ impl Guard {
             made,
             read,
             touched,
+            set_before,
             sights,
             second_start,
         }
@@ -288,7 +291,8 @@ impl Guard {
     }
 
     /// The harm that the call would do, for the user.
-    fn judge(&mut self, process: u32, number: c_long, [a, b, c, d, ..]: [u64; 6]) -> Option<String> {
+    fn judge(&mut self, &Question { call, differs, .. }: &Question) -> Option<String> {
+        let (process, number, [a, b, c, d, ..]) = (call.pid, call.data.nr.into(), call.data.args);
         let (here, at) = (|name| (libc::AT_FDCWD, name), |folder, name| (folder as c_int, name));
         let flags_at = |address| peek(process, address).and_then(|it| it.first_chunk().copied());
         let modified_at = |address| {
@@ -320,6 +324,12 @@ impl Guard {
             libc::SYS_linkat => vec![(at(c, d), Use::Create)],
             _ => vec![(at(b, c), Use::Create)],
         };
+        // Nothing hears of a first run's `fchmod`.
+        if let [((folder, name), Use::SetMode(_))] = uses[..]
+            && (differs != 0 || number == libc::SYS_fchmod)
+        {
+            self.set_before.extend(path_of(process, folder, name));
+        }
         uses.into_iter().find_map(|((folder, name), how)| match path_of(process, folder, name) {
             Some(path) if self.allows(process, &path, how) => None,
             Some(path) if how == Use::Read => Some(format!("but {}, which it reads, has changed since", shown(&path))),
@@ -378,7 +388,9 @@ impl Guard {
                 self.touched.insert(path.to_vec());
                 return true;
             }
-            Use::SetMode(_) if is_last_act && status.is_some_and(is_only_filled) => return true,
+            Use::SetMode(_) if is_last_act && status.is_some_and(is_only_filled) && !self.set_before.contains(path) => {
+                return true;
+            }
             Use::SetMode(mode) => return status.is_none_or(|it| (it.st_mode ^ mode) & 0o7777 == 0),
             Use::SetTimes(Some([_, libc::UTIME_OMIT])) => return true,
             // This run has given the folder its present time.
