@@ -27,3 +27,5 @@ Those are not even two programs, but one with two intentions, so an error for th
 **Attacked** only by reading, which found nothing. The archive's tests, which use `/dev/shm`, pass.
 
 **Closed** by [`--tmp`](../declared.md). Without it the second job stops, also if a command or script writes, or the first has no launcher. `two-jobs-share-tmp.py` now holds.
+
+**Left.** Only a launcher holds names, so a file that a command first writes after its launcher's death is nobody's (`orphaned-command-shares-tmp.py`, expected to fail).

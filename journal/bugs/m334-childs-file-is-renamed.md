@@ -20,3 +20,5 @@ The cost is a descriptor of the launcher's for each such file, at most 256 a ran
 After another thread's `close` the name is used, and the job stops if that leads to another file or to none (`other-thread-closes-childs-file.py`, expected to fail).
 
 **Attacked** by 22 programs beside MPICH. The first fix lost or misdirected output in 14, with those of [M338](m338-stdout-led-into-child.md). A log that was removed and made anew got the old child's lines.
+
+**What is open** shows in `tests/bugs/process/piped-childs-file-is-renamed.py`, expected to fail.

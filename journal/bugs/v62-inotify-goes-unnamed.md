@@ -6,3 +6,4 @@
 - **Fix.** Only in part: stderr names a watch on any of the job's names. To serve it, the launcher would have to send events at points that a replay finds again.
 - **Test.** `tests/bugs/process/inotify-goes-unnamed.py`.
 - **Cost.** None.
+- **Test of the rest.** `tests/bugs/process/inotify-is-not-replayed.py`, expected to fail. Its replay misses an event and prints another result, with code 0.
