@@ -36,7 +36,7 @@ fn has_unreadable() -> bool {
     let mut all: [_; DESCRIPTORS] = core::array::from_fn(|at| libc::pollfd { fd: at as c_int, events: 0, revents: 0 });
     // SAFETY: the structures consist of integers, and the kernel writes no more of them than there are.
     unsafe {
-        libc::poll(all.as_mut_ptr(), DESCRIPTORS.min(libc::getdtablesize() as usize) as _, 0);
+        libc::syscall(libc::SYS_poll, all.as_mut_ptr(), DESCRIPTORS.min(libc::getdtablesize() as usize), 0);
         all.iter().filter(|it| it.revents & libc::POLLNVAL == 0).any(|it| {
             let mut status = core::mem::zeroed::<libc::stat>();
             libc::syscall(libc::SYS_fstat, it.fd, &raw mut status);
