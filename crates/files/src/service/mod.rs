@@ -156,8 +156,8 @@ struct Stream {
     held: bool,
     /// The request whose errand is under way, if any.
     errand: Vec<u8>,
-    /// All that the rank wrote before this moment has been fed.
-    flushed_at: u64,
+    /// All that the rank wrote before the first moment had been fed by the second.
+    flushed_at: (u64, u64),
     flush_asked_at: Option<u64>,
     /// When its supervisor asked for all ranks' writes, until it has them.
     children_asked_at: Option<u64>,
@@ -223,7 +223,7 @@ impl FileService {
     /// Answers [`Action::Flush`].
     pub fn flushed(&mut self, rank: u32) {
         let stream = self.streams.entry(rank).or_default();
-        stream.flushed_at = stream.flush_asked_at.take().unwrap_or(stream.flushed_at);
+        stream.flushed_at = (stream.flush_asked_at.take().unwrap_or(stream.flushed_at.0), self.now);
         for waiter in std::mem::take(&mut stream.waiters) {
             self.advance(waiter);
         }
