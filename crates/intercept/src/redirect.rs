@@ -156,6 +156,8 @@ fn on_names() -> Table {
         (&[c"lutimes"], replacement!(|path, times| set_times(CWD, path, times, AT_SYMLINK_NOFOLLOW))),
         (&[c"futimesat"], replacement!(|fd, path, times| set_times(fd, path, times, 0))),
         (&[c"listxattr"], same!(SYS_listxattr)),
+        (&[c"llistxattr"], same!(SYS_llistxattr)),
+        (&[c"lgetxattr"], same!(SYS_lgetxattr)),
         (&[c"getxattr"], same!(SYS_getxattr)),
         (&[c"setxattr"], same!(SYS_setxattr)),
         (&[c"chdir"], same!(SYS_chdir)),

@@ -189,6 +189,7 @@ unsafe fn on_name<'a>(number: c_long, arguments: Arguments) -> Option<Call<'a>> 
             libc::SYS_chown | libc::SYS_lchown => (path(0)?, Unsupported(Errno::PERM)),
             libc::SYS_fchownat => (at(1)?, Unsupported(Errno::PERM)),
             libc::SYS_listxattr | libc::SYS_getxattr | libc::SYS_setxattr => (path(0)?, Unsupported(Errno::NOTSUP)),
+            libc::SYS_llistxattr | libc::SYS_lgetxattr => (path(0)?, Unsupported(Errno::NOTSUP)),
             _ => return None,
         }
     };
