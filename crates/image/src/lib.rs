@@ -45,7 +45,6 @@ pub use crate::error::Error;
 use crate::error::{Context, Failure};
 pub use crate::inheritance::replace_stream;
 use crate::scratch::Scratch;
-pub use crate::threads::handle_stop_signal;
 pub use crate::threads::interrupted::is_waiting;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};
 pub use crate::threads::pending::{note_blocked_signal, note_caught_signal};
@@ -53,6 +52,7 @@ pub use crate::threads::requests::{request, serve_requests};
 pub use crate::threads::scheduling;
 pub use crate::threads::{NAME_CLOCK, revived_clock};
 use crate::threads::{Standstill, Woke};
+pub use crate::threads::{handle_stop_signal, times_stopped};
 
 /// What belongs to the runtime and not to the process: neither saved nor complained about.
 #[derive(Clone, Copy, Debug, Default)]

@@ -73,9 +73,33 @@ pub(crate) fn pid() -> pid_t {
     )
 }
 
-/// The kernel's name for the process that the program calls `pid`.
+/// The kernel's name for the process that the program calls `pid`, or for the group that it leads, which may be negated.
 pub(crate) fn to_kernel(pid: pid_t) -> pid_t {
-    if PID.get() == Some(&pid) && from_program() { real_pid() } else { pid }
+    if PID.get() == Some(&pid.wrapping_abs()) && from_program() { pid.signum() * real_pid() } else { pid }
+}
+
+/// The program's name for a group or session, which is its `leader`'s id.
+pub(crate) fn to_program(leader: pid_t) -> pid_t {
+    // Its record must not depend on the kernel's ids.
+    let own = pid();
+    if leader == real_pid() { own } else { leader }
+}
+
+/// `getpgid` or `getsid`.
+pub(crate) fn leader(number: libc::c_long, of: pid_t) -> rustix::io::Result<usize> {
+    // SAFETY: neither takes a pointer.
+    let leader = unsafe { files::dispatch(number, [to_kernel(of) as usize, 0, 0, 0, 0, 0]) }?;
+    Ok(to_program(leader as pid_t) as usize)
+}
+
+/// Gives a `wait4` or `waitid` for a group the kernel's name of that.
+pub(crate) fn name_awaited_group(number: libc::c_long, [first, second, ..]: &mut kernel::Arguments) {
+    let group = match number {
+        libc::SYS_wait4 if (*first as pid_t) < -1 => first,
+        libc::SYS_waitid if *first as libc::idtype_t == libc::P_PGID => second,
+        _ => return,
+    };
+    *group = to_kernel(*group as pid_t) as usize;
 }
 
 /// Tells the agent of a signal that the program sends to itself or its group, by the kernel's name for that. One that is
@@ -133,6 +157,10 @@ interpose! {
     fn getpid() -> pid_t = |_| pid();
 
     fn getppid() -> pid_t = |_| first_pid(&PARENT, || rustix::process::Pid::as_raw(rustix::process::getppid()), |pid| pid);
+
+    fn getpgrp() -> pid_t = |real| to_program(real());
+
+    fn setpgid(pid: pid_t, group: pid_t) -> c_int = |real| real(to_kernel(pid), to_kernel(group));
 
     fn sigqueue(pid: pid_t, signal: libc::c_int, value: libc::sigval) -> libc::c_int = |real| uninterrupted(|| real(to_kernel(pid), signal, value));
 

@@ -39,7 +39,7 @@ pub(crate) unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Resu
         let id_at = match number {
             libc::SYS_getrlimit => return exchange_limit(first, 0, second),
             libc::SYS_setrlimit => return exchange_limit(first, second, 0),
-            libc::SYS_getpriority | libc::SYS_setpriority if first as c_uint == libc::PRIO_PROCESS => 1,
+            libc::SYS_getpriority | libc::SYS_setpriority if first as c_uint != libc::PRIO_USER => 1,
             libc::SYS_getpriority | libc::SYS_setpriority => return kernel::call(number, arguments),
             _ => 0,
         };

@@ -73,6 +73,7 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             }
             libc::SYS_wait4 | libc::SYS_waitid => {
                 files::joining::before_poll();
+                identity::name_awaited_group(number, &mut arguments);
                 return holdfast_rank::signals::collecting(|| files::dispatch(number, arguments));
             }
             libc::SYS_getpid => return Ok(identity::pid() as usize),
@@ -81,10 +82,11 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                 identity::note_signal(arguments[0] as c_int, second as c_int);
                 return files::dispatch(number, arguments);
             }
-            libc::SYS_tgkill | libc::SYS_getpgid | libc::SYS_getsid => {
+            libc::SYS_tgkill => {
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
                 return files::dispatch(number, arguments);
             }
+            libc::SYS_getpgid | libc::SYS_getsid => return identity::leader(number, first as c_int),
             libc::SYS_sched_setaffinity => {
                 hardware::forget_cores();
                 arguments[0] = identity::to_kernel(first as c_int) as usize;
@@ -103,20 +105,12 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
                 return Ok(0);
             }
             libc::SYS_futex if second as c_int & !libc::FUTEX_PRIVATE_FLAG == libc::FUTEX_WAIT_BITSET => {
-                return waits::until(
-                    libc::CLOCK_MONOTONIC,
-                    (fourth as *const libc::timespec).as_ref(),
-                    |clock, end| {
-                        arguments[1] |=
-                            if clock == libc::CLOCK_REALTIME { libc::FUTEX_CLOCK_REALTIME as usize } else { 0 };
-                        arguments[3] = end as usize;
-                        kernel::call(number, arguments)
-                    },
-                );
+                return await_futex(arguments);
             }
             libc::SYS_sendfile if files::is_ours(first as c_int) || files::is_ours(second as c_int) => {
                 return copy((second, third as _), (first, std::ptr::null_mut()), fourth);
             }
+            libc::SYS_sendfile => return crate::sockets::send_file(arguments),
             libc::SYS_copy_file_range if files::is_ours(first as c_int) || files::is_ours(third as c_int) => {
                 return copy((first, second as _), (third, fourth as _), fifth);
             }
@@ -128,6 +122,21 @@ unsafe fn carry_out(number: c_long, mut arguments: Arguments) -> Result<usize> {
             _ => return files::dispatch(number, arguments),
         }
         kernel::call(number, arguments)
+    }
+}
+
+/// `FUTEX_WAIT_BITSET`, whose deadline is by the program's monotonic clock.
+///
+/// # Safety
+/// As for [`dispatch`].
+unsafe fn await_futex(mut arguments: Arguments) -> Result<usize> {
+    // SAFETY: the fourth argument is null or the deadline.
+    unsafe {
+        waits::until(libc::CLOCK_MONOTONIC, (arguments[3] as *const libc::timespec).as_ref(), |clock, end| {
+            arguments[1] |= if clock == libc::CLOCK_REALTIME { libc::FUTEX_CLOCK_REALTIME as usize } else { 0 };
+            arguments[3] = end as usize;
+            kernel::call(libc::SYS_futex, arguments)
+        })
     }
 }
 

@@ -48,7 +48,7 @@ pub use heap::PrivateHeap;
 pub use holdfast_image::{
     NAME_CLOCK, entry_point, handle_stop_signal, has_children, has_started_threads, limits, marked,
     note_blocked_signal, open, parent_name, refuse_outputs, replace_stream, request, revived_clock, scheduling,
-    serve_requests, sharing, stack, supervision, thread_name, unnoticed,
+    serve_requests, sharing, stack, supervision, thread_name, times_stopped, unnoticed,
 };
 pub use holdfast_image_format::retrying;
 pub use holdfast_protocol::Lane;

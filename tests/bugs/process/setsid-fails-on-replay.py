@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I124. Expected to fail.
+# Bug I124.
 """A program that `setsid -w` has started must replay."""
 from harness import build, main
 from unrecorded import replays

@@ -45,6 +45,13 @@ static GLIBC_HANDLER: AtomicUsize = AtomicUsize::new(0);
 /// A stopped thread whose wait [has no name](Failed::is_nameless), or zero.
 static IN_NAMELESS_WAIT: AtomicI32 = AtomicI32::new(0);
 
+thread_local!(static STOPS: AtomicUsize = const { AtomicUsize::new(0) });
+
+/// How often a snapshot has stopped the calling thread, or a pause has found it in a call on a socket.
+pub fn times_stopped() -> usize {
+    STOPS.with(|stops| stops.load(SeqCst))
+}
+
 /// Where a thread finds itself after its mark.
 pub enum Woke<T> {
     Here(T),
@@ -191,6 +198,7 @@ unsafe extern "C" fn on_stop_signal(signal: i32, request: *const Request, interr
     let mut in_handler = Some(interrupted::InHandler::enter());
     let mut failed = None;
     stack::on_signal_stack(|| {
+        STOPS.with(|stops| stops.fetch_add(1, SeqCst));
         // SAFETY: this is the context that the kernel gave to this handler.
         failed = unsafe { Failed::find(interrupted, seen) };
         if failed.is_some_and(Failed::is_nameless) {
