@@ -172,15 +172,19 @@ fn address_of(object: &dl_phdr_info, entries: &[[u64; 2]], tag: u64) -> Option<u
     value_of(entries, tag).map(|address| if address < object.dlpi_addr { address + object.dlpi_addr } else { address })
 }
 
+/// The names in an object's dynamic entries with this tag: `DT_NEEDED` or `DT_SONAME`.
+pub(crate) fn names<'a>(object: &'a dl_phdr_info, headers: &[Elf64_Phdr], tag: u64) -> impl Iterator<Item = &'a CStr> {
+    let entries = dynamic_entries(object, headers);
+    let strings = address_of(object, entries, DT_STRTAB);
+    let addresses =
+        entries.iter().filter(move |entry| entry[0] == tag).filter_map(move |entry| Some(strings? + entry[1]));
+    // SAFETY: such an entry has an offset into the strings.
+    addresses.map(|address| unsafe { CStr::from_ptr(address as _) })
+}
+
 /// Whether any object asks for one of these libraries by name.
 pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
-    any_object(&mut |object, headers| {
-        let entries = dynamic_entries(object, headers);
-        let Some(strings) = address_of(object, entries, DT_STRTAB) else { return false };
-        // SAFETY: a needed library's name is an offset into the strings.
-        let name = |offset| unsafe { CStr::from_ptr((strings + offset) as _) };
-        entries.iter().any(|&[tag, offset]| tag == DT_NEEDED && libraries.contains(&name(offset)))
-    })
+    any_object(&mut |object, headers| names(object, headers, DT_NEEDED).any(|name| libraries.contains(&name)))
 }
 
 /// Visits the path and the soname of each library that has one.

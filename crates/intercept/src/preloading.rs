@@ -4,9 +4,10 @@
 //! Only the loader knows which a program has, so the process starts again with them preloaded first.
 
 use holdfast_rank::retrying;
-use std::ffi::{CString, OsStr, c_char};
+use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 
+use crate::loaded::{DT_NEEDED, DT_SONAME};
 use crate::{kernel, loaded, other_interfaces, replaced};
 
 /// While a process starts again, what `LD_PRELOAD` is to be afterwards. A program's tools are not its children's.
@@ -64,6 +65,35 @@ fn is_needed_by_preloaded(preloaded: &[u8]) -> bool {
             !library.is_null() && !libc::dlsym(library, c"PMPI_Init".as_ptr()).is_null()
         }
     })
+}
+
+/// As [`loaded::needs_any`], but without the objects that only `LD_PRELOAD` has brought, as it does to all of a script's commands.
+pub(crate) fn program_needs_any(libraries: &[&CStr]) -> bool {
+    let file_name = |path: &[u8]| path.rsplit(|byte| *byte == b'/').next().unwrap_or_default().to_vec();
+    // Each has its own names, and those that it needs. The program's first is empty.
+    let mut objects = Vec::new();
+    loaded::any_object(&mut |object, headers| {
+        let names = |tag| loaded::names(object, headers, tag).map(|name| file_name(name.to_bytes()));
+        // SAFETY: the loader gives each object's name as a C string.
+        let own = [file_name(unsafe { CStr::from_ptr(object.dlpi_name) }.to_bytes())];
+        objects.push((Vec::from_iter(own.into_iter().chain(names(DT_SONAME))), Vec::from_iter(names(DT_NEEDED))));
+        false
+    });
+    let mut take_with_needed = |mut names: Vec<Vec<u8>>| {
+        let mut taken = Vec::new();
+        while let Some(name) = names.pop() {
+            for object in objects.extract_if(.., |(own, _)| own.contains(&name)) {
+                names.extend_from_slice(&object.1);
+                taken.push(object);
+            }
+        }
+        taken
+    };
+    let linked = take_with_needed(vec![Vec::new()]);
+    let preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default();
+    take_with_needed(preloaded.as_bytes().split(|byte| b": ".contains(byte)).map(file_name).collect());
+    let mut needed = linked.iter().chain(&objects).flat_map(|(_, needed)| needed);
+    needed.any(|name| libraries.iter().any(|library| library.to_bytes() == name))
 }
 
 /// Executes the program anew, with these variables set.

@@ -133,7 +133,7 @@ fn join_if_due() {
     let when = std::env::var_os("HOLDFAST_ATTACH").unwrap_or_default();
     let is_python = python::find();
     let imports_mpi = || is_python && arguments().iter().any(|argument| python::names_mpi4py(argument));
-    let links_mpi = loaded::needs_any(&[c"libmpi.so.12", c"libmpich.so.12"]) || loaded::needs_any(&LAYERS);
+    let links_mpi = preloading::program_needs_any(&[&[c"libmpi.so.12", c"libmpich.so.12"], &LAYERS[..]].concat());
     let is_program = || when == "load" || when != "init" && (links_mpi || imports_mpi());
     if stand_in::prepare() {
         if is_program() || when != "init" && is_python && python_imports::lead_to_mpi(&arguments()) {

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I125. Expected to fail.
+# Bug I125.
 """A script may export a PMPI tool's LD_PRELOAD, and run other commands before its program."""
 from harness import Job, build, fresh, main
 
