@@ -19,6 +19,7 @@ use crate::error::{Context, Failure};
 use crate::maps::{self, Mapping};
 use crate::pages::PageMap;
 use crate::procfs;
+use crate::sharing::is_segment;
 
 const BOUNCE_BYTES: usize = 256 << 10;
 const SYSTEM_FOLDERS: [&[u8]; 3] = [b"/usr/lib/", b"/usr/lib64/", b"/usr/share/"];
@@ -113,14 +114,6 @@ fn read_behind(memory: &OwnedFd, written: Span, room: &mut [u8]) -> Option<Span>
     }
 }
 
-/// Other processes may have mapped a segment of `shm_open` before its name went, and a rank cannot see whether they did.
-/// Left out are files of `O_TMPFILE`, and the locks and heaps of Python's `multiprocessing`, whose names go at once.
-fn is_segment(path: &[u8]) -> bool {
-    path.strip_prefix(b"/dev/shm/").is_some_and(|name| {
-        ![&b"#"[..], b"sem.", b"pym-"].iter().any(|prefix| name.starts_with(prefix)) && !name.contains(&b'/')
-    })
-}
-
 fn is_swap_in_use() -> bool {
     // SAFETY: the structure has only integers, and the kernel writes one.
     unsafe {
@@ -206,6 +199,8 @@ impl Saver<'_, '_> {
             Ok((Backing::Anonymous, 0, Contents::WrittenUnlessZero))
         } else if name.starts_with(b"/SYSV") {
             refuse("System V shared memory")
+        } else if mapping.shared && crate::sharing::is_constant((mapping.device, mapping.inode)) {
+            self.shared_nameless(mapping)
         } else if mapping.shared && is_segment(name) && (is_nameless || !is_writable) {
             refuse("POSIX shared memory")
         } else if mapping.shared

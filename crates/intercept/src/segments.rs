@@ -3,17 +3,18 @@
 //! A rank that maps a file in `/dev/shm` locks a byte of that folder, which the file's inode names, for as long as its process lives.
 //! So the ranks of a computer find each other even when the file has lost its name.
 
+use holdfast_rank::sharing::FileId;
 use holdfast_rank::{keyed_outcome, marked};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
 use std::collections::VecDeque;
+use std::ffi::CString;
 use std::ops::Range;
 use std::os::fd::IntoRawFd;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use crate::kernel::{self, Arguments};
-use crate::{files, from_program};
+use crate::{files, kernel};
 
 /// Above the locks on names that launchers take there.
 const FIRST_BYTE: i64 = 1 << 62;
@@ -21,7 +22,7 @@ const RANKS: i64 = 1 << 22;
 /// Each lock makes the next slower, so only the latest are kept.
 const LOCKS_MAX: usize = 256;
 /// Above the descriptors that the program gets.
-const FOLDER_FROM: c_int = 1012;
+pub(crate) const DESCRIPTORS_FROM: c_int = 1012;
 
 static NEXT_KEY: AtomicU64 = AtomicU64::new(14 << 60);
 static LOCKS: Mutex<Locks> = Mutex::new(Locks { folder: None, held: VecDeque::new() });
@@ -47,7 +48,7 @@ impl Locks {
         let open = || holdfast_rank::open(c"/dev/shm", OFlags::CLOEXEC, Mode::empty());
         self.folder = self
             .folder
-            .or_else(|| Some(rustix::io::fcntl_dupfd_cloexec(open().ok()?, FOLDER_FROM).ok()?.into_raw_fd()));
+            .or_else(|| Some(rustix::io::fcntl_dupfd_cloexec(open().ok()?, DESCRIPTORS_FROM).ok()?.into_raw_fd()));
         let mut lock = libc::flock {
             l_type: kind as i16,
             l_whence: 0,
@@ -70,7 +71,6 @@ impl Locks {
         }
     }
 
-    /// Whether another rank has mapped that file, and one of the two may store to it.
     fn is_shared(&mut self, inode: u64, writes: bool) -> bool {
         let mut is_held = |writes| {
             // This rank's earlier process may only be stopped.
@@ -83,16 +83,13 @@ impl Locks {
     }
 }
 
-/// After a call of `mmap` with these arguments.
-#[inline]
-pub(crate) fn note_mapping([_, _, access, flags, descriptor, _]: Arguments) {
-    if flags as c_int & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED && from_program() {
-        note_file(descriptor as c_int, access as c_int & libc::PROT_WRITE != 0);
-    }
+/// Whether another rank has mapped that file, and one of the two may store to it.
+pub(crate) fn is_shared((_, inode): FileId, writes: bool) -> bool {
+    LOCKS.try_lock().is_ok_and(|mut locks| locks.is_shared(inode, writes))
 }
 
-#[cold]
-fn note_file(descriptor: c_int, writes: bool) -> Option<()> {
+/// For a shared mapping that has just been made. Gives its file and path, if that is the machine's in `/dev/shm` and has been recorded.
+pub(crate) fn note_file(descriptor: c_int, writes: bool) -> Option<(FileId, CString)> {
     let link = format!("/proc/self/fd/{descriptor}");
     let path = marked::readlink(&link).ok().filter(|path| path.to_bytes().starts_with(b"/dev/shm/"))?;
     let status = marked::stat(&link).ok().filter(|_| !files::is_ours(descriptor))?;
@@ -108,5 +105,5 @@ fn note_file(descriptor: c_int, writes: bool) -> Option<()> {
         let cause = "is no longer the memory that it has shared with another rank; share data by MPI";
         holdfast_rank::abort(1, &format!("a rank cannot replay, since {} {cause}", path.to_string_lossy()));
     }
-    Some(())
+    Some(((status.st_dev, status.st_ino), path))
 }

@@ -31,12 +31,13 @@ pub(crate) unsafe fn note_result(number: c_long, arguments @ [first, second, thi
     match number {
         libc::SYS_open => note_open(path(first), second as c_int, result as c_int),
         libc::SYS_openat => note_open(path(second), third as c_int, result as c_int),
-        libc::SYS_mmap => crate::segments::note_mapping(arguments),
+        libc::SYS_mmap => crate::mapped_segments::note_mapping(result, arguments),
         // So libc names a new semaphore.
         libc::SYS_link if from_program() && path(second).to_bytes().starts_with(SEMAPHORES) => {
             note_new(path(second).into())
         }
         libc::SYS_unlink | libc::SYS_unlinkat if from_program() => {
+            crate::mapped_segments::save_if_sharing_is_over();
             if let Ok(mut new) = NEW.try_lock() {
                 new.retain(|(_, path, heard)| *heard != holdfast_rank::heard() || marked::lstat(&**path).is_ok());
             }

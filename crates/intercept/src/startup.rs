@@ -61,6 +61,7 @@ fn set_pointer_guard(guard: u64) {
 }
 
 extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
+    crate::early_readings::end();
     crate::jumps::find_libcs();
     if std::env::var_os("HOLDFAST_RANK").is_none() {
         return;
@@ -84,6 +85,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
             files::children::before_snapshot();
             clocks::before_snapshot();
             crate::sharing::before_snapshot();
+            crate::mapped_segments::before_snapshot();
             crate::supervisor::before_snapshot();
         },
         after_snapshot: |restored| {
@@ -169,8 +171,9 @@ fn before_attach() {
 fn when_attached() {
     other_interfaces::refuse_unserved();
     preloading::refuse_late_tools();
-    joining::program::withdraw_wrappers_demands();
-    if joining::confirm() | HAS_RUN_UNRECORDED.swap(false, Relaxed) {
+    let has_wrapper = joining::program::withdraw_wrappers_demands();
+    let has_read_early = crate::early_readings::take() && !has_wrapper;
+    if joining::confirm() | HAS_RUN_UNRECORDED.swap(false, Relaxed) | has_read_early {
         holdfast_rank::demand_checkpoint();
         holdfast_rank::await_demanded_checkpoint();
     }

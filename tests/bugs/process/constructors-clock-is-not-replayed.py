@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I123. Expected to fail.
+# Bug I123.
 """A clock that a linked library's constructor reads must replay."""
 from subprocess import run
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I149. Expected to fail.
+# Bug I149.
 """A rank must be saved once it has only a read-only mapping of its own, removed file in /dev/shm."""
 from shm_tables import check
 

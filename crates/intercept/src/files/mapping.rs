@@ -44,6 +44,7 @@ interpose! {
         if HAS_UNFOLLOWED.load(Relaxed) && start.is_multiple_of(PAGE) {
             before_unmapping(start..start.saturating_add(length.checked_next_multiple_of(PAGE).unwrap_or(0)));
         }
+        crate::mapped_segments::before_unmapping(start..start.saturating_add(length));
         real(start, length)
     };
 }
@@ -118,7 +119,8 @@ pub(super) fn map_shared(at: Range<usize>, access: c_int, flags: c_int, file: &F
     let arguments = [at.start, at.len(), access as _, flags as _, file.as_raw_fd() as _, offset as _];
     crate::sharing::note_passed(file.as_raw_fd());
     // SAFETY: the program has asked for a mapping of this file here.
-    unsafe { kernel::call(libc::SYS_mmap, arguments) }.inspect(|_| crate::segments::note_mapping(arguments))
+    unsafe { kernel::call(libc::SYS_mmap, arguments) }
+        .inspect(|at| crate::mapped_segments::note_mapping(*at, arguments))
 }
 
 /// The addresses, rights and offset in a line of `/proc/self/maps`, if it is of the copy with this inode.
