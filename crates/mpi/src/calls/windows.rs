@@ -12,13 +12,14 @@ use crate::error::{Result, ensure, error};
 use crate::group::{self, Group};
 use crate::handles::{self, Object};
 use crate::info::{self, Hints, Info};
-use crate::window::{Memory, Win, Window, flavor};
+use crate::window::{Lock, Memory, Win, Window, flavor};
 
 const LOCK_EXCLUSIVE: i32 = 234;
 const LOCK_SHARED: i32 = 235;
+const MODE_NOCHECK: i32 = 1024;
 const MODE_NOPRECEDE: i32 = 8192;
 const MODE_NOSUCCEED: i32 = 16384;
-/// Those two, `MPI_MODE_NOCHECK`, `MPI_MODE_NOSTORE` and `MPI_MODE_NOPUT`.
+/// Those three, `MPI_MODE_NOSTORE` and `MPI_MODE_NOPUT`.
 const ALL_MODES: i32 = 31 << 10;
 
 /// The standard's hints and their defaults. They can be set and read back, and none changes what the library does.
@@ -216,7 +217,12 @@ fn test(window: Win, flag: Out<i32>) -> Result {
 fn lock(kind: i32, rank: i32, modes: i32, window: Win) -> Result {
     check_modes(modes)?;
     ensure!(matches!(kind, LOCK_EXCLUSIVE | LOCK_SHARED), LockType, "{kind} is no kind of lock");
-    window.lock(target(&window, rank)?, kind == LOCK_EXCLUSIVE)
+    let lock = if kind == LOCK_EXCLUSIVE { Lock::Exclusive } else { Lock::Shared };
+    window.lock(target(&window, rank)?, with_modes(lock, modes))
+}
+
+fn with_modes(lock: Lock, modes: i32) -> Lock {
+    if modes & MODE_NOCHECK == 0 { lock } else { Lock::Unchecked }
 }
 
 #[call(Win_unlock)]
@@ -227,7 +233,7 @@ fn unlock(rank: i32, window: Win) -> Result {
 #[call(Win_lock_all)]
 fn lock_all(modes: i32, window: Win) -> Result {
     check_modes(modes)?;
-    window.lock_all()
+    window.lock_all(with_modes(Lock::OfAll, modes))
 }
 
 #[call(Win_unlock_all)]

@@ -18,6 +18,7 @@ pub use memory::{Memory, flavor};
 pub use operation::{Action, Operation};
 use serde::Serialize;
 
+pub use self::server::Lock;
 use crate::attributes::Attributes;
 use crate::buffer::Buffer;
 use crate::collective::{Round, spread};
@@ -62,7 +63,7 @@ enum Epoch {
     Started(Members),
     /// Some ranks are locked, one by one.
     Locked,
-    LockedAll,
+    LockedAll(Lock),
 }
 
 /// The windows by their communicators' identities.
@@ -73,7 +74,7 @@ fn edit_windows(edit: impl FnOnce(&mut BTreeMap<u64, Win>) -> Option<Win>) {
     edit(&mut windows);
     progress::SERVER.set(server::serve);
     progress::IS_LOCKING.set(|| {
-        WINDOWS.borrow().values().any(|window| matches!(*window.epoch.borrow(), Epoch::Locked | Epoch::LockedAll))
+        WINDOWS.borrow().values().any(|window| matches!(*window.epoch.borrow(), Epoch::Locked | Epoch::LockedAll(_)))
     });
     holdfast_rank::expect_requests(windows.values().any(|window| window.comm.local.size() > 1));
 }
@@ -130,7 +131,7 @@ impl Window {
                 ensure!(group.contains(target), RmaSync, "the target is not in the group of MPI_Win_start");
                 self.access_after_start(target, operation, data, into);
             }
-            Epoch::Locked | Epoch::LockedAll => {
+            Epoch::Locked | Epoch::LockedAll(_) => {
                 self.access_under_lock(target, operation, data, into)?.inspect(|&reply| matcher().abandon(reply));
             }
         }

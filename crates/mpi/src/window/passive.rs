@@ -78,7 +78,7 @@ impl Window {
         self.round_trips(&[target], || Kind::Lock { lock, fences: self.active.fences.get() })
     }
 
-    pub fn lock(&self, target: Option<u32>, exclusive: bool) -> Result {
+    pub fn lock(&self, target: Option<u32>, lock: Lock) -> Result {
         if !matches!(*self.epoch.borrow(), Epoch::Locked) {
             self.require_no_access()?;
         }
@@ -86,7 +86,7 @@ impl Window {
         ensure!(!self.targets.borrow().contains_key(&target), RmaSync, "this rank has locked that target already");
         self.epoch.replace(Epoch::Locked);
         self.serve_if_own(target);
-        self.acquire(target, if exclusive { Lock::Exclusive } else { Lock::Shared })
+        self.acquire(target, lock)
     }
 
     pub fn unlock(&self, target: u32) -> Result {
@@ -96,15 +96,15 @@ impl Window {
     }
 
     /// Each other rank is locked when it is first accessed, so that the cost follows the targets and not the window.
-    pub fn lock_all(&self) -> Result {
+    pub fn lock_all(&self, lock: Lock) -> Result {
         self.require_no_access()?;
-        self.epoch.replace(Epoch::LockedAll);
+        self.epoch.replace(Epoch::LockedAll(lock));
         serve_in_passing();
-        self.acquire(self.comm.me(), Lock::OfAll)
+        self.acquire(self.comm.me(), lock)
     }
 
     pub fn unlock_all(&self) -> Result {
-        ensure!(matches!(*self.epoch.borrow(), Epoch::LockedAll), RmaSync, "MPI_Win_lock_all was not called");
+        ensure!(matches!(*self.epoch.borrow(), Epoch::LockedAll(_)), RmaSync, "MPI_Win_lock_all was not called");
         let locked: Vec<u32> = self.targets.borrow().keys().copied().collect();
         self.release(&locked)
     }
@@ -127,7 +127,7 @@ impl Window {
     fn require_passive(&self, target: Option<u32>) -> Result {
         let is_locked = match *self.epoch.borrow() {
             Epoch::Locked => target.is_none_or(|target| self.targets.borrow().contains_key(&target)),
-            Epoch::LockedAll => true,
+            Epoch::LockedAll(_) => true,
             _ => false,
         };
         ensure!(is_locked, RmaSync, "the target's window is not locked");
@@ -144,7 +144,8 @@ impl Window {
     ) -> Result<Option<Ticket>> {
         self.require_passive(Some(target))?;
         if !self.targets.borrow().contains_key(&target) {
-            self.acquire(target, Lock::OfAll)?;
+            let Epoch::LockedAll(lock) = *self.epoch.borrow() else { unreachable!("any other lock has its target") };
+            self.acquire(target, lock)?;
         }
         // Another thread may have asked for the lock.
         progress::wait_until(|| self.targets.borrow()[&target].done.is_some());

@@ -39,6 +39,8 @@ pub enum Lock {
     /// A shared lock of `MPI_Win_lock_all`. Origins take those in any order, which could deadlock if they queued behind
     /// exclusive ones.
     OfAll,
+    /// With `MPI_MODE_NOCHECK`. As in MPICH, it neither waits for a lock nor keeps one out, which OpenCoarrays counts on.
+    Unchecked,
 }
 
 /// By world rank.
@@ -85,9 +87,9 @@ fn try_to_serve(Message { header, payload, .. }: &Message) -> Option<()> {
     }
     let mut origins = window.origins.borrow_mut();
     match kind {
-        Kind::Lock { lock, fences } => {
-            (window.active.fences.get() >= fences).then(|| origins.waiting.push_back((origin, lock)))?;
-        }
+        Kind::Lock { fences, .. } if window.active.fences.get() < fences => return None,
+        Kind::Lock { lock: Lock::Unchecked, .. } => window.answer(origin, &mut origins),
+        Kind::Lock { lock, .. } => origins.waiting.push_back((origin, lock)),
         Kind::Access(operation) => {
             if let Err(failure) = window.apply(&operation, data, Traffic::Reply, origin, 0) {
                 origins.failures.entry(origin).or_insert(failure);
