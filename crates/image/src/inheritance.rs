@@ -36,13 +36,16 @@ static FOLDER: Inherited = Inherited::unknown();
 /// The number puts this before the other start-up code of the library, which may redirect the streams.
 #[used]
 #[unsafe(link_section = ".init_array.00101")]
-static AT_LOAD: extern "C" fn() = {
-    extern "C" fn note() {
+static AT_LOAD: extern "C" fn() = note_inheritance;
+
+/// For start-up code that runs before the loader has come to this library. Only the first call counts.
+pub extern "C" fn note_inheritance() {
+    static NOTED: std::sync::Once = std::sync::Once::new();
+    NOTED.call_once(|| {
         STREAMS.iter().zip(0..).for_each(|(stream, number)| stream.set(status(number)));
         FOLDER.set(crate::marked::stat(c".").ok());
-    }
-    note
-};
+    });
+}
 
 fn status(number: RawFd) -> Option<Stat> {
     // SAFETY: if it is not open, the call merely fails.

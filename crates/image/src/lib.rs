@@ -43,7 +43,7 @@ pub use crate::descriptors::refuse_outputs;
 use crate::draft::Draft;
 pub use crate::error::Error;
 use crate::error::{Context, Failure};
-pub use crate::inheritance::replace_stream;
+pub use crate::inheritance::{note_inheritance, replace_stream};
 use crate::scratch::Scratch;
 pub use crate::threads::interrupted::is_waiting;
 pub use crate::threads::names::{has_started_threads, living_threads, parent_name, thread_name};

@@ -53,6 +53,7 @@ unsafe fn spawning(
     pid: *mut pid_t,
     spawn: impl FnOnce(*mut pid_t) -> c_int,
 ) -> c_int {
+    files::joining::constructors::join();
     let mut own = 0;
     let real = || match spawn(&raw mut own) {
         0 => Ok(own as usize),
@@ -160,6 +161,7 @@ interpose! {
     fn fork() -> pid_t = |_| returned(fork_for(Way::Fork)) as pid_t;
 
     fn system(command: *const c_char) -> c_int = |real| {
+        files::joining::constructors::join();
         if files::joining::is_provisional() && !command.is_null() {
             return run_here(command);
         }
@@ -168,6 +170,7 @@ interpose! {
     };
 
     fn popen(command: *const c_char, mode: *const c_char) -> *mut FILE = |real| {
+        files::joining::constructors::join();
         let writes = CStr::from_ptr(mode).to_bytes().starts_with(b"w") && !files::joining::is_provisional();
         let filter = writes.then(|| files::filters::open(CStr::from_ptr(command).to_bytes())).flatten();
         filter.unwrap_or_else(|| {

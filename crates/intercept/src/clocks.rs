@@ -10,7 +10,7 @@ use std::cell::Cell;
 use std::ffi::c_void;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering::SeqCst};
 
-use crate::early_readings::passes_through;
+use crate::files::joining::constructors::passes_through;
 use crate::kernel::{self, Plain, hidden, interpose, returned};
 use crate::{Kind, from_program, loaded, openmp, python, redirect};
 

@@ -11,7 +11,6 @@ mod cancellable;
 mod children;
 mod clocks;
 mod cycle_counter;
-mod early_readings;
 mod files;
 mod fortran;
 mod full_disk;

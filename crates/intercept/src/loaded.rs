@@ -365,6 +365,34 @@ pub(crate) fn loaders_word(value: u64) -> Option<Import> {
     found.map(|slot| Import { name: CString::default(), slot, is_read_only: true })
 }
 
+/// The pages of an object that the loader protects once it has relocated them, by their numbers.
+fn read_only_pages(object: &dl_phdr_info, headers: &[Elf64_Phdr]) -> Range<usize> {
+    let relro = headers.iter().find(|header| header.p_type == libc::PT_GNU_RELRO);
+    relro.map(|header| addresses(object.dlpi_addr, header)).map_or(0..0, |it| it.start / PAGE..it.end / PAGE)
+}
+
+/// The last entry in the list of constructors of the library whose path ends so, and its function.
+pub(crate) fn last_constructor(library: &[u8]) -> Option<(Import, usize)> {
+    const DT_INIT_ARRAY: u64 = 25;
+    const DT_INIT_ARRAYSZ: u64 = 27;
+    let mut found = None;
+    any_object(&mut |object, headers| {
+        // SAFETY: the loader gives each object's name as a C string.
+        let is_it = unsafe { CStr::from_ptr(object.dlpi_name) }.to_bytes().ends_with(library);
+        let entries = dynamic_entries(object, headers);
+        if let (true, Some(start), Some(size @ 8..)) =
+            (is_it, value_of(entries, DT_INIT_ARRAY), value_of(entries, DT_INIT_ARRAYSZ))
+        {
+            let slot = (object.dlpi_addr + start + size - 8) as usize;
+            let is_read_only = read_only_pages(object, headers).contains(&(slot / PAGE));
+            // SAFETY: the list is mapped.
+            found = Some((Import { name: CString::default(), slot, is_read_only }, unsafe { *(slot as *const usize) }));
+        }
+        is_it
+    });
+    found
+}
+
 /// Those of each object, the program's first.
 pub(crate) fn imports() -> Vec<Vec<Import>> {
     /// `DT_JMPREL` and `DT_RELA`, with the tags of their sizes.
@@ -376,8 +404,7 @@ pub(crate) fn imports() -> Vec<Vec<Import>> {
         let (entries, base, mut imports) = (dynamic_entries(object, headers), object.dlpi_addr, Vec::new());
         let address = |tag| address_of(object, entries, tag);
         let page = |offset: u64| (base + offset) as usize / PAGE;
-        let relro = headers.iter().find(|header| header.p_type == libc::PT_GNU_RELRO);
-        let read_only = relro.map_or(0..0, |header| page(header.p_vaddr)..page(header.p_vaddr + header.p_memsz));
+        let read_only = read_only_pages(object, headers);
         for [table, size] in TABLES {
             let found = (address(table), value_of(entries, size), address(DT_SYMTAB), address(DT_STRTAB));
             let (Some(table @ 1..), Some(size), Some(symbols), Some(strings)) = found else { continue };

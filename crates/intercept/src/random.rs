@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
 use crate::Kind;
-use crate::early_readings::passes_through;
+use crate::files::joining::constructors::passes_through;
 use crate::kernel::interpose;
 
 /// The launcher draws it. Unlike the time of the launch it is in no list of jobs, and not in the cluster log.

@@ -9,7 +9,7 @@ use std::ffi::{c_char, c_int};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use crate::files::joining;
+use crate::files::joining::{self, constructors};
 use crate::kernel::hidden;
 use crate::other_interfaces::{self, LAYERS};
 use crate::{
@@ -48,6 +48,7 @@ extern "C" fn holdfast_before_constructors(_: c_int, command_line: *const *const
         preloading::put_replacements_first(command_line);
         // An auditor has a libc of its own, which has started.
         std::env::var_os("LD_AUDIT").is_none().then(|| set_pointer_guard(random::mix((random::jobs_key(), rank))));
+        links_mpi().then(|| constructors::watch(start));
     }
 }
 
@@ -61,7 +62,15 @@ fn set_pointer_guard(guard: u64) {
 }
 
 extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
-    crate::early_readings::end();
+    constructors::note_over();
+    start(command_line);
+}
+
+fn start(command_line: *const *const c_char) {
+    if !constructors::end() {
+        return;
+    }
+    holdfast_rank::note_inheritance();
     crate::jumps::find_libcs();
     if std::env::var_os("HOLDFAST_RANK").is_none() {
         return;
@@ -131,11 +140,15 @@ fn hide_copies_from_sanitizer() {
     }
 }
 
+fn links_mpi() -> bool {
+    preloading::program_needs_any(&[&[c"libmpi.so.12", c"libmpich.so.12"], &LAYERS[..]].concat())
+}
+
 fn join_if_due() {
     let when = std::env::var_os("HOLDFAST_ATTACH").unwrap_or_default();
     let is_python = python::find();
     let imports_mpi = || is_python && arguments().iter().any(|argument| python::names_mpi4py(argument));
-    let links_mpi = preloading::program_needs_any(&[&[c"libmpi.so.12", c"libmpich.so.12"], &LAYERS[..]].concat());
+    let links_mpi = links_mpi();
     let is_program = || when == "load" || when != "init" && (links_mpi || imports_mpi());
     if stand_in::prepare() {
         if is_program() || when != "init" && is_python && python_imports::lead_to_mpi(&arguments()) {
@@ -172,7 +185,7 @@ fn when_attached() {
     other_interfaces::refuse_unserved();
     preloading::refuse_late_tools();
     let has_wrapper = joining::program::withdraw_wrappers_demands();
-    let has_read_early = crate::early_readings::take() && !has_wrapper;
+    let has_read_early = constructors::take_unrecorded() && !has_wrapper;
     if joining::confirm() | HAS_RUN_UNRECORDED.swap(false, Relaxed) | has_read_early {
         holdfast_rank::demand_checkpoint();
         holdfast_rank::await_demanded_checkpoint();

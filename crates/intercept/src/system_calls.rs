@@ -15,6 +15,8 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     park_if_superseded(number);
     // SAFETY: the caller says so.
     let (number, arguments) = unsafe { as_openat(number, arguments) }.unwrap_or((number, arguments));
+    // SAFETY: the caller says so.
+    unsafe { files::joining::constructors::before_call(number, arguments) };
     files::children::prepare_if_child();
     files::children::before_seek(number, arguments);
     if holdfast_rank::signals::is_nested() {

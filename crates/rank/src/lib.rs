@@ -47,8 +47,8 @@ pub use file_order::{FileCall, in_file_order};
 pub use heap::PrivateHeap;
 pub use holdfast_image::{
     NAME_CLOCK, entry_point, handle_stop_signal, has_children, has_started_threads, limits, marked,
-    note_blocked_signal, open, parent_name, refuse_outputs, replace_stream, request, revived_clock, scheduling,
-    serve_requests, sharing, stack, supervision, thread_name, times_stopped, unnoticed,
+    note_blocked_signal, note_inheritance, open, parent_name, refuse_outputs, replace_stream, request, revived_clock,
+    scheduling, serve_requests, sharing, stack, supervision, thread_name, times_stopped, unnoticed,
 };
 pub use holdfast_image_format::retrying;
 pub use holdfast_protocol::Lane;

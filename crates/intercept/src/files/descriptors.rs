@@ -63,7 +63,7 @@ impl Description {
     fn new(backing: Backing, flags: c_int) -> Rc<RefCell<Description>> {
         let is_new = flags & (libc::O_EXCL | libc::O_TRUNC) != 0;
         let flags = flags & !(libc::O_CREAT | libc::O_EXCL | libc::O_TRUNC | libc::O_CLOEXEC);
-        let is_early = super::joining::is_provisional();
+        let is_early = super::joining::is_early();
         Rc::new(
             Description {
                 backing,

@@ -179,7 +179,7 @@ impl Files {
 
     /// For a name that the launcher lacks.
     fn may_be_installed(&self, path: &[u8]) -> bool {
-        super::joining::is_provisional()
+        super::joining::is_early()
             && !self.places.is_workspace(path)
             && super::recorded(holdfast_rank::marked::lstat(path).is_ok())
     }

@@ -4,6 +4,7 @@
 //! passes on through any `exec`, at its exit, or to a descendant that proves to be the program. `journal/joining.md` has the reasons.
 
 pub(crate) mod changes;
+pub(crate) mod constructors;
 pub(crate) mod first_input;
 mod open_files;
 mod processes;
@@ -39,6 +40,11 @@ static IS_PROVISIONAL: AtomicBool = AtomicBool::new(false);
 
 pub(crate) fn is_provisional() -> bool {
     IS_PROVISIONAL.load(Relaxed) && holdfast_rank::under_agent()
+}
+
+/// Whether the process may also use files that are only its machine's, and map files for writing.
+pub(super) fn is_early() -> bool {
+    is_provisional() || constructors::are_running()
 }
 
 /// Where the rank's processes leave word for each other.
