@@ -21,4 +21,4 @@ one stack, which is not cleared; and that its own descriptors are left alone. A 
 **Tests.** `pmpi-tools.py` and `valgrind.py` in `tests/bugs/mpi`.
 
 **Attacked** by somebody else, with a counting tool in eight arrangements. `env LD_PRELOAD=tool` before a Fortran or Python program ended in a panic, since our library then came after libc. The process now starts again with it preloaded.
-A script that *exports* such a variable makes its next command, even `mkdir`, pass for the program, and the job stops: set it on the program's line. Valgrind was not attacked.
+A script that *exported* such a variable [stopped the job](bugs/i125-exported-preload-stops-job.md). Valgrind was not attacked.

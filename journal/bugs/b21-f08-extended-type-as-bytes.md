@@ -7,3 +7,4 @@
 - **Test.** `tests/bugs/mpi/f08-extended-type.py`.
 - **Cost.** A count that is too large for a pointer to a component is no longer always refused.
 - **Left.** Fewer bytes fit both readings, and are taken from the declared parts. Nothing that the library is given tells the two apart.
+  MPICH 4.0.2 is wrong there too. `tests/bugs/mpi/f08-start-of-extended-type.py` is expected to fail.

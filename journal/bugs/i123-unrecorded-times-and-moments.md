@@ -5,9 +5,12 @@
 
 | What | Why | Script |
 | --- | --- | --- |
-| A clock in a linked library's constructor | It runs before the process joins. | `constructors-clock-is-not-replayed.py` |
 | `rdtsc` in code that is made at run time | Only [loaded objects](../cycle-counter.md#not-recorded) are patched. | `generated-code-reads-cycle-counter.py` |
 | How far a computation has come at a signal | It has [no point](../signal-moments.md) to count. | `alarm-amid-computation-replays-elsewhere.py` |
 
 - **Without a script.** A time that is printed in LLVM's or Intel's `single`, a signal that another thread takes, and padding that a handler has touched.
-- **Open.** No fix was tried. For the first, `MPI_Init` could wait for a checkpoint, as it does in a process that joins late.
+- **Open.** No fix was tried for those.
+- **Narrowed:** a clock or random bytes in a linked library's constructor, which runs before the process joins. `MPI_Init` then waits for a checkpoint (`constructors-clock-is-not-replayed.py`).
+  Left are a loss before that, a wrapper's descendant, whose checkpoint would lose the wrapper, and `clock`, `rdtsc` and `/dev/urandom` there.
+  That costs one checkpoint: a program that was linked against Debian's HDF5, curl and hwloc took it, and one with OpenBLAS, OpenMP and C++ did not.
+  Joining at the reading was rejected, untried: allocators read clocks as they start.

@@ -5,3 +5,5 @@
 - **Cause.** The reader has the machine's file, so it is not saved, and its replay cannot find that again.
 - **Open.** Nothing says that the maker will store no more, and a copy gave wrong answers.
 - **Test.** `tests/bugs/process/reader-of-table-cannot-recover.py`, which is expected to fail.
+- **Narrowed.** Once no process can store to a removed table, its readers [are saved](i149-own-table-is-never-saved.md) (`reader-of-finished-table-is-never-saved.py`).
+- **Rejected, untried.** Keeping the file for the replay, by a hidden link. That would read newer values in silence, as in [I4](i4-move-splits-shared-memory.md).

@@ -30,3 +30,7 @@ and names it, if another rank has the first one's lock or had it then. Descripto
 
 **Left.** A replay that does find the same memory repeats its stores there, and reads newer values. Stderr says that shared memory is not recorded.
 A stop for that too was rejected: it would end the jobs that only share a table or a lock, which replay today.
+`replay-repeats-shared-stores.py`, which is expected to fail, gets a sum of 3 for 2, with code 0.
+
+**Also rejected, untried.** A private copy until the replay has caught up: no record says which stores came after the last message, so those would still be made twice.
+A stop if the contents change during the replay misses the same stores, and would end jobs whose ranks each fill their own part.

@@ -7,4 +7,6 @@
   has run on that thread or the limit is over (`crates/intercept/src/sockets.rs`). A first fix covered only `recv`, and left ten of the test's 13 waits cut short.
 - **Test.** `tests/bugs/process/checkpoint-cuts-socket-wait.py`.
 - **Cost.** The wait may last up to three times its limit.
-- **Left,** from reading the code. A transfer still ends after a part if it is made without libc, by `sendfile`, `sendmmsg` or `recvmmsg`, or with `MSG_PEEK`. Its count says so.
+- **Third fix.** `sendfile` goes on, and a peek begins again, if a stop has come amid the call. A blocking `sendmmsg` or `recvmmsg` is made a message at a time, since by Linux's source an interrupted
+  batch leaves an error for the next call. That costs a few system calls a message. All eight transfers of `checkpoint-cuts-socket-transfer.py` were cut before, by a checkpoint and by a pause.
+- **Left.** A transfer by the program's own instruction still ends after a part, and its count says so (`checkpoint-cuts-send-without-libc.py`, expected to fail). The handler would have to make the rest of the call. That was not tried.

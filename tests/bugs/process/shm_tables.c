@@ -28,9 +28,9 @@ int main(int count, char **words) {
     MPI_Barrier(MPI_COMM_WORLD);
     if (rank == 1 && IS("maker")) munmap(map(shm_open(name, O_RDONLY, 0), 0), 4096);
     if (rank == 0 && !is_segment) map(open(path, IS("updater") ? O_RDWR : O_RDONLY), 0);
-    if (rank == 0 && IS("own")) munmap(first, 4096);
+    if (rank == 0 && (IS("own") || IS("named"))) munmap(first, 4096);
     MPI_Barrier(MPI_COMM_WORLD);
-    if (rank == maker && !IS("exclusive")) is_segment ? shm_unlink(name) : unlink(path);
+    if (rank == maker && !IS("exclusive") && !IS("named")) is_segment ? shm_unlink(name) : unlink(path);
     hold();
     return MPI_Finalize();
 }
