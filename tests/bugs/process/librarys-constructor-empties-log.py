@@ -2,6 +2,7 @@
 # Bug I165.
 """A shared library's static object begins a log, which rank 0 writes. Rank 1 is lost before its first checkpoint."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 

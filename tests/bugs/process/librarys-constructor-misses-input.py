@@ -2,6 +2,7 @@
 # Bug V168.
 """A shared library reads its settings as it is loaded, on a machine that lacks the job's directory. No fault is injected."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 

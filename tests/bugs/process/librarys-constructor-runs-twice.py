@@ -2,6 +2,7 @@
 # Bug E166.
 """A script starts a program whose shared library appends a line as it is loaded. No fault is injected."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 
