@@ -24,6 +24,7 @@ mod library_file;
 mod library_ids;
 mod listing;
 mod loaded;
+mod mapped_segments;
 mod openmp;
 mod other_interfaces;
 mod pipes;

@@ -172,15 +172,19 @@ fn address_of(object: &dl_phdr_info, entries: &[[u64; 2]], tag: u64) -> Option<u
     value_of(entries, tag).map(|address| if address < object.dlpi_addr { address + object.dlpi_addr } else { address })
 }
 
+/// The names in an object's dynamic entries with this tag: `DT_NEEDED` or `DT_SONAME`.
+pub(crate) fn names<'a>(object: &'a dl_phdr_info, headers: &[Elf64_Phdr], tag: u64) -> impl Iterator<Item = &'a CStr> {
+    let entries = dynamic_entries(object, headers);
+    let strings = address_of(object, entries, DT_STRTAB);
+    let addresses =
+        entries.iter().filter(move |entry| entry[0] == tag).filter_map(move |entry| Some(strings? + entry[1]));
+    // SAFETY: such an entry has an offset into the strings.
+    addresses.map(|address| unsafe { CStr::from_ptr(address as _) })
+}
+
 /// Whether any object asks for one of these libraries by name.
 pub(crate) fn needs_any(libraries: &[&CStr]) -> bool {
-    any_object(&mut |object, headers| {
-        let entries = dynamic_entries(object, headers);
-        let Some(strings) = address_of(object, entries, DT_STRTAB) else { return false };
-        // SAFETY: a needed library's name is an offset into the strings.
-        let name = |offset| unsafe { CStr::from_ptr((strings + offset) as _) };
-        entries.iter().any(|&[tag, offset]| tag == DT_NEEDED && libraries.contains(&name(offset)))
-    })
+    any_object(&mut |object, headers| names(object, headers, DT_NEEDED).any(|name| libraries.contains(&name)))
 }
 
 /// Visits the path and the soname of each library that has one.
@@ -361,6 +365,34 @@ pub(crate) fn loaders_word(value: u64) -> Option<Import> {
     found.map(|slot| Import { name: CString::default(), slot, is_read_only: true })
 }
 
+/// The pages of an object that the loader protects once it has relocated them, by their numbers.
+fn read_only_pages(object: &dl_phdr_info, headers: &[Elf64_Phdr]) -> Range<usize> {
+    let relro = headers.iter().find(|header| header.p_type == libc::PT_GNU_RELRO);
+    relro.map(|header| addresses(object.dlpi_addr, header)).map_or(0..0, |it| it.start / PAGE..it.end / PAGE)
+}
+
+/// The last entry in the list of constructors of the library whose path ends so, and its function.
+pub(crate) fn last_constructor(library: &[u8]) -> Option<(Import, usize)> {
+    const DT_INIT_ARRAY: u64 = 25;
+    const DT_INIT_ARRAYSZ: u64 = 27;
+    let mut found = None;
+    any_object(&mut |object, headers| {
+        // SAFETY: the loader gives each object's name as a C string.
+        let is_it = unsafe { CStr::from_ptr(object.dlpi_name) }.to_bytes().ends_with(library);
+        let entries = dynamic_entries(object, headers);
+        if let (true, Some(start), Some(size @ 8..)) =
+            (is_it, value_of(entries, DT_INIT_ARRAY), value_of(entries, DT_INIT_ARRAYSZ))
+        {
+            let slot = (object.dlpi_addr + start + size - 8) as usize;
+            let is_read_only = read_only_pages(object, headers).contains(&(slot / PAGE));
+            // SAFETY: the list is mapped.
+            found = Some((Import { name: CString::default(), slot, is_read_only }, unsafe { *(slot as *const usize) }));
+        }
+        is_it
+    });
+    found
+}
+
 /// Those of each object, the program's first.
 pub(crate) fn imports() -> Vec<Vec<Import>> {
     /// `DT_JMPREL` and `DT_RELA`, with the tags of their sizes.
@@ -372,8 +404,7 @@ pub(crate) fn imports() -> Vec<Vec<Import>> {
         let (entries, base, mut imports) = (dynamic_entries(object, headers), object.dlpi_addr, Vec::new());
         let address = |tag| address_of(object, entries, tag);
         let page = |offset: u64| (base + offset) as usize / PAGE;
-        let relro = headers.iter().find(|header| header.p_type == libc::PT_GNU_RELRO);
-        let read_only = relro.map_or(0..0, |header| page(header.p_vaddr)..page(header.p_vaddr + header.p_memsz));
+        let read_only = read_only_pages(object, headers);
         for [table, size] in TABLES {
             let found = (address(table), value_of(entries, size), address(DT_SYMTAB), address(DT_STRTAB));
             let (Some(table @ 1..), Some(size), Some(symbols), Some(strings)) = found else { continue };
