@@ -13,6 +13,7 @@
   The machines now keep what is unpublished, and the launcher fetches it at once, or `attach` later (`unprotected-loss-drops-output.py`, `pools-end-drops-output.py`).
   They leave out a stream whose replay has not matched, and what the gate holds unless only copies were lacking.
   The launcher makes the writes whose calls had returned, while its lease lasts (`unprotected-loss-drops-writes.py`). An agent keeps up to 256 MiB of a job for ten minutes, and 128 MiB in all after that.
+  The simulator's `kept_output` tests what is kept, and every seed compares that with what was published.
 - **Rejected.** Leaving that end to the launcher too: stored cluster logs are folded by today's rules, so old jobs would come back to life.
 - **Still open.** Such writes are lost without a launcher, or if it cannot make them within about 6 s, since the files may be another job's by then. A named pool's job that halts at a replay which differs
   keeps what a slow reader had not taken, and `cancel` deletes that.

@@ -99,9 +99,9 @@ impl Coordination {
         data: &DataDir,
         installation: &Installation,
         mailbox: &Mailbox,
-    ) -> Coordination {
+    ) -> Result<Coordination, crate::Error> {
         data.migrated.iter().cloned().for_each(|log_snapshot| machine.load_log_snapshot(log_snapshot));
-        let history = History::open(&data.path, machine);
+        let history = History::open(&data.path, machine)?;
         let (era, spec) = (machine.cluster_history().era(), machine.spec());
         let opener = Opener {
             store: config.store.clone(),
@@ -123,14 +123,18 @@ impl Coordination {
         if store == coordinator_lifecycle::Store::Embedded {
             machine.expect_no_founder();
         }
+        let stored = match &data.migrated {
+            Some(log_snapshot) => log_snapshot.pool.members.clone(),
+            None => crate::history::stored_pool(&data.path)?.members,
+        };
         let mut coordinator_lifecycle =
-            CoordinatorLifecycle::new(store, machine, ClusterLog::has_seat_data(&opener.dir(era)), 0);
+            CoordinatorLifecycle::new(store, machine, &stored, ClusterLog::has_seat_data(&opener.dir(era)), 0);
         if config.trust_disks {
             coordinator_lifecycle.trust_disks();
         }
         // An earlier format's log is never opened.
         let none = ClusterHistory::default();
-        Coordination {
+        Ok(Coordination {
             cluster_log: opener.open(if migration::is_pending(machine) { &none } else { machine.cluster_history() }),
             coordinator_lifecycle,
             wal: Wal::default(),
@@ -141,7 +145,7 @@ impl Coordination {
             roster: Default::default(),
             complaint: String::new(),
             awaiting: String::new(),
-        }
+        })
     }
 
     pub fn handle_event(&mut self, machine: &mut Machine, era: Era, event: Event, now: Millis) {

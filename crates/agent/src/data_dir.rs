@@ -85,11 +85,23 @@ impl DataDir {
         volume_of(&self.path)
     }
 
-    pub fn records(&self) -> Vec<(JobId, Vec<Record>)> {
-        let files = fs::read_dir(self.path.join("records")).into_iter().flatten().flatten();
-        let read =
-            |file: fs::DirEntry| Some((JobId(file.file_name().to_str()?.parse().ok()?), fs::read(file.path()).ok()?));
-        files.filter_map(read).map(|(job, bytes)| (job, unpack_records(&bytes))).collect()
+    pub fn records(&self) -> Result<Vec<(JobId, Vec<Record>)>, Error> {
+        let list = |folder| fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>();
+        let folder = self.path.join("records");
+        let files = read_if_present(&folder, list)?.into_iter();
+        let jobs = files.filter_map(|file| Some((JobId(file.file_name().to_str()?.parse().ok()?), file.path())));
+        jobs.map(|(job, path)| Ok((job, unpack_records(&read_if_present(&path, fs::read)?)))).collect()
+    }
+}
+
+/// Only what is absent counts as empty. An agent that took a failed read for that would discard sound copies.
+pub(crate) fn read_if_present<'a, T: Default>(
+    path: &'a Path,
+    read: impl FnOnce(&'a Path) -> io::Result<T>,
+) -> Result<T, Error> {
+    match read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+        result => result.map_err(|error| Error::DataDirUnreadable(path.into(), error)),
     }
 }
 

@@ -129,15 +129,16 @@ fn open_blob_store(config: &Config, data: &DataDir, mailbox: Mailbox) -> Result<
 }
 
 /// Tells the protocol what an earlier agent has left on the disk of each job.
-fn load_copies(machine: &mut Machine, data: &DataDir, blob_store: &BlobStore) {
+fn load_copies(machine: &mut Machine, data: &DataDir, blob_store: &BlobStore) -> Result<(), Error> {
     let mut left: BTreeMap<JobId, (Vec<_>, Vec<_>)> = BTreeMap::new();
-    data.records().into_iter().for_each(|(job, records)| left.entry(job).or_default().0 = records);
+    data.records()?.into_iter().for_each(|(job, records)| left.entry(job).or_default().0 = records);
     blob_store
         .stored()
         .iter()
         .filter_map(|name| parse_parcel(name))
         .for_each(|(job, parcel)| left.entry(job).or_default().1.push(parcel));
     left.into_iter().for_each(|(job, (records, parcels))| machine.load(job, records, parcels));
+    Ok(())
 }
 
 fn start_machine(
@@ -146,11 +147,10 @@ fn start_machine(
     patience: &Patience,
     data: &DataDir,
     blob_store: &BlobStore,
-) -> Machine {
+) -> Result<Machine, Error> {
     let mut machine = Machine::new(spec.clone(), patience.get(), 0);
     config.log_entries_kept.into_iter().for_each(|count| machine.keep_decrees(count));
-    load_copies(&mut machine, data, blob_store);
-    machine
+    load_copies(&mut machine, data, blob_store).map(|()| machine)
 }
 
 /// Gives what [`take_precedence`] does.
@@ -185,9 +185,9 @@ impl Agent {
         let links = Links::new(poll.registry(), LINKS, spec.id.0, Some(listener), &config.secret)?;
 
         let (patience, for_disk_writer) = (Patience::new(config.patience), mailbox.clone());
-        let mut machine = start_machine(&config, &spec, &patience, &data, &blob_store);
+        let mut machine = start_machine(&config, &spec, &patience, &data, &blob_store)?;
 
-        let coordination = Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox);
+        let coordination = Coordination::start(&config, &mut machine, bound, &data, &installation, &mailbox)?;
         let spawner = Spawner::start(installation, staging_service.stock.clone(), &config, niceness, mailbox.clone());
         let write_barrier = coordination.write_barrier();
         let host = RealHost {
@@ -390,7 +390,8 @@ impl Agent {
                 if self.host.coordination.handle_survey(&mut self.machine, &address, answer, now) {
                     let id = MachineId(random_id());
                     self.machine.start_over(id, now, &mut self.host);
-                    load_copies(&mut self.machine, &self.data, &self.host.services.blob_store);
+                    load_copies(&mut self.machine, &self.data, &self.host.services.blob_store)
+                        .unwrap_or_else(|error| panic!("{error}"));
                     self.host.transport.set_identity(id);
                     // At once, so that the old seat is closed before any log entry arrives.
                     self.host.coordination.tend(&mut self.machine, now);

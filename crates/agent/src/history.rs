@@ -14,7 +14,8 @@ use std::rc::Rc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use crate::data_dir::{pack_records, unpack_records};
+use crate::Error;
+use crate::data_dir::{pack_records, read_if_present, unpack_records};
 
 const FILE: &str = "history";
 /// Log entries come in bursts, during recoveries, when the disk has better things to do.
@@ -27,20 +28,20 @@ enum Entry {
     LogEntry(LogEntry),
 }
 
-fn entries(folder: &Path) -> Vec<Entry> {
-    unpack_records(&std::fs::read(folder.join(FILE)).unwrap_or_default())
+fn entries(folder: &Path) -> Result<Vec<Entry>, Error> {
+    Ok(unpack_records(&read_if_present(&folder.join(FILE), std::fs::read)?))
 }
 
 /// The pool as an earlier agent last stored it.
-pub(crate) fn stored_pool(folder: &Path) -> Pool {
+pub(crate) fn stored_pool(folder: &Path) -> Result<Pool, Error> {
     let mut pool = Pool::default();
-    for entry in entries(folder) {
+    for entry in entries(folder)? {
         match entry {
             Entry::LogSnapshot(log_snapshot) => pool = Arc::unwrap_or_clone(log_snapshot.pool),
             Entry::LogEntry(log_entry) => _ = pool.apply(&log_entry),
         }
     }
-    pool
+    Ok(pool)
 }
 
 /// Keeps records from reaching the disk before the log entries that they follow from.
@@ -75,8 +76,8 @@ pub(crate) struct History {
 
 impl History {
     /// Also gives `machine` what an earlier agent stored.
-    pub fn open(folder: &Path, machine: &mut Machine) -> History {
-        for entry in entries(folder) {
+    pub fn open(folder: &Path, machine: &mut Machine) -> Result<History, Error> {
+        for entry in entries(folder)? {
             match entry {
                 Entry::LogSnapshot(log_snapshot) => machine.load_log_snapshot(log_snapshot),
                 Entry::LogEntry(log_entry) => {
@@ -96,7 +97,7 @@ impl History {
             released.lock().expect("a panic aborts").pop_front();
         });
         let (barrier, written) = (Rc::default(), machine.cluster_history().length());
-        History { barrier, waiting, disk_writer, written, begun: 0, next_write: 0, spoilt, synced }
+        Ok(History { barrier, waiting, disk_writer, written, begun: 0, next_write: 0, spoilt, synced })
     }
 
     /// Comes before `machine` acts on the log entries that have arrived, and [`History::store`] must follow.

@@ -116,6 +116,8 @@ pub enum Error {
     NoSecret(String),
     #[error("cannot use {0} as the data folder: {1}; give another --data-dir")]
     DataDir(PathBuf, io::Error),
+    #[error("cannot read {0}: {1}; start the agent again once the disk works, or move that away to go on without it")]
+    DataDirUnreadable(PathBuf, io::Error),
     #[error("another agent is using {0}; give each its own --data-dir")]
     DataDirInUse(PathBuf),
     #[error("the data folder {0} has been emptied; start the agent again, and it joins as a new machine")]

@@ -196,7 +196,8 @@ impl Runnable {
     }
 
     /// Fails, with the reason, unless a rank can be restored here. Unlike [`Runnable::prepare`], it returns even if a mount hangs.
-    pub fn check_for_restore(self: &Arc<Self>) -> Result<(), String> {
+    /// A rank that gets a process needs a new folder in `scratch`.
+    pub fn check_for_restore(self: &Arc<Self>, scratch: Option<PathBuf>) -> Result<(), String> {
         let ((sender, result), runnable) = (channel(), self.clone());
         let given_up = Arc::new(OnceLock::new());
         let held = given_up.clone();
@@ -206,7 +207,11 @@ impl Runnable {
                 runnable.confinement.policy(&runnable.installation, program.all_grants()).ok();
                 program.apps.iter().for_each(|app| _ = program.directory_of(app).metadata());
             };
-            sender.send(runnable.prepare(true).map(look)).ok();
+            let make_folder = |()| match scratch.map(tempfile::tempdir_in) {
+                Some(Err(error)) => Err(format!("it cannot start a rank: {error}")),
+                _ => Ok(()),
+            };
+            sender.send(runnable.prepare(true).map(look).and_then(make_folder)).ok();
             drop(held);
         });
         let mut waited = 0;

@@ -110,6 +110,8 @@ pub enum Target {
     HostOf(u32),
     /// One of this rank's holders, by its place in the list.
     HolderOf(u32, usize),
+    /// The further holder of a rank that waits for a machine.
+    ThirdHolderOf(u32),
     /// The machine that reached the fault's mark.
     Marked,
 }
@@ -199,6 +201,8 @@ pub enum Fault {
     ShrinkDisk(Target, Millis),
     /// No write of records reaches the disk, or is answered, for a while.
     StallDisk(Target, Millis),
+    /// The machine fails every read of a parcel for a while.
+    FailReads(Target, Millis),
     /// Damages some of the parcels on a disk, and the end of its records.
     Corrupt(Target),
     Join,

@@ -287,7 +287,7 @@ impl Job {
             is_full: arena.is_some_and(|arena| arena.is_full()),
             is_computing: !computing.is_empty(),
             is_backlogged: self.backlog_of(&computing) >= BACKLOG,
-            awaited_transfer: self.awaited_transfer(),
+            awaited_transfer: self.awaited_transfer().or_else(|| self.services.blob_store.awaited_read()),
             is_spawning: self.spawning > 0,
             awaits_files: self.has_rank_awaiting_files(),
             stopped: self.processes.iter().find(|(_, it)| !self.frozen && it.is_stopped()).map(|(rank, _)| *rank),

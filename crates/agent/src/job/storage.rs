@@ -66,11 +66,14 @@ pub(crate) fn parse_parcel(name: &str) -> Option<(JobId, Parcel)> {
 
 fn transfer_error(name: &str, error: PullError) -> TransferError {
     match error {
-        PullError::Corrupt | PullError::Failed(_) | PullError::DiskFull => tracing::warn!("parcel {name}: {error}"),
+        PullError::Corrupt | PullError::Unreadable | PullError::Failed(_) | PullError::DiskFull => {
+            tracing::warn!("parcel {name}: {error}")
+        }
         PullError::Missing | PullError::Unreachable(_) => tracing::debug!("parcel {name}: {error}"),
     }
     match error {
         PullError::Missing | PullError::Corrupt => TransferError::Unsound,
+        PullError::Unreadable => TransferError::Unreadable,
         PullError::DiskFull => TransferError::DiskFull,
         PullError::Unreachable(_) | PullError::Failed(_) => TransferError::Unreachable,
     }
@@ -235,13 +238,15 @@ impl Job {
             (self.id, self.services.mailbox.clone(), self.fetches.get_mut(&rank).expect("under way"));
         let mut logs = std::mem::take(&mut fetch.earlier);
         let (serial, sent, runnable) = (fetch.serial, fetch.manifest.sent.clone(), self.runnable.clone());
+        let scratch = (!fetch.manifest.exited).then(|| self.services.scratch.clone());
         holdfast_net::spawn(c"unpack", move || {
             // At the agent's own priority, a long log would hold up the ranks that are here already.
             if length_of(&sent) > SHORT_LOG {
                 let _ = rustix::process::nice(10);
             }
             // A moving rank gives up its old process once this succeeds, so an unfit machine must say so now.
-            let fit = runnable.map_or(Ok(()), |runnable| runnable.check_for_restore()).map_err(TransferError::Unfit);
+            let fit =
+                runnable.map_or(Ok(()), |runnable| runnable.check_for_restore(scratch)).map_err(TransferError::Unfit);
             let _uncut = (on_disk > 0).then(|| file_lock.read());
             let result = fit.and_then(|()| {
                 let note_read = |bytes: &[u8]| check.iter_mut().for_each(|(checksum, _)| checksum.add(bytes));

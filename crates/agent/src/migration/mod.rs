@@ -41,7 +41,7 @@ pub(crate) fn inspect(folder: &Path) -> Result<Option<LogSnapshot>, Error> {
         }
     }
     for (format, files) in compatible {
-        if let Some(job) = live_job(folder, &files) {
+        if let Some(job) = live_job(folder, &files)? {
             return Err(Error::DataDirHasOldJob(folder.into(), format, job.0));
         }
     }
@@ -69,14 +69,14 @@ fn job_numbers(files: &[PathBuf]) -> impl Iterator<Item = u32> {
 }
 
 /// A job counts even if it has no files here: the era goes on, so upgraded coordinators would take its machines for lost.
-fn live_job(folder: &Path, files: &[PathBuf]) -> Option<JobId> {
+fn live_job(folder: &Path, files: &[PathBuf]) -> Result<Option<JobId>, Error> {
     if files.is_empty() {
-        return None;
+        return Ok(None);
     }
-    let pool = crate::history::stored_pool(folder);
+    let pool = crate::history::stored_pool(folder)?;
     let running = pool.running().map(|(id, _)| id).next().filter(|_| files.contains(&folder.join(HISTORY)));
-    running
-        .or_else(|| job_numbers(files).map(JobId).find(|id| pool.jobs.get(id).is_none_or(|job| job.ending.is_none())))
+    let is_live = |id: &JobId| pool.jobs.get(id).is_none_or(|job| job.ending.is_none());
+    Ok(running.or_else(|| job_numbers(files).map(JobId).find(is_live)))
 }
 
 /// Whether all that `machine` knows is a converted history. Any other ends with some entries.

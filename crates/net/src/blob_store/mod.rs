@@ -12,6 +12,7 @@ mod parcel;
 mod protocol;
 mod puller;
 mod queue;
+mod reads;
 mod server;
 mod shelf;
 mod sink;
@@ -232,6 +233,11 @@ impl BlobStore {
         let (shelf, stored) = (&self.0.shelf, lock(&self.0.state).stored.values().sum());
         let (free, spare) = (shelf.free_bytes().unwrap_or(0), shelf.spare_bytes());
         Usage { free, stored, spare, refused: shelf.refused.load(Ordering::Relaxed) }
+    }
+
+    /// The serial of the oldest read that the disk has yet to complete.
+    pub fn awaited_read(&self) -> Option<u64> {
+        self.0.shelf.reads.oldest()
     }
 
     /// A handle for reading stored parcels on another thread.

@@ -65,6 +65,9 @@ pub enum PullError {
     /// The bytes are not the ones that were published under this name.
     #[error("the copy is damaged")]
     Corrupt,
+    /// The storage that has it has failed a read.
+    #[error("the disk that has the copy cannot read it")]
+    Unreadable,
     /// There is no room for it here.
     #[error("this machine's disk is full; free some space")]
     DiskFull,
@@ -78,7 +81,7 @@ impl PullError {
         match error.kind() {
             ErrorKind::NotFound => Self::Missing,
             ErrorKind::UnexpectedEof => Self::Corrupt,
-            _ if error.raw_os_error() == Some(libc::EIO) => Self::Corrupt,
+            _ if error.raw_os_error() == Some(libc::EIO) => Self::Unreadable,
             _ => Self::Failed(error.to_string()),
         }
     }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crc_fast::{CrcAlgorithm, Digest};
 
 use super::Mapping;
+use super::reads::Reads;
 
 /// Bytes are moved and hashed in steps of this size, so that the hash finds them in the processor's cache.
 pub(super) const STEP: usize = 512 << 10;
@@ -58,7 +59,7 @@ impl Checksum {
 enum Contents {
     File(Arc<File>),
     Mapped(Mapping),
-    Stored(File),
+    Stored(File, Arc<Reads>),
     /// Each range with the offset at which it ends.
     Ranges(Vec<(u64, Bytes)>, IsSound),
 }
@@ -93,8 +94,13 @@ impl Parcel {
         Self { contents, length, checksum: OnceLock::new(), withdrawn: AtomicBool::new(false) }
     }
 
-    pub fn stored(file: File, length: u64, checksum: u64) -> Self {
-        Self { contents: Contents::Stored(file), length, checksum: checksum.into(), withdrawn: AtomicBool::new(false) }
+    pub fn stored(file: File, reads: Arc<Reads>, length: u64, checksum: u64) -> Self {
+        Self {
+            contents: Contents::Stored(file, reads),
+            length,
+            checksum: checksum.into(),
+            withdrawn: AtomicBool::new(false),
+        }
     }
 
     /// The file, if its pages are in memory to be sent as they are.
@@ -102,7 +108,7 @@ impl Parcel {
         match &self.contents {
             Contents::File(file) => Some(file),
             Contents::Mapped(mapping) => Some(mapping.file()),
-            Contents::Stored(_) | Contents::Ranges(..) => None,
+            Contents::Stored(..) | Contents::Ranges(..) => None,
         }
     }
 
@@ -111,7 +117,7 @@ impl Parcel {
     }
 
     pub fn is_stored(&self) -> bool {
-        matches!(self.contents, Contents::Stored(_))
+        matches!(self.contents, Contents::Stored(..))
     }
 
     pub fn withdraw(&self) {
@@ -140,7 +146,7 @@ impl Parcel {
             Contents::Ranges(ranges, is_sound) => {
                 pieces(ranges, offset, length).next().filter(|piece| piece.len() == length && is_sound(piece))
             }
-            Contents::File(_) | Contents::Stored(_) => None,
+            Contents::File(_) | Contents::Stored(..) => None,
         }
     }
 
@@ -148,7 +154,7 @@ impl Parcel {
         match &self.contents {
             Contents::File(file) => file.read_exact_at(buffer, offset),
             Contents::Mapped(mapping) => buffer.write_all(&mapping.bytes()[offset as usize..][..buffer.len()]),
-            Contents::Stored(file) => super::direct::read(file, buffer, offset),
+            Contents::Stored(file, reads) => reads.track(|| super::direct::read(file, buffer, offset)),
             Contents::Ranges(ranges, is_sound) => pieces(ranges, offset, buffer.len()).try_for_each(|piece| {
                 if is_sound(piece) { buffer.write_all(piece) } else { Err(io::ErrorKind::InvalidData.into()) }
             }),

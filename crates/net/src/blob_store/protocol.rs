@@ -6,7 +6,7 @@
 //!
 //! Once the puller has them all it sends one byte, and only then does the server send `Checksum`: until that moment the
 //! kernel may still read the publisher's pages, so only then can the server know that they were not withdrawn too
-//! early. `Missing` or `Corrupt` may stand in for any answer, and ends the transfer.
+//! early. `Missing`, `Corrupt` or `Unreadable` may stand in for any answer, and ends the transfer.
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::time::Duration;
@@ -87,6 +87,7 @@ pub(super) enum Answer {
     Checksum(u64),
     Missing,
     Corrupt,
+    Unreadable,
 }
 
 impl Answer {
@@ -100,6 +101,7 @@ impl Answer {
             Self::Missing => (3, 0),
             Self::Step => (4, 0),
             Self::Corrupt => (5, 0),
+            Self::Unreadable => (7, 0),
             Self::Delta(literals) => (6, literals),
         };
         stream.write_all(&[&[code][..], &value.to_le_bytes()].concat())?;
@@ -109,7 +111,11 @@ impl Answer {
 
     /// What this answer means to a puller that expected another.
     pub fn into_error(self) -> PullError {
-        if matches!(self, Self::Missing) { PullError::Missing } else { PullError::Corrupt }
+        match self {
+            Self::Missing => PullError::Missing,
+            Self::Unreadable => PullError::Unreadable,
+            _ => PullError::Corrupt,
+        }
     }
 
     pub fn decode([code, value @ ..]: [u8; Self::LEN]) -> Self {
@@ -120,6 +126,7 @@ impl Answer {
             (3, _) => Self::Missing,
             (4, _) => Self::Step,
             (6, literals) => Self::Delta(literals),
+            (7, _) => Self::Unreadable,
             _ => Self::Corrupt,
         }
     }

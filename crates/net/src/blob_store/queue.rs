@@ -105,7 +105,15 @@ impl State {
         match (asked, result) {
             _ if pull.cancelled.load(Ordering::Relaxed) => {}
             (None, Ok(TRIFLE..)) => peers.for_each(|peer| peer.is_worth_asking.store(true, Ordering::Relaxed)),
-            (Some(asked), Err(error @ (PullError::Missing | PullError::Corrupt | PullError::Unreachable(_)))) => {
+            (
+                Some(asked),
+                Err(
+                    error @ (PullError::Missing
+                    | PullError::Corrupt
+                    | PullError::Unreadable
+                    | PullError::Unreachable(_)),
+                ),
+            ) => {
                 for peer in peers.chain([asked]).filter(|peer| peer.origin == asked.origin) {
                     peer.is_worth_asking.store(false, Ordering::Relaxed);
                     peer.has_failed.fetch_or(*error != PullError::Missing, Ordering::Relaxed);

@@ -86,6 +86,7 @@ pub(super) fn serve(
         Ok(parcel) => parcel,
         Err(PullError::Missing) => return Answer::Missing.write(stream),
         Err(PullError::Corrupt) => return Answer::Corrupt.write(stream),
+        Err(PullError::Unreadable) => return Answer::Unreadable.write(stream),
         Err(other) => return Err(io::Error::other(other)),
     };
     let age = || order.age + arrived.elapsed();
@@ -140,7 +141,10 @@ impl Transfer<'_> {
             Some(bytes) => bytes,
             None if hashing || direct.is_none() => {
                 let buffer = self.buffer.get_or_insert_with(|| Aligned::new(length));
-                parcel.read(offset, &mut buffer[..length]).inspect_err(|_| drop(Answer::Corrupt.write(stream)))?;
+                parcel.read(offset, &mut buffer[..length]).inspect_err(|error| {
+                    let may_pass = error.raw_os_error() == Some(libc::EIO);
+                    drop(if may_pass { Answer::Unreadable } else { Answer::Corrupt }.write(stream));
+                })?;
                 &buffer[..length]
             }
             None => &[],

@@ -8,8 +8,8 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use bytes::Buf;
 use rustix::fs::FallocateFlags;
@@ -17,6 +17,7 @@ use rustix::io::Errno;
 
 use super::PullError;
 use super::parcel::Parcel;
+use super::reads::Reads;
 use crate::syncs::counted;
 use crate::worker::lock;
 
@@ -40,6 +41,7 @@ pub(super) struct Shelf {
     spares: Mutex<Vec<(PathBuf, u64)>>,
     /// The length of the last parcel to be begun, if it did not fit.
     pub refused: AtomicU64,
+    pub reads: Arc<Reads>,
 }
 
 /// A parcel being written. Its file is deleted unless it gets a name.
@@ -86,7 +88,13 @@ impl Shelf {
             }
         }
         Ok((
-            Self { folder, scratch_count: AtomicU64::new(0), spares: Mutex::default(), refused: AtomicU64::new(0) },
+            Self {
+                folder,
+                scratch_count: AtomicU64::new(0),
+                spares: Mutex::default(),
+                refused: AtomicU64::new(0),
+                reads: Arc::default(),
+            },
             stored,
         ))
     }
@@ -111,10 +119,12 @@ impl Shelf {
         }
         let length = metadata.len().checked_sub(TRAILER_LEN).ok_or(PullError::Corrupt)?;
         let mut trailer = [0; TRAILER_LEN as usize];
-        file.read_exact_at(&mut trailer, length).map_err(PullError::reading)?;
+        self.reads.track(|| file.read_exact_at(&mut trailer, length)).map_err(PullError::reading)?;
         let mut trailer = &trailer[..];
         match std::array::from_fn(|_| trailer.get_u64_le()) {
-            [stated, checksum, TRAILER_MAGIC] if stated == length => Ok(Parcel::stored(file, length, checksum)),
+            [stated, checksum, TRAILER_MAGIC] if stated == length => {
+                Ok(Parcel::stored(file, self.reads.clone(), length, checksum))
+            }
             _ => Err(PullError::Corrupt),
         }
     }

@@ -332,6 +332,7 @@ impl Job {
             JobLogEntry::Rehome { layout, ref homes } => layout == self.layout && self.rehome(homes, members),
             JobLogEntry::RepairFromHolders => self.begin_repairs(members, true),
             JobLogEntry::Repair => self.begin_repairs(members, false) | self.spread_guests_copies(members),
+            JobLogEntry::ReleaseHolder(holder) => self.release_holder(holder, members),
             JobLogEntry::Repaired { holder, ref ranks } => self.end_repairs(holder, ranks, members),
             JobLogEntry::Unrestorable { rank, epoch } => {
                 self.running(rank, epoch).map(|post| post.strand(members)).is_some()

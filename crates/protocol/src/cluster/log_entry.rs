@@ -193,7 +193,7 @@ impl Crash {
 pub enum Stall {
     /// An answer from this machine, which the pool has not given up.
     Link(MachineId),
-    /// A write to its own disk.
+    /// A write to its own disk, or a read from it.
     Disk,
     /// Any word from the job's launcher.
     Launcher,
@@ -387,4 +387,6 @@ pub enum JobLogEntry {
     /// For some seconds, ranks that run nowhere have been short of copies, or guests have had all theirs in one zone. They are to
     /// get further holders.
     Repair,
+    /// This draining machine is no third holder any more of the waiting ranks whose other holders are enough.
+    ReleaseHolder(MachineId),
 }

@@ -44,7 +44,9 @@ impl Job {
             (name, Stall::Disk) if members.has_full_disk(by, &self.spec) => {
                 format!("the disk of {name} is full; free some space")
             }
-            (by, Stall::Disk) => format!("the disk of {by} does not complete a write; repair or stop that machine"),
+            (by, Stall::Disk) => {
+                format!("the disk of {by} does not complete a write or read; repair or stop that machine")
+            }
             (by, Stall::Stopped(rank)) => format!("rank {rank} on {by} has been stopped; send it SIGCONT, or kill it"),
             (by, Stall::Restore(rank)) => {
                 format!("{by} fails to fetch the checkpoint of rank {rank}; see its agent's log")

@@ -216,7 +216,7 @@ pub struct Space {
     pub is_computing: bool,
     /// Some such rank has much to read, or has printed much that is yet to be published.
     pub is_backlogged: bool,
-    /// The number of a write or read of the logs that ranks wait for.
+    /// The number of a write or read of the logs that ranks wait for, or else of a read of a parcel.
     pub awaited_transfer: Option<u64>,
     /// A rank that somebody else has stopped with a signal.
     pub stopped: Option<Rank>,
@@ -346,6 +346,8 @@ pub enum TransferError {
     Unreachable,
     /// The source lacks it, or has it damaged.
     Unsound,
+    /// The source's storage has failed a read. That may pass, or be a bad sector.
+    Unreadable,
     /// This machine has no room for it.
     DiskFull,
     /// This machine could not run the rank anyway.

@@ -15,6 +15,8 @@ use crate::types::manifest::Manifest;
 
 /// A holder is given up after this many unsound answers. One may only mean that it had just replaced its checkpoint.
 const TRIES: u32 = 2;
+/// Failed reads count as unsound answers once they have gone on for this long.
+const UNREADABLE_MAX: Millis = 60_000;
 
 enum Step {
     Choosing {
@@ -33,11 +35,19 @@ pub(crate) struct Restore {
     step: Step,
     /// By holder: all failures, and those that were unsound answers.
     failures: BTreeMap<MachineId, (u32, u32)>,
+    /// When each holder has first failed a read.
+    unreadable_since: BTreeMap<MachineId, Millis>,
 }
 
 impl Restore {
     pub fn new(rank: Rank, epoch: Epoch) -> Restore {
-        Restore { rank, epoch, step: Step::Choosing { after: 0 }, failures: BTreeMap::new() }
+        Restore {
+            rank,
+            epoch,
+            step: Step::Choosing { after: 0 },
+            failures: BTreeMap::new(),
+            unreadable_since: BTreeMap::new(),
+        }
     }
 
     /// A rank of a job that is restarted from an archive, for the first time.
@@ -123,9 +133,11 @@ impl Restore {
         match result {
             Ok(()) => self.step = Step::Fetched(std::mem::take(stored_replica)),
             Err(TransferError::Unfit(reason)) => self.step = Step::Unfit(reason),
-            Err(TransferError::Unsound) => {
+            Err(error @ (TransferError::Unsound | TransferError::Unreadable)) => {
                 read_repair.suspect(holder, self.rank, stored_replica.0.parcels().collect());
-                self.failed(holder, true, now)
+                let may_pass = error == TransferError::Unreadable
+                    && now < *self.unreadable_since.entry(holder).or_insert(now) + UNREADABLE_MAX;
+                self.failed(holder, !may_pass, now)
             }
             Err(_) => self.failed(holder, false, now),
         }

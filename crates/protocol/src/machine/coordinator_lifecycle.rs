@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::cluster::history::HistoryRelation;
 use crate::cluster::log_snapshot::LogSnapshot;
-use crate::cluster::{LogEntry, MachineSpec};
+use crate::cluster::{LogEntry, MachineSpec, Members};
 use crate::machine::{Machine, Standing};
 use crate::marks::mark;
 use crate::membership::resumption::{Respondent, Resumption, SeatLog, SeatState};
@@ -110,10 +110,10 @@ pub struct CoordinatorLifecycle {
 }
 
 impl CoordinatorLifecycle {
-    /// For a `machine` that has been given what its disk has of the cluster log.
-    pub fn new(store: Store, machine: &Machine, has_old_seat: bool, now: Millis) -> CoordinatorLifecycle {
+    /// For a `machine` that has been given what its disk has of the cluster log. It may have yet to apply that, so the members
+    /// at its end are given as `stored`.
+    pub fn new(store: Store, machine: &Machine, stored: &Members, has_old_seat: bool, now: Millis) -> Self {
         let (era, floor) = (machine.cluster_history().era(), Era::default());
-        let members = &machine.pool().members;
         CoordinatorLifecycle {
             store,
             era,
@@ -128,7 +128,7 @@ impl CoordinatorLifecycle {
             resumption: Resumption::default(),
             next_asking: now,
             log: None,
-            former_seats: members.judges().map(|id| MachineSpec::clone(&members.live[&id].spec)).collect(),
+            former_seats: stored.judges().map(|id| MachineSpec::clone(&stored.live[&id].spec)).collect(),
             is_behind: false,
             is_retired: false,
             trusts_disks: false,
@@ -384,7 +384,7 @@ impl CoordinatorLifecycle {
         *self = CoordinatorLifecycle {
             floor: self.floor,
             trusts_disks: self.trusts_disks,
-            ..CoordinatorLifecycle::new(self.store, machine, false, now)
+            ..CoordinatorLifecycle::new(self.store, machine, &machine.pool().members, false, now)
         };
         machine.handle_serving(false, now);
         true

@@ -75,6 +75,10 @@ impl Machine {
             (may_leave && pool.is_idle(me), LogEntry::Left(me)),
         ];
         outbox.proposals.extend(wishes.into_iter().filter(|(wished, _)| *wished).map(|(_, log_entry)| log_entry));
+        for (id, job) in pool.running().filter(|_| member.draining) {
+            let spared = job.ranks_that_can_spare(me, &pool.members).next();
+            outbox.proposals.extend(spared.map(|_| LogEntry::Job(id, JobLogEntry::ReleaseHolder(me))));
+        }
         self.retry_disk(&member.disk_full, now);
         self.review_seat(&member, now);
         self.tend_unavailable_jobs(now);

@@ -27,7 +27,8 @@ impl ReadRepair {
     }
 
     pub(super) fn handle_stored(&mut self, me: MachineId, parcel: Parcel, result: &Result<(), TransferError>) {
-        let source = self.sources.remove(&parcel).filter(|it| *it != me && *result == Err(TransferError::Unsound));
+        let is_suspect = matches!(result, Err(TransferError::Unsound | TransferError::Unreadable));
+        let source = self.sources.remove(&parcel).filter(|it| *it != me && is_suspect);
         source.into_iter().for_each(|source| self.suspect(source, parcel.rank, vec![parcel]));
     }
 

@@ -146,6 +146,13 @@ pub(crate) enum Sight<'a> {
         stream: Stream,
         bytes: &'a [u8],
     },
+    /// A machine keeps these bytes of a job that has ended, for a launcher to publish.
+    Kept {
+        job: JobId,
+        stream: Stream,
+        start: Offset,
+        bytes: &'a [u8],
+    },
     Told {
         job: JobId,
         event: &'a Event,
@@ -236,6 +243,10 @@ impl Checkers {
         let mut checkers = Checkers::default();
         checkers.liveness.retries_replays = retries_replays;
         checkers
+    }
+
+    pub fn published(&self, job: JobId, stream: Stream) -> &[u8] {
+        self.output.published(job, stream)
     }
 
     pub fn see(&mut self, now: Millis, sight: &Sight) -> Result<(), (Promise, String)> {

@@ -18,6 +18,10 @@ pub(super) struct Output {
 }
 
 impl Output {
+    pub fn published(&self, job: JobId, stream: Stream) -> &[u8] {
+        self.published.get(&job).and_then(|streams| streams.get(&stream)).map_or(&[], |bytes| bytes)
+    }
+
     pub fn see(&mut self, sight: &Sight, finishers: &Finishers) -> Verdict {
         match *sight {
             Sight::Published { job, stream, bytes } if stream.lane != Lane::Exit => {
@@ -26,6 +30,12 @@ impl Output {
             Sight::Published { job, stream, .. } => {
                 let finisher = finishers.get(&(job, stream.from)).map(|(_, toy)| (stream.from, toy.clone()));
                 self.exited.entry(job).or_default().extend(finisher);
+            }
+            Sight::Kept { job, stream, start, bytes } => {
+                let published = self.published(job, stream).iter().skip(start as usize);
+                if published.zip(bytes).any(|(published, kept)| published != kept) {
+                    return Err(format!("job {job} leaves other bytes on {stream:?} than it has published"));
+                }
             }
             // Whatever is doubled or lost across a restart then shows as other bytes.
             Sight::Restarted { job, plan, after, returned_to, .. } => {

@@ -11,7 +11,7 @@ pub(crate) use wing::{Blob, Chore, Wing};
 use holdfast_protocol::cluster::{Change, JobSpec, LogEntry, Pool};
 use holdfast_protocol::io::frame::Packet;
 use holdfast_protocol::io::host::{Host, JobHost, Network};
-use holdfast_protocol::{JobId, MachineId, View};
+use holdfast_protocol::{JobId, Lane, MachineId, Offset, Rank, Stream, View};
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -25,7 +25,15 @@ pub(crate) enum Request {
     Send { to: MachineId, can_dial: bool, packet: Packet },
     Forget(MachineId),
     Append(LogEntry),
-    EndJob(JobId),
+    EndJob(JobId, Vec<OutputLog>),
+}
+
+/// A log of output, as it was when its job was deleted.
+pub(crate) struct OutputLog {
+    pub stream: Stream,
+    pub tape: tapes::Tape,
+    /// What lies before this is kept for a launcher.
+    pub kept_below: Offset,
 }
 
 /// The pool in its latest views, which the nodes of a large one share.
@@ -36,6 +44,8 @@ pub(crate) type Folds = Rc<RefCell<BTreeMap<View, (Arc<Pool>, Vec<Change>)>>>;
 pub(crate) struct Body {
     pub requests: Vec<Request>,
     pub wings: BTreeMap<JobId, Wing>,
+    /// How far the output of the job that is ending is to be kept.
+    pub kept_output: BTreeMap<Stream, Offset>,
     /// A job's `program` begins with an index into these.
     pub programs: Vec<Program>,
     pub log_budget: u64,
@@ -95,9 +105,17 @@ impl Host for Body {
         wing
     }
 
+    fn keep_output(&mut self, _: JobId, ends: Vec<(Stream, Offset)>) {
+        self.kept_output = ends.into_iter().collect();
+    }
+
     fn end_job(&mut self, id: JobId) {
-        self.wings.remove(&id);
-        self.requests.push(Request::EndJob(id));
+        let ends = std::mem::take(&mut self.kept_output);
+        let logs = self.wings.remove(&id).into_iter().flat_map(|wing| wing.memory.logs);
+        let output = logs.filter(|(stream, _)| stream.to == Rank::LAUNCHER && Lane::OUTPUT.contains(&stream.lane));
+        let kept_below = |stream| ends.get(&stream).copied().unwrap_or(0);
+        let output = output.map(|(stream, log)| OutputLog { stream, tape: log.tape, kept_below: kept_below(stream) });
+        self.requests.push(Request::EndJob(id, output.collect()));
     }
 
     fn close_job(&mut self, id: JobId) {

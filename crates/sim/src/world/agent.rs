@@ -211,11 +211,24 @@ impl World<'_> {
                 Request::Send { to, can_dial, packet } => self.send(site, to, can_dial, packet),
                 Request::Forget(peer) => self.forget(id, peer),
                 Request::Append(log_entry) => self.append(site, log_entry),
-                Request::EndJob(job) => _ = self.sites[site].disk.folders.remove(&job),
+                Request::EndJob(job, output) => self.delete_job(site, job, &output),
             }
         }
         self.node(site).body.requests = requests;
         self.tend_wings(site, view_before);
+    }
+
+    fn delete_job(&mut self, site: SiteId, job: holdfast_protocol::JobId, output: &[crate::host::OutputLog]) {
+        self.sites[site].disk.folders.remove(&job);
+        for log in output {
+            let (stream, start, end) = (log.stream, log.tape.start, log.tape.end());
+            let bytes = log.tape.slice(stream, start..log.kept_below.clamp(start, end));
+            self.see(Sight::Kept { job, stream, start, bytes });
+            if self.checkers.published(job, stream).len() < end as usize {
+                let is_kept = log.kept_below >= end;
+                self.mark(site, if is_kept { "unpublished output is kept" } else { "unpublished output is dropped" });
+            }
+        }
     }
 
     pub(super) fn hand_in_reports(&mut self, site: SiteId) {

@@ -391,6 +391,7 @@ fn name_log_entry(log_entry: &LogEntry) -> &'static str {
             JobLogEntry::Switch { .. } => "decree Switch",
             JobLogEntry::NoRoom { .. } => "decree NoRoom",
             JobLogEntry::Rebalance { .. } => "decree Rebalance",
+            JobLogEntry::ReleaseHolder(_) => "decree ReleaseHolder",
         },
     }
 }

@@ -38,6 +38,9 @@ impl World<'_> {
             Target::HolderOf(rank, turn) => post(rank)
                 .and_then(|(job, rank)| job.post(rank)?.wanted_holders().nth(turn))
                 .map(|id| self.directory[&id]),
+            Target::ThirdHolderOf(rank) => post(rank)
+                .and_then(|(job, rank)| job.post(rank)?.holders.iter().find(|holder| !holder.wanted))
+                .map(|holder| self.directory[&holder.machine]),
             Target::Marked => Some(marked),
         };
         site.filter(|site| self.machines().contains(site) && self.sites[*site].node.is_some())
@@ -113,6 +116,7 @@ impl World<'_> {
             }
             Fault::FillDisk(_, lasting) => self.sites[site].full_until = self.now + lasting,
             Fault::ShrinkDisk(_, lasting) => self.sites[site].small_until = self.now + lasting,
+            Fault::FailReads(_, lasting) => self.sites[site].unreadable_until = self.now + lasting,
             Fault::StallDisk(_, lasting) => self.sites[site].stalled_until = self.now + lasting,
             Fault::Corrupt(_) => {
                 self.sites[site].disk.corrupt(&mut self.rng);
@@ -296,7 +300,10 @@ impl World<'_> {
 fn targets(fault: &Fault) -> Vec<Target> {
     match fault {
         Fault::Destroy(target) | Fault::Corrupt(target) | Fault::Drain(target) | Fault::Notice(target) => vec![*target],
-        Fault::Fade(target, _) | Fault::StallDisk(target, _) | Fault::Lossy(target, _) => vec![*target],
+        Fault::Fade(target, _)
+        | Fault::StallDisk(target, _)
+        | Fault::FailReads(target, _)
+        | Fault::Lossy(target, _) => vec![*target],
         Fault::Pause(target, _) | Fault::ClockJump(target, _) | Fault::FillDisk(target, _) => vec![*target],
         Fault::Restart(target, ..) | Fault::Flap(target, ..) | Fault::Slow(target, ..) => vec![*target],
         Fault::ShrinkDisk(target, _) => vec![*target],

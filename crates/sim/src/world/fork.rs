@@ -127,7 +127,7 @@ impl World<'_> {
                 match request {
                     Request::Append(log_entry) => fork.log_entries.push(log_entry),
                     Request::Send { to, packet, .. } => sent.push((machine.spec().id, to, packet)),
-                    Request::Forget(_) | Request::EndJob(_) => {}
+                    Request::Forget(_) | Request::EndJob(..) => {}
                 }
             }
         }

@@ -102,6 +102,7 @@ struct Site {
     full_until: Millis,
     small_until: Millis,
     stalled_until: Millis,
+    unreadable_until: Millis,
     busy: rates::Busy,
     paused_until: Millis,
     lossy_until: Millis,

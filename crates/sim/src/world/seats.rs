@@ -59,7 +59,8 @@ impl World<'_> {
         // A seat's folder is found by its era, and is wiped when the seat is given up.
         place.disk.has_seat &=
             self.cluster_log.voters.contains(&site) && machine.cluster_history().era() == self.cluster_log.era;
-        let coordinator_lifecycle = CoordinatorLifecycle::new(store, machine, place.disk.has_seat, now);
+        let coordinator_lifecycle =
+            CoordinatorLifecycle::new(store, machine, &machine.pool().members, place.disk.has_seat, now);
         place.office = Some(Office {
             coordinator_lifecycle,
             known: 0,

@@ -56,6 +56,9 @@ impl World<'_> {
         {
             return Err(TransferError::Unreachable);
         }
+        if self.now < self.sites[source].unreadable_until {
+            return Err(TransferError::Unreadable);
+        }
         self.blob_at(source, job, parcel).ok_or(TransferError::Unsound)
     }
 

@@ -114,3 +114,29 @@ fn a_hung_disk_passes_for_no_copy_without_a_majority() {
             .with(At(50_000), Burst(vec![Destroy(Any(0)), Destroy(Any(1))]))
     });
 }
+
+/// Bug K160.
+#[test]
+fn copies_that_cannot_be_read_for_a_while_are_not_given_up() {
+    completes(|seed| {
+        let faults = vec![FailReads(HolderOf(0, 0), 20_000), FailReads(HolderOf(0, 1), 20_000), Destroy(HostOf(0))];
+        Scenario::plain(seed, 6, 6).with(At(4_000 + 37 * seed), Burst(faults))
+    });
+}
+
+/// Bug K103. Its successor's copy is then the last.
+#[test]
+fn the_third_holder_of_a_waiting_rank_can_be_drained() {
+    let released = |delay| After { mark: "a draining third holder is released", count: 1, delay };
+    let campaign = holdfast_sim::run_seeds(0..20, crate::THREADS, |seed| {
+        let mut scenario = Scenario { store: Some(Store::Site), calm_at: 60_000, ..Scenario::plain(seed, 8, 1) };
+        (scenario.jobs[0].min_machines, scenario.jobs[0].program.rounds) = (8, 200);
+        scenario
+            .with(At(6_000 + 37 * seed), Destroy(HostOf(0)))
+            .with(At(25_000), Drain(ThirdHolderOf(0)))
+            .with(released(5_000), Burst(vec![Destroy(HolderOf(0, 0)), Destroy(HolderOf(0, 1))]))
+            .with(At(55_000), Burst(vec![Join; 4]))
+    });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
+    assert_eq!(["a draining third holder is released", "a job completes"].map(|it| campaign.marks[it]), [20; 2]);
+}

@@ -5,6 +5,7 @@ mod cuts;
 mod found;
 mod full_disks;
 mod global;
+mod kept_output;
 mod large_ranks;
 mod last_copies;
 mod model;

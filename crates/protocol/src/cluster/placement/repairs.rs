@@ -242,6 +242,34 @@ impl Job {
         changed
     }
 
+    /// The waiting ranks of which this machine is a third holder, and that have all the copies which the pool can give them on
+    /// machines that stay, and at least two.
+    pub(crate) fn ranks_that_can_spare(&self, holder: MachineId, members: &Members) -> impl Iterator<Item = Rank> {
+        let policy = Policy::new(&self.spec, self.stall);
+        let can_spare = move |post: &Post| {
+            let others = post.sources(members).filter(|it| *it != holder && policy.can_hold(&members.live[it]));
+            post.is_ready_to_start(members)
+                && post.holders.iter().any(|it| it.machine == holder && !it.wanted)
+                && others.count() >= COPIES
+                && !post.is_due_for_repair(members, policy)
+                && !post.live_holders(members).any(|it| it.machine != holder && post.awaits_copy_at(it.machine))
+        };
+        self.posts.unplaced().filter(move |(_, post)| can_spare(post)).map(|(rank, _)| rank)
+    }
+
+    /// Strikes it off for those. True if there were any.
+    pub(in crate::cluster) fn release_holder(&mut self, holder: MachineId, members: &Members) -> bool {
+        let ranks = Vec::from_iter(self.ranks_that_can_spare(holder, members));
+        for rank in &ranks {
+            mark("a draining third holder is released");
+            let post = &mut self.posts[rank.0 as usize];
+            post.holders.retain(|it| it.machine != holder);
+            post.repairs.retain(|it| it.holder != holder);
+            post.replica_set_version += 1;
+        }
+        !ranks.is_empty()
+    }
+
     /// True if the holder has thereby become ready for any of the ranks.
     pub(in crate::cluster) fn end_repairs(
         &mut self,
