@@ -18,7 +18,7 @@ def main(folder):
 
     pool = Pool(folder, 2)
     # The founder leads and goes last, so its log grows beyond those of the three.
-    founder, gone = sorted(pool.machines, key=lambda seat: next(line for line in log(seat).splitlines() if "serving=true" in line))
+    _, gone = sorted(pool.machines, key=lambda seat: next(line for line in log(seat).splitlines() if "serving=true" in line))
     three = [pool.grow() for _ in range(3)]
     until(lambda: all("serving=true" in log(seat) for seat in three), 30)
     if "--control" not in sys.argv:
