@@ -50,6 +50,7 @@ impl DataDir {
         let failed = |error| Error::DataDir(path.into(), error);
         DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
         let lock = File::open(path).map_err(failed)?;
+        crate::ownership::check(path).map_err(failed)?;
         close_to_others(path, &lock).map_err(failed)?;
         lock.try_lock().map_err(|_| Error::DataDirInUse(path.into()))?;
         let path = path.canonicalize().map_err(failed)?;
@@ -68,7 +69,7 @@ impl DataDir {
     /// A machine whose folder has been emptied has none of the copies that it is counted on for, so it must leave.
     pub fn check_intact(&self) -> Result<(), Error> {
         match ["disk", "parcels"].iter().any(|name| self.path.join(name).try_exists().is_ok_and(|exists| !exists)) {
-            true => Err(Error::DataDirEmptied(self.path.clone())),
+            true => Err(crate::ownership::leave_emptied(&self.path)),
             false => Ok(()),
         }
     }

@@ -21,6 +21,7 @@ mod loader;
 mod log;
 mod mailbox;
 mod migration;
+mod ownership;
 mod patience;
 mod paused_waits;
 mod promptness;
