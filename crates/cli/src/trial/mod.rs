@@ -2,6 +2,7 @@
 
 mod comparison;
 mod outputs;
+mod working_directories;
 mod workplace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -192,6 +193,7 @@ impl Trial {
         let (outputs, workplace) = (Outputs(self.folder.path().join(name)), self.workplace.path());
         let sink = |lane| fs::create_dir_all(outputs.0.join(lane)).map(|()| ByRank(outputs.0.join(lane)));
         let (mut program, links) = workplace::prepare(&self.program, workplace, self.outside.path()).context(NoCopy)?;
+        working_directories::check(&program, [workplace, self.outside.path()]).context(NoCopy)?;
         // Input from a file can be read again. From anything else it cannot, and the runs will differ.
         rustix::fs::seek(rustix::stdio::stdin(), rustix::fs::SeekFrom::Start(self.input_at)).ok();
         program.environment.insert("PWD".into(), workplace.into());

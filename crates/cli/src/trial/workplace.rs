@@ -23,6 +23,7 @@ pub fn prepare(given: &Program, workplace: &Path, outside: &Path) -> Result<(Pro
     let (policy, directory) = (confinement::policy(&given.all_grants(), None)?, resolved(&given.directory));
     let take = |from: &Path, to: &Path| copy(from, to).and_then(|()| remove_hidden(given, &policy, from, to));
     take(&directory, workplace)?;
+    super::working_directories::link(given, workplace)?;
     // This command's own output grows from run to run.
     let logs = ["/proc/self/fd/1", "/proc/self/fd/2"].into_iter().flat_map(fs::read_link);
     logs.filter_map(|log| moved(&log, &directory, workplace)).for_each(|log| drop(fs::remove_file(log)));
