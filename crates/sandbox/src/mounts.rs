@@ -2,6 +2,8 @@
 //!
 //! Landlock can only allow a folder with all that is in it. This can hide the token file in the job's own directory.
 
+mod cover_mode;
+
 use std::collections::BTreeMap;
 use std::ffi::{CStr, CString};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -153,7 +155,7 @@ impl Mount {
 }
 
 pub(crate) fn cover_folder(source: &CStr, path: &CStr, flags: MountFlags) -> Result<()> {
-    rustix::mount::mount(source, path, c"tmpfs", flags, c"mode=100")
+    rustix::mount::mount(source, path, c"tmpfs", flags, cover_mode::option(path))
 }
 
 fn cover_file(path: &CStr, null: &OwnedFd) -> Result<()> {
