@@ -49,17 +49,22 @@ impl Logs {
         let path = folder.spool(if self.stderr { Lane::Stderr } else { Lane::Stdout });
         let mut reader = Reader::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let (mut stdout, mut looks_without_launcher) = (BufWriter::new(std::io::stdout().lock()), 0);
+        let mut total = 0;
         loop {
             looks_without_launcher = if folder.has_launcher() { 0 } else { looks_without_launcher + 1 };
-            let is_last_look = !self.follow || looks_without_launcher > 0 && sight.pool.has_ended(id);
+            let is_over = looks_without_launcher > 0 && sight.pool.has_ended(id);
             while let Some(chunk) = reader.next_chunk()? {
+                total += chunk.bytes.len() as u64;
                 if self.rank.is_empty() || self.rank.contains(&chunk.rank) {
                     stdout.write_all(&chunk.bytes)?;
                 }
             }
             stdout.flush()?;
+            if is_over && reader.is_cut_short(&path, total)? {
+                bail!("the rest of job {id}'s output is missing: {} is cut short or damaged", path.display());
+            }
             match looks_without_launcher {
-                _ if is_last_look => return Ok(()),
+                _ if is_over || !self.follow => return Ok(()),
                 0 => {}
                 LOOKS_WITHOUT_LAUNCHER => {
                     bail!("job {id} has no launcher to take its output; try `holdfast attach {id}`")

@@ -36,6 +36,16 @@ impl Cursor {
     /// Also returns how many bytes are in doubt, and the write that was under way.
     pub fn open(path: &Path, syncing: Syncing) -> io::Result<(Cursor, u64, Writing)> {
         let file = records::open(path, File::options().write(true).create(true))?;
+        Cursor::read(file, path, syncing)
+    }
+
+    /// How much has been shown, if the record is there and sound. Changes nothing.
+    pub fn peek(path: &Path) -> Option<u64> {
+        let file = records::open(path, File::options().read(true)).ok()?;
+        Cursor::read(file, path, Syncing::Never).ok().map(|(cursor, ..)| cursor.shown)
+    }
+
+    fn read(file: File, path: &Path, syncing: Syncing) -> io::Result<(Cursor, u64, Writing)> {
         let bytes = fs::read(path)?;
         let word = |index: usize| bytes.as_chunks().0.get(index).copied().map_or(0, u64::from_le_bytes);
         let last = Cursor { file, shown: word(0), syncing };

@@ -60,6 +60,12 @@ impl Reader {
         }
         Ok(self.chunks.pop_front())
     }
+
+    /// Whether the spool at `path`, which nobody writes and which has given `total` bytes, is known to have had more.
+    pub fn is_cut_short(&self, path: &Path, total: u64) -> io::Result<bool> {
+        let shown = Cursor::peek(&path.with_extension("shown"));
+        Ok(self.position < self.file.metadata()?.len() || shown.is_some_and(|shown| total < shown))
+    }
 }
 
 pub struct Spool {
