@@ -79,6 +79,7 @@ impl FileService {
     pub(super) fn follow_event(&mut self, id: u64, event: &Event) {
         if let Some(mut log) = self.files.undo_log.take() {
             let logged = log.follow_command(id, event, &self.files.paths, |id| self.files.has_writer(id));
+            let logged = logged.and(self.files.unlogged.left_running.follow(&log, id, event, &self.files.paths));
             self.files.undo_log = Some(log);
             self.abandon_log_unless(logged);
         } else {

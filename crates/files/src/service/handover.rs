@@ -218,6 +218,7 @@ impl FileService {
 
     /// Logs all changes from now on in `log`.
     pub fn log_changes(&mut self, mut log: UndoLog) {
+        self.files.undo_log.iter().for_each(|last| self.files.unlogged.left_running.add(last));
         let inherited = log.inherit_commands(self.files.undo_log.take(), &mut self.files.unlogged);
         self.files.undo_log = Some(log);
         self.abandon_log_unless(inherited);

@@ -34,7 +34,7 @@ pub(in crate::service) const REST_OF_SCRIPT: &str = "the rest of a rank's script
 /// A command that still has processes.
 #[derive(Default)]
 pub(super) struct Supervised {
-    text: String,
+    pub text: String,
     /// A restart from a set that began now would run it again.
     is_awaited: bool,
     is_unseen: bool,
@@ -87,6 +87,7 @@ pub(in crate::service) struct Unlogged {
     pub folder: Option<PathBuf>,
     /// Some rank has started a child, with or without a log.
     pub has_children: bool,
+    pub left_running: super::left_running::LeftRunning,
     commands: HashMap<u64, Supervised>,
 }
 
@@ -282,7 +283,9 @@ impl UndoLog {
             let Some(file) = self.unwritten.get_mut(&id) else { continue };
             let traits = |it: &Status| (it.id, it.size, it.mode);
             let has_contents = |now: &Status| {
-                now.modified == file.status.modified || file.digest.is_some_and(|it| digest(&path) == Some(it))
+                now.modified == file.status.modified
+                    && super::record::is_as_saved(&self.log.0, &file.records, &path, now)
+                    || file.digest.is_some_and(|it| digest(&path) == Some(it))
             };
             let Some(now) = status(&path).filter(|now| traits(now) == traits(&file.status) && has_contents(now)) else {
                 self.unwritten.remove(&id);

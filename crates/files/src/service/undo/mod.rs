@@ -16,6 +16,7 @@ mod ends;
 mod fences;
 mod gone;
 mod later;
+mod left_running;
 mod made;
 mod notes;
 mod originals;

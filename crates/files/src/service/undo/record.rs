@@ -94,7 +94,10 @@ impl Record {
         let (log, length) = (fs::read(folder.join(LOG))?, fs::read(folder.join(LENGTH))?);
         let noted = length.first_chunk().map(|it| u64::from_le_bytes(*it));
         let found = noted.and_then(|noted| {
-            let copy = length.strip_prefix(&encode_length(noted)[..])?;
+            let (start, copy) = length.split_at_checked(encode_length(0).len())?;
+            // The copy is never cut, so a log of its size has lost nothing.
+            let by_size = (copy.len() == log.len()).then_some(log.len() as u64);
+            let noted = if start == encode_length(noted) { noted } else { by_size? };
             Record::decode_all(&log, noted).or_else(|| Record::decode_all(copy.get(..noted as usize)?, noted))
         });
         found.ok_or(io::Error::new(io::ErrorKind::InvalidData, "the undo log is damaged"))
@@ -149,6 +152,22 @@ impl Digest {
 /// Whether a kept file has its `old` size and time, which damage leaves it and a write does not.
 pub(super) fn is_unchanged(kept: &Place, old: &Status) -> bool {
     kept.stat().map(crate::service::disk::status).is_ok_and(|now| (now.size, now.modified) == (old.size, old.modified))
+}
+
+/// Whether `path` has the contents that these `records` of a `log` have saved under the time that it has `now`. A tool may
+/// put the time back, and a store through a mapping need not change it.
+pub(super) fn is_as_saved(log: &File, records: &Range<u64>, path: &Path, now: &Status) -> bool {
+    let mut bytes = vec![0; (records.end - records.start) as usize];
+    let read = log.read_exact_at(&mut bytes, records.start).ok();
+    let sum = |range| checksum(&Place::exactly(path)?.open_plain(OFlags::RDONLY)?, range);
+    read.and_then(|()| Record::decode_all(&bytes, bytes.len() as u64)).is_some_and(|records| {
+        records.into_iter().all(|(_, record)| match record {
+            Record::Contents { offset, length, checksum, old, .. } if old.modified == now.modified => {
+                sum(offset..offset + length).ok() == Some(checksum)
+            }
+            _ => true,
+        })
+    })
 }
 
 /// The length and checksum of the body, if `bytes` begin with a sound header.
