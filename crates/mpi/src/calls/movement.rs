@@ -189,7 +189,9 @@ fn scatter_any<C: Count>(all: Spec<C>, own: Own<C>, root: i32, comm: Comm) -> Re
 
 fn allgather_any<C: Count>(own: Own<C>, all: Spec<C>, comm: Comm) -> Result<impl Algorithm> {
     let blocks = all.blocks(comm.others().size())?;
-    let own = own.resolve(Some(&blocks), &comm)?;
+    // Open MPI takes the rank's own block for `MPI_IN_PLACE`.
+    let is_lenient = abi::is_for_open_mpi() && !own.0.is_in_place();
+    let own = own.resolve((!is_lenient).then_some(&blocks), &comm)?;
     Ok(Round::next(&comm).plan(async move |round| allgather(round, &own, &blocks).await))
 }
 

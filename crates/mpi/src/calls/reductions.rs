@@ -64,6 +64,12 @@ impl Terms {
         Ok(input)
     }
 
+    /// For a call in which Open MPI takes one buffer for both as `MPI_IN_PLACE`.
+    fn input_or_output(self, count: impl Count, comm: &Comm) -> Result<Buffer> {
+        let is_in_place = self.send == self.receive && comm.remote.is_none() && crate::abi::is_for_open_mpi();
+        if is_in_place { self.output(count) } else { self.input(count, comm) }
+    }
+
     fn output(self, count: impl Count) -> Result<Buffer> {
         self.receive.items(count, self.datatype)
     }
@@ -141,7 +147,9 @@ async fn total_at_first(round: &Round, input: &Buffer, reduction: &Reduction) ->
 }
 
 fn allreduce<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
-    let (input, output) = (terms.input(count, &comm)?, terms.output(count)?);
+    let is_single = count.count().is_ok_and(|count| count == 1);
+    let input = if is_single { terms.input_or_output(count, &comm) } else { terms.input(count, &comm) }?;
+    let output = terms.output(count)?;
     let reduction = terms.reduction()?;
     Ok(Round::next(&comm).plan(async move |round| {
         if round.remote().is_none() {
@@ -185,7 +193,7 @@ fn reduce_scatter_block<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<
 
 fn scan<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
     comm.require_intra()?;
-    let (input, output) = (terms.input(count, &comm)?, terms.output(count)?);
+    let (input, output) = (terms.input_or_output(count, &comm)?, terms.output(count)?);
     let reduction = terms.reduction()?;
     Ok(Round::next(&comm).plan(async move |round| {
         output.copy_from(&algorithms::scan(round.local(), &input, &reduction).await.inclusive);
@@ -194,7 +202,7 @@ fn scan<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> 
 
 fn exscan<C: Count>(terms: Terms, count: C, comm: Comm) -> Result<impl Algorithm> {
     comm.require_intra()?;
-    let (input, reduction) = (terms.input(count, &comm)?, terms.reduction()?);
+    let (input, reduction) = (terms.input_or_output(count, &comm)?, terms.reduction()?);
     let output = (comm.rank > 0).then(|| terms.output(count)).transpose()?;
     Ok(Round::next(&comm).plan(async move |round| {
         let below = algorithms::scan(round.local(), &input, &reduction).await.exclusive;

@@ -85,6 +85,7 @@ soft_floats! {
 }
 
 pub fn find(op: Predefined, Operand { family, scalar }: Operand) -> Option<Kernel> {
+    let family = if matches!(family, Family::Byte) && crate::abi::is_for_open_mpi() { Family::Integer } else { family };
     match scalar {
         Scalar::I8 => integer::<i8>(op, family),
         Scalar::I16 => integer::<i16>(op, family),
