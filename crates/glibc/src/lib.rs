@@ -1,5 +1,7 @@
 //! What glibc 2.28 lacks, so that one build runs from RHEL 8 on. `scripts/lower-glibc.py` does the rest, after linking.
 
+pub mod hidden;
+
 use std::ffi::CStr;
 
 /// Defines functions that are one system call, and that are not exported. They go through libc's `syscall`, which sets

@@ -99,7 +99,7 @@ macro_rules! hidden {
         static FOUND: AtomicPtr<libc::c_void> = AtomicPtr::new(std::ptr::null_mut());
         let mut found = FOUND.load(Relaxed);
         if found.is_null() {
-            found = libc::dlsym(libc::RTLD_NEXT, concat!($name, "\0").as_ptr().cast());
+            found = holdfast_glibc::hidden::next(std::ffi::CStr::from_ptr(concat!($name, "\0").as_ptr().cast()));
             assert!(!found.is_null(), concat!("no library defines ", $name));
             FOUND.store(found, Relaxed);
         }

@@ -46,11 +46,13 @@ mod staged;
 mod stand_in;
 mod startup;
 mod supervisor;
+mod symbol_lookups;
 mod system_calls;
 mod system_v;
 mod temporary_names;
 mod thread_locks;
 mod waits;
+mod word_expansion;
 mod wrappers;
 
 use holdfast_rank::Caller;

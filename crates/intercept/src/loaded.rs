@@ -43,7 +43,7 @@ pub(crate) fn any_object(mut test: &mut dyn FnMut(&dl_phdr_info, &[Elf64_Phdr]) 
 /// Where the parts of an object lie. It must not be used once that is unloaded.
 pub(crate) struct Object {
     pub path: Vec<u8>,
-    base: usize,
+    pub base: usize,
     /// Those that can be read, with their flags.
     segments: Vec<(Range<usize>, u32)>,
     relocations: Range<usize>,
@@ -241,6 +241,18 @@ impl<'a> Symbols<'a> {
     pub fn defined(&self) -> impl Iterator<Item = &'a [u8]> {
         self.table.iter().filter(|it| it.st_shndx != 0).map(|it| self.name(it))
     }
+}
+
+/// Visits each symbol that the library with this path defines, and its name.
+pub(crate) fn each_definition(path: &[u8], mut visit: impl FnMut(&CStr, &libc::Elf64_Sym)) {
+    // SAFETY: the loader gives each object's name as a C string, and a symbol's name is one too.
+    any_object(&mut |object, headers| unsafe {
+        let symbols = Symbols::of(object, headers).filter(|_| CStr::from_ptr(object.dlpi_name).to_bytes() == path);
+        let Some(symbols) = symbols else { return false };
+        let defined = symbols.table.iter().filter(|it| it.st_shndx != 0);
+        defined.for_each(|it| visit(CStr::from_ptr(symbols.name(it).as_ptr().cast()), it));
+        true
+    });
 }
 
 /// Makes the loader pass over this library's functions whose names begin so. What is bound to them stays bound.

@@ -74,6 +74,7 @@ extern "C" fn on_load(_: c_int, command_line: *const *const c_char) {
         stack::use_second_stacks();
         crate::cycle_counter::install();
     }
+    crate::symbol_lookups::install();
     holdfast_rank::handle_stop_signal();
     holdfast_rank::set_hooks(Hooks {
         before_attach,

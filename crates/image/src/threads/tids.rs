@@ -143,8 +143,7 @@ macro_rules! next {
 
 fn look_up(address: &AtomicUsize, name: &CStr) -> usize {
     if address.load(SeqCst) == 0 {
-        // SAFETY: the name ends with a zero.
-        address.store(unsafe { libc::dlsym(libc::RTLD_NEXT, name.as_ptr()) } as usize, SeqCst);
+        address.store(holdfast_glibc::hidden::next(name) as usize, SeqCst);
     }
     address.load(SeqCst)
 }
