@@ -14,5 +14,5 @@
   They leave out a stream whose replay has not matched, and what the gate holds unless only copies were lacking.
   The launcher makes the writes whose calls had returned, while its lease lasts (`unprotected-loss-drops-writes.py`). An agent keeps up to 256 MiB of a job for ten minutes, and 128 MiB in all after that.
 - **Rejected.** Leaving that end to the launcher too: stored cluster logs are folded by today's rules, so old jobs would come back to life.
-- **Still open.** Such writes are lost without a launcher, or if it cannot make them within about 6 s, since the files may be another job's by then. A named pool's job that halts at a replay which differs
+- **Still open.** Such writes are lost without a launcher, which `attach` says (`loss-without-launcher-drops-writes.py`, expected to fail), or if it cannot make them within about 6 s, since the files may be another job's by then. A named pool's job that halts at a replay which differs
   keeps what a slow reader had not taken, and `cancel` deletes that.

@@ -6,4 +6,7 @@
 - **Fix.** At its exit it moves the script's open file there.
 - **Test.** `tests/bugs/process/script-reads-programs-input-again.py`.
 - **Cost.** One request for each such file that the program has moved in.
-- **Still open.** Of a pipe or the job's stdin the rank takes up to 1 MiB at once, which the script then lacks (`script-lacks-rest-of-pipe.py`, expected to fail). A crash leaves the position alone.
+- **Pipes.** The rank read up to 1 MiB ahead. The stand-in now copies a pipe's bytes by `tee(2)`, and takes only those that the rank has used (`script-lacks-rest-of-pipe.py`). A file on the job's stdin is moved back.
+  That costs a second copy and a pipe of twice the size. If another process reads the same pipe meanwhile, the job stops.
+- **Rejected.** Reading no more than the program asks for: each 4 KiB of stdio would wait for the launcher.
+- **Still open.** The script lacks the rest of a named pipe, or of one on the job's stdin, which is now said (`script-lacks-rest-of-jobs-pipe.sh`, expected to fail). A crash gives nothing back.

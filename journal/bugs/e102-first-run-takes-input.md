@@ -6,4 +6,5 @@
 - **Fix.** The stand-in takes files back to their first positions. A Python keeps what it reads of inherited pipes, and the rank reads that first. Beyond 16 MiB the program is refused.
 - **Test.** `tests/bugs/process/first-run-takes-input.py`.
 - **Cost.** Two system calls for each `read` of a script's Python that has a pipe, and up to 16 MiB for each pipe.
-- **Still open.** A late program that is no Python, or a child of one, loses what it has read of a pipe (from reading the code).
+- **Other programs** keep their input too, if they are linked against MPI or import `dlopen`, and are no shell (`first-run-of-any-program-takes-input.py`). Doing so for all would cost each `tee` 16 MiB.
+- **Still open.** What a child of the first run has read of a pipe is lost (`first-runs-child-takes-input.sh`, expected to fail).

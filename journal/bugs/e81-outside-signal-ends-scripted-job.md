@@ -5,4 +5,4 @@
 - **Cause.** Any signal to a stand-in counted as its script's, unless the launcher left at once.
 - **Fix.** A `SIGHUP` is dropped within 30 s of the launcher's own. A `SIGKILL` counts only if the script has announced it, under `timeout`, or after `SIGTERM` or `SIGINT`.
 - **Test.** `tests/bugs/process/outside-signal-ends-scripted-job.py`.
-- **Cost.** A bare `SIGKILL` from a static tool of the script's is not announced, so its program runs on, and the job's code is 1.
+- **Cost.** A bare `SIGKILL` from a static tool of the script's is not announced, so its program runs on, and the job's code is 1 (`static-tools-kill-misses-program.py`, expected to fail).

@@ -7,4 +7,5 @@
 - **Test.** `tests/bugs/process/threads-outlive-exec.py`.
 - **Cost.** One atomic load for each of those calls.
 - **Rejected.** A signal would stop the threads at once, but one may have a lock that the rank needs to end.
-- **Still open.** Until such a call a thread still computes, writes to mappings, and can crash or `abort` (`thread-aborts-after-exec.py`, expected to fail). A call that is under way is completed.
+- **A thread that crashes** or calls `abort` is stopped by a handler (`thread-aborts-after-exec.py`).
+- **Still open.** Until then a thread still computes and writes to mappings, and one that overflows its stack ends the rank. A call that is under way is completed.

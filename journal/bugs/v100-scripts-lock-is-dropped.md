@@ -6,4 +6,5 @@
 - **Fix.** After `exec`, the launcher takes the script's open file description, and the rank asks for the lock as its own, so the keeper has it too (`files/src/service/script_locks.rs`). It is not released by the rank if the script has left anything running.
 - **Test.** `tests/bugs/process/scripts-lock-is-dropped.py`.
 - **Cost.** [M11](../lapsed-locks.md) now holds for such a job: `restart` needs `--force`. Ranks whose scripts all want one exclusive lock wait for each other, as under any MPI.
-- **Left.** The lock of a script that waits for its program still ends with the launcher ([V140](v140-fixes-for-locks-and-second-runs.md); `scripts-lock-ends-with-launcher.sh`). Record locks are not passed on; no shell takes those. Nor is any lock where the kernel refuses `pidfd_getfd`. After `exec`, the lock ends when the rank closes the file, even if a process outside the script's group still has that.
+- **A script that waits** keeps its lock as its own ([V140](v140-fixes-for-locks-and-second-runs.md)). The keeper only has that description open until the program ends, as the program would (`scripts-lock-ends-with-launcher.sh`, `waiting-scripts-lock-outlasts-program.py`).
+- **Left.** Nothing is said if such a lock lapses, with the keeper or at a `restart` (from reading the code). Record locks are not passed on; no shell takes those. Nor is any lock where the kernel refuses `pidfd_getfd`. After `exec`, the lock ends when the rank closes the file, even if a process outside the script's group still has that.

@@ -9,7 +9,7 @@
 | V147 | A script missed a write to a removed file. | The same. | The same. | `scripts-locked-file-is-split.py` |
 | V141 | `lockf` excluded no other program. | The script's open file was read-only. | Record locks get another. | `scripts-flock-voids-record-locks.py` |
 | V142 | A loss between a child's `mkdir` and `chmod` stopped the job. | The folder counted as changed. | The rank's last act may set a folder's mode if its last change was not of its status. | `second-run-may-not-chmod-its-folder.py` |
-| V143 | A replay differed beside a worker that was polled with `usleep`. | Each sleep could refresh mappings, and timing decides their number. | Undone: only a wait that takes a signal or semaphore does. | None. |
+| V143 | A replay differed beside a worker that was polled with `usleep`. | Each sleep could refresh mappings, and timing decides their number. | Undone: only a wait that takes a signal or semaphore does. | `polled-worker-stops-replay.py` |
 | V144 | `restart` kept a child's store to a mapping of a lent file. | Nothing told the undo log. | The child's library reports the mapping as a `pwrite`. | `restart-keeps-childs-mapped-write.py` |
 | V145 | A second run set times again. | The undo log took those calls before the guard. | The guard comes first. | `second-run-sets-mode-again.py` |
 

@@ -29,14 +29,19 @@ impl Description {
         Ok(self.known.get_or_init(|| program))
     }
 
-    /// What turns this process's environment into the one that the job was launched with. It waits until the pool can tell.
-    pub fn changes_of_environment(&self) -> Vec<(OsString, Option<OsString>)> {
-        let launched = loop {
+    /// Waits until the pool can tell.
+    pub fn await_program(&self) -> &Program {
+        loop {
             match self.program() {
-                Ok(program) => break program.jobs_environment(),
+                Ok(program) => break program,
                 Err(_) => std::thread::sleep(ASK_AGAIN),
             }
-        };
+        }
+    }
+
+    /// What turns this process's environment into the one that the job was launched with. It waits likewise.
+    pub fn changes_of_environment(&self) -> Vec<(OsString, Option<OsString>)> {
+        let launched = self.await_program().jobs_environment();
         let begins = |name: &OsString, prefix: &str| name.as_encoded_bytes().starts_with(prefix.as_bytes());
         // Those of the launch may have expired.
         let has_credentials = std::env::vars_os().any(|(name, _)| begins(&name, "AWS_"));

@@ -1,11 +1,13 @@
 //! Puts a launcher in the background, once the pool has its job.
 
 use std::fs::File;
-use std::io::{self, PipeWriter, Read, Write, pipe};
+use std::io::{self, IsTerminal, PipeWriter, Read, Write, pipe};
 use std::process::ExitCode;
 
 use anyhow::Result;
+use rustix::fs::FileType;
 use rustix::process::{Pid, WaitOptions, setsid, waitpid};
+use rustix::stdio::{stderr, stdin, stdout};
 
 use crate::console::print;
 
@@ -18,6 +20,13 @@ pub enum Side {
 /// The user's command, which waits to hear the job's number.
 pub struct Foreground(PipeWriter);
 
+/// Whether keeping standard input would hold up the user: it is a terminal, or a socket that is stdout or stderr too.
+fn is_input_awaited() -> bool {
+    let id = |stream| rustix::fs::fstat(stream).ok().map(|it| (it.st_dev, it.st_ino));
+    let is_socket = rustix::fs::fstat(stdin()).is_ok_and(|it| FileType::from_raw_mode(it.st_mode).is_socket());
+    stdin().is_terminal() || is_socket && [id(stdout()), id(stderr())].contains(&id(stdin()))
+}
+
 /// Splits this process in two. It must have no other thread yet.
 pub fn split() -> Result<Side> {
     let (mut reader, writer) = pipe()?;
@@ -28,8 +37,7 @@ pub fn split() -> Result<Side> {
     }
     let Some(child) = Pid::from_raw(child) else {
         setsid()?;
-        // A file is the job's input, and holds up nobody.
-        if !std::fs::metadata("/proc/self/fd/0").is_ok_and(|input| input.is_file()) {
+        if is_input_awaited() {
             rustix::stdio::dup2_stdin(File::open("/dev/null")?)?;
         }
         return Ok(Side::Background(Foreground(writer)));

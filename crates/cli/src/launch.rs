@@ -368,9 +368,10 @@ fn stage_task(task: &mut Task, policy: &Policy, pool: &Pool, contact: &Contact) 
 /// What the job's scripts and commands need.
 fn hooks(description: Description, ranks: Sender<Addressed>) -> (RankCommand, CommandHooks) {
     let description = Arc::new(description);
-    let for_scripts = description.clone();
+    let (for_scripts, for_limit) = (description.clone(), description.clone());
     let hooks = CommandHooks {
         changes_of_environment: Box::new(move || description.changes_of_environment()),
+        stack_limit: Box::new(move || for_limit.await_program().stack_limit),
         signal_rank: Box::new(move |rank, signal| _ = ranks.send((signal, Some(rank)))),
     };
     (Box::new(move |job, rank| rank_command(for_scripts.program().map_err(std::io::Error::other)?, job, rank)), hooks)

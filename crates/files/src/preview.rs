@@ -11,14 +11,27 @@ const PIPE_MAX: usize = 1 << 20;
 /// A pipe that nobody closes, such as that of `ssh`, delays the first child by this.
 const PATIENCE: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
+fn ends_within(pipe: BorrowedFd, limit: Timespec) -> bool {
+    retry_on_intr(|| poll(&mut [PollFd::new(&pipe, PollFlags::RDHUP)], Some(&limit))) == Ok(1)
+}
+
+/// Whether no process has its other end.
+pub fn has_ended(pipe: BorrowedFd) -> bool {
+    ends_within(pipe, Timespec::default())
+}
+
 /// None unless its writer ends soon.
 pub fn rest_of_pipe(pipe: BorrowedFd) -> Option<Vec<u8>> {
-    let has_ended = |limit| retry_on_intr(|| poll(&mut [PollFd::new(&pipe, PollFlags::RDHUP)], Some(&limit))) == Ok(1);
-    if !has_ended(Timespec::default()) {
+    if !has_ended(pipe) {
         fcntl_setpipe_size(pipe, PIPE_MAX).ok();
-        has_ended(PATIENCE).then_some(())?;
+        ends_within(pipe, PATIENCE).then_some(())?;
     }
-    let mut bytes = vec![0; ioctl_fionread(pipe).ok()? as usize];
+    peek(pipe, usize::MAX)
+}
+
+/// Up to `limit` of the bytes that it has now.
+pub fn peek(pipe: BorrowedFd, limit: usize) -> Option<Vec<u8>> {
+    let mut bytes = vec![0; limit.min(ioctl_fionread(pipe).ok()? as usize)];
     if bytes.is_empty() {
         return Some(bytes);
     }

@@ -1,11 +1,12 @@
 //! The MPI program's process, when a script starts it at the launcher. None of the program runs in it: it says how it
 //! was started, serves the script's pipes to the rank, and ends as the rank does.
 
-use holdfast_files::preview::rest_of_pipe;
+pub(crate) mod pipes;
+
 use holdfast_files::wire::script::{self, Cue, Greeting, Inherited, Invocation, Origin, SOCKET_VARIABLE, Transfer};
 use holdfast_files::wire::{FileId, frame};
 use rustix::fs::{FileType, OFlags, SeekFrom, fcntl_getfl, fcntl_setfl};
-use rustix::io::{FdFlags, retry_on_intr};
+use rustix::io::FdFlags;
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use rustix::process::{self, Resource, Signal};
 use std::io::{self, Write};
@@ -22,7 +23,6 @@ use crate::{loaded, script_tools};
 
 /// Among the variables for the rank, with the byte of a signal that the program is to start by ignoring.
 pub(crate) const IGNORED: &[u8] = b"HOLDFAST_IGNORED=";
-const READ_MAX: usize = 1 << 20;
 /// A larger input without a name is read like a pipe.
 const COPY_MAX: u64 = 16 << 20;
 
@@ -40,9 +40,9 @@ pub(crate) fn prepare() -> bool {
     true
 }
 
-/// For a process that may prove to be the MPI program only in `MPI_Init`.
-pub(crate) fn watch_inputs() {
-    GREETING.get().inspect(|(_, greeting)| first_input::watch(&greeting.descriptors));
+/// A process may prove to be the MPI program only in `MPI_Init`. It `is_likely` to if it is a Python, or is linked against MPI.
+pub(crate) fn watch_inputs(is_likely: bool) {
+    GREETING.get().inspect(|(_, greeting)| first_input::watch(&greeting.descriptors, is_likely));
 }
 
 /// Never returns, unless the script's one MPI program has been started already. One that is `late` has variables for its second run.
@@ -110,23 +110,33 @@ pub(crate) fn late_refusal(problem: &str) -> String {
 fn serve(mut launcher: &UnixStream, mut greeting: Greeting) -> io::Result<i32> {
     pass_signals_on(launcher, &mut greeting.invocation)?;
     launcher.write_all(&frame(&greeting))?;
-    let mut placed = std::collections::BTreeSet::new();
+    let (mut placed, mut pipes) = (std::collections::BTreeSet::new(), pipes::Pipes::default());
     loop {
         let transfer: Transfer = match script::receive(launcher)? {
-            Cue::Read { descriptor } => read(descriptor),
+            Cue::Read { descriptor } => pipes.read(descriptor),
             Cue::Write { descriptor, bytes } => write_all(borrowed(descriptor)?, &bytes).map(|()| Vec::new()),
             Cue::Seek { descriptor, offset, is_relative } => {
                 placed.extend(greeting.descriptors.iter().filter(|it| it.number == descriptor).map(|it| it.first));
                 let to = if is_relative { SeekFrom::Current(offset) } else { SeekFrom::Start(offset as u64) };
-                holdfast_rank::marked::seek(borrowed(descriptor)?, to).map(|position| position.to_le_bytes().into())
+                match holdfast_rank::marked::seek(borrowed(descriptor)?, to) {
+                    Err(rustix::io::Errno::SPIPE) => {
+                        pipes.leave(descriptor, offset.unsigned_abs() as usize).map(|has_ended| vec![has_ended.into()])
+                    }
+                    moved => moved.map(|position| position.to_le_bytes().into()),
+                }
             }
-            Cue::Preview { descriptor } => rest_of_pipe(borrowed(descriptor)?).ok_or(rustix::io::Errno::AGAIN),
+            Cue::Preview { descriptor } => pipes.preview(descriptor),
+            Cue::Share { descriptor } => {
+                send(launcher, borrowed(descriptor)?).or_else(|_| launcher.write_all(&[0]))?;
+                continue;
+            }
             Cue::Exit { code } => {
                 // The script shares these positions, and must write on after what the rank wrote.
                 let is_placed = |it: &Inherited| is_update(&it.origin) && placed.contains(&it.first);
                 for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin) && !is_placed(it)) {
                     holdfast_rank::marked::seek(borrowed(it.number)?, SeekFrom::End(0)).ok();
                 }
+                pipes.take_all_given();
                 pass_on(0);
                 return Ok(code);
             }
@@ -155,13 +165,14 @@ fn pass_signals_on(launcher: &UnixStream, invocation: &mut Invocation) -> io::Re
         }
     }
     let kills = UnixDatagram::bind_addr(&kills_of(process::getpid().as_raw_pid())?)?;
-    for descriptors in [[reader.as_fd()], [kills.as_fd()]] {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-        let mut rights = SendAncillaryBuffer::new(&mut space);
-        rights.push(SendAncillaryMessage::ScmRights(&descriptors));
-        rustix::net::sendmsg(launcher, &[io::IoSlice::new(&[0])], &mut rights, SendFlags::empty())?;
-    }
-    Ok(())
+    [reader.as_fd(), kills.as_fd()].into_iter().try_for_each(|descriptor| send(launcher, descriptor))
+}
+
+fn send(launcher: &UnixStream, descriptor: BorrowedFd) -> io::Result<()> {
+    let (mut space, descriptors) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], [descriptor]);
+    let mut rights = SendAncillaryBuffer::new(&mut space);
+    rights.push(SendAncillaryMessage::ScmRights(&descriptors));
+    Ok(rustix::net::sendmsg(launcher, &[io::IoSlice::new(&[0])], &mut rights, SendFlags::empty()).map(drop)?)
 }
 
 /// Where the launcher learns that the script kills this `process`, if that is its stand-in. It uses no heap, for a handler's sake.
@@ -195,12 +206,6 @@ fn is_written_file(origin: &Origin) -> bool {
 
 fn is_update(origin: &Origin) -> bool {
     matches!(origin, Origin::File { flags, .. } if *flags as i32 == libc::O_RDWR)
-}
-
-fn read(descriptor: i32) -> rustix::io::Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(READ_MAX);
-    retry_on_intr(|| rustix::io::read(borrowed(descriptor)?, rustix::buffer::spare_capacity(&mut bytes)))?;
-    Ok(bytes)
 }
 
 fn greeting() -> io::Result<Greeting> {

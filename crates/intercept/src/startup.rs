@@ -140,7 +140,7 @@ fn join_if_due() {
             stand_in::stand_in(None);
         }
         joining::changes::watch();
-        is_python.then(stand_in::watch_inputs);
+        stand_in::watch_inputs(is_python || links_mpi);
         return;
     }
     // The program's children have no ticket. Such a one may be a tool that is linked against MPI and never starts it.

@@ -15,7 +15,8 @@ use crate::files::{self, Launcher};
 use crate::stand_in::IGNORED;
 use crate::{loaded, staged};
 
-const SHELLS: [&str; 11] = ["sh", "dash", "bash", "ksh", "ksh93", "mksh", "zsh", "csh", "bsd-csh", "tcsh", "perl"];
+pub(crate) const SHELLS: [&str; 11] =
+    ["sh", "dash", "bash", "ksh", "ksh93", "mksh", "zsh", "csh", "bsd-csh", "tcsh", "perl"];
 /// These only start their command, and touch no file.
 const HARMLESS: [&str; 9] = ["env", "nice", "ionice", "chrt", "taskset", "numactl", "stdbuf", "setarch", "timeout"];
 /// These watch their command, which does not need them once it runs.

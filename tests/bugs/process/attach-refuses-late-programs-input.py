@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E145. Expected to fail.
+# Bug E145.
 """`attach` must take the job's piped input from its start, even if a script's Python has read some before MPI_Init."""
 import sys
 

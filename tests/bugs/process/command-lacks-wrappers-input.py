@@ -1,18 +1,27 @@
 #!/usr/bin/env python3
-# Bug E104. Expected to fail.
-"""A command must read the pipe that a wrapper has given its rank as stdin."""
+# Bug E104.
+"""A command must read what a wrapper has given its rank as stdin, and the rank must go on after that."""
 import sys
 
 sys.dont_write_bytecode = True
 from harness import *
 from short_models import model
 
-WRAPPER = "import subprocess, sys; subprocess.run(sys.argv[1:], input=b'42', check=True)"
+WRAPPER = "import subprocess, sys; subprocess.run(sys.argv[1:], {}, check=True)"
+BODY = 'system(argv[1]); for (int byte; (byte = getchar()) >= 0;) printf("[%c]", byte);'
+CASES = [("input=b'42'", "cat", "42"), (r"input=b'1\n2'", "read x; echo $x", "1\n[2]"), ("stdin=subprocess.DEVNULL", "cat", ""),
+         ("stdin=None", "cat", "the job's")]
 
 
 def test(folder):
-    job = Job(fresh(folder, "run"), "-n", 1, sys.executable, "-c", WRAPPER, model(folder, 'system("cat");'))
-    return (job.wait(), job.stdout) == (0, "42"), f"code {job.process.poll()} and {job.stdout!r}"
+    program, wrong = model(folder, BODY), []
+    (deck := folder / "deck").write_text("the job's")
+    for index, (option, command, output) in enumerate(CASES):
+        with deck.open() as stdin:
+            job = Job(fresh(folder, f"run{index}"), "-n", 1, sys.executable, "-c", WRAPPER.format(option), program, command, stdin=stdin)
+        if (job.wait(), job.stdout) != (0, output):
+            wrong.append(f"with {option}, code {job.process.poll()} and {job.stdout!r}")
+    return not wrong, "; ".join(wrong) or "each command had its rank's input"
 
 
 main(test)

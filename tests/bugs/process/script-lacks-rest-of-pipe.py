@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E100. Expected to fail.
+# Bug E100.
 """A script must get what its program has not read of a pipe."""
 import sys
 
@@ -7,11 +7,27 @@ sys.dont_write_bytecode = True
 from harness import *
 from short_models import model, script
 
+BODY = """char piece[1000];
+    for (long left = atol(argv[1]), got; left > 0; left -= got)
+        if ((got = read(0, piece, left < 1000 ? left : 1000)) < 1) abort();
+"""
+LONG = "".join(f"{number}\n" for number in range(1, 400001))
+
 
 def test(folder):
-    cwd, program = fresh(folder, "run"), model(folder, "char line[2]; read(0, line, 2);")
-    job = Job(cwd, "-n", 1, script(cwd, f"seq 3 | {{ {program}; cat; }}"))
-    return (job.wait(), job.stdout) == (0, "2\n3\n"), f"code {job.process.poll()} and {job.stdout!r}"
+    program, wrong = model(folder, BODY), []
+    (deck := folder / "deck").write_text(LONG)
+    with deck.open() as file, subprocess.Popen(["seq", "3"], stdout=subprocess.PIPE) as pipe:
+        cases = [("seq 3 |", subprocess.DEVNULL, 2, "2\n3\n"), ("cat ../deck |", subprocess.DEVNULL, 300001, LONG[300001:]),
+                 ("", file, 2, LONG[2:])]
+        if sys.argv[1:] == ["piped-job"]:
+            cases = [("", pipe.stdout, 2, "2\n3\n")]
+        for index, (source, stdin, length, rest) in enumerate(cases):
+            cwd = fresh(folder, f"run{index}")
+            job = Job(cwd, "-n", 1, script(cwd, f"{source} {{ {program} {length}; cat; }}"), stdin=stdin)
+            if (job.wait(), job.stdout) != (0, rest):
+                wrong.append(f"case {index}: code {job.process.poll()}, {len(job.stdout)} bytes for {len(rest)}, {job.stderr[-300:]!r}")
+    return not wrong, "; ".join(wrong) or "each script got the rest"
 
 
 main(test)

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug V100. Expected to fail.
+# Bug V100.
 exec "$(dirname "$0")/scripts-lock-is-dropped.py" waiting

@@ -41,7 +41,9 @@ def test(folder):
         job = Job(cwd, "-n", ranks, "sh", "run.sh", pool=pool)
         if attaches:
             job.until("it runs", lambda job=job: "open" in job.stdout), job.process.kill(), job.attach(pool)
-        if (found := (is_free(job, "open"), is_free(job, "closed"), job.wait())) != (False, frees, 0):
+        # A script that waits is lost with its launcher, before its last line.
+        code = int(attaches and not end.endswith("exec"))
+        if (found := (is_free(job, "open"), is_free(job, "closed"), job.wait())) != (False, frees, code):
             wrong.append(f"case {index} gave {found}: {job.last_words()}")
     return not wrong, "; ".join(wrong) or "each lock lasted as under MPICH"
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E90. Expected to fail.
+# Bug E90.
 """Once a rank with a script executes a tool, no other thread may crash it."""
 import sys
 
@@ -8,7 +8,8 @@ from harness import *
 from short_models import Cue, model, script
 
 BEFORE = """#include <pthread.h>
-void *watchdog(void *cue) { await_end(cue), abort(); }
+#include <sys/prctl.h>
+void *watchdog(void *cue) { await_end(cue), prctl(PR_SET_NAME, "aborting"), abort(); }
 """
 BODY = """MPI_Finalize();
     pthread_t thread;
@@ -17,12 +18,20 @@ BODY = """MPI_Finalize();
 """
 
 
+def is_parked(threads):
+    try:
+        return any("(aborting) S" in stat.read_text() for stat in threads.glob("*/stat"))
+    except OSError:
+        return False
+
+
 def test(folder):
     cwd, cue = fresh(folder, "run"), Cue()
     job = Job(cwd, "-n", 1, "--protect", "none", script(cwd, f"{model(folder, BODY, BEFORE)} {cue.pid}"))
     job.until("the tool", (cwd / "begun").exists)
     cue.give()
-    job.wait(30)
+    threads = Path(f"/proc/{job.where(0)['pid']}/task")
+    wait_for("the abort", lambda: job.process.poll() is not None or is_parked(threads))
     (cwd / "go").touch()
     return (job.wait(), job.stdout) == (0, "done\n"), f"code {job.process.poll()} and {job.stdout!r}"
 

@@ -153,6 +153,7 @@ fn print_unpublished(output: &mut Output, pool: &Pool, secret: &[u8], id: JobId)
         sink.publish(&[Chunk { rank: stream.from.0, bytes }], &mut Err)?;
     }
     warnings.iter().for_each(say);
+    say("if this job had no launcher at its end, its files may lack the ranks' last writes");
     Ok(output.stdout.sync().and(output.stderr.sync())?)
 }
 

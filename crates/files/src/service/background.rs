@@ -5,6 +5,7 @@
 //! without a lock stands for work that was cut short. Removing the file releases the work; removing the waiter's other
 //! file, among the commands' records, ends it. What the work prints is kept beside the first, with the stream's number added to its name.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::{CStr, CString, OsString};
 use std::fs::{self, File};
 use std::io;
@@ -61,7 +62,12 @@ impl Background {
         Background(home.join("background"))
     }
 
-    pub fn names(&self) -> Vec<OsString> {
+    /// The names of the commands whose work or output is kept here.
+    pub fn commands(&self) -> BTreeSet<OsString> {
+        self.entries().filter_map(|entry| Some(entry.path().file_stem()?.to_owned())).collect()
+    }
+
+    fn names(&self) -> Vec<OsString> {
         self.entries().map(|entry| entry.file_name()).filter(|name| Path::new(name).extension().is_none()).collect()
     }
 
@@ -69,8 +75,8 @@ impl Background {
         fs::read_dir(&self.0).into_iter().flatten().flatten()
     }
 
-    /// Removes and gives the stdout and the stderr that are kept here.
-    pub fn take_output(&self) -> Vec<(Place, Vec<u8>)> {
+    /// Gives the stdout and the stderr that are kept here, and removes them unless the job `may_restart`.
+    pub fn take_output(&self, may_restart: bool) -> Vec<(Place, Vec<u8>)> {
         let (Ok(folder), mut entries) = (open_folder(&self.0), Vec::from_iter(self.entries())) else {
             return Default::default();
         };
@@ -78,10 +84,10 @@ impl Background {
         let take = |name: OsString| {
             let file = File::from(rustix::fs::openat(&folder, &name, PLAIN, Mode::empty()).ok()?);
             let bytes = super::disk::read(&file, 0, file.metadata().ok()?.len()).ok();
-            rustix::fs::unlinkat(&folder, name, AtFlags::empty()).ok();
+            (!may_restart).then(|| rustix::fs::unlinkat(&folder, name, AtFlags::empty()));
             bytes
         };
-        let mut places = std::collections::BTreeMap::new();
+        let mut places = BTreeMap::new();
         let with_place = |name: OsString| {
             let stream = STREAMS.iter().position(|end| name.as_encoded_bytes().ends_with(end))?;
             let read = |note: &PathBuf| {

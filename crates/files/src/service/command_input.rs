@@ -27,6 +27,7 @@ pub(super) fn prepare(
             CommandInput::Standard(ahead) => standard().map(|rest| [ahead.into_vec(), rest].concat()),
             CommandInput::File(_, at) => file.and_then(|file| rest_of(file.as_fd(), Some(at))).ok_or(Taken::Withheld),
             CommandInput::Unknown => Err(Taken::Withheld),
+            CommandInput::Idle => Err(Taken::TooEarly),
         };
         (!rest.as_ref().is_ok_and(Vec::is_empty)).then(|| file_with(rest)).transpose()
     }

@@ -1,5 +1,6 @@
 //! The job's shell commands: those of `system`, and the filters that ranks write to by `popen`. Their calls block.
 
+pub(super) mod removed_logs;
 pub(super) mod setup;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -52,6 +53,8 @@ type Changes = Vec<(OsString, Option<OsString>)>;
 pub struct CommandHooks {
     /// What turns this process's environment into the one that the job was launched with. It may block.
     pub changes_of_environment: Box<dyn Fn() -> Changes + Send + Sync>,
+    /// The soft limit on the stack that the job was launched with, if there was one. It may block too.
+    pub stack_limit: Box<dyn Fn() -> Option<u64> + Send + Sync>,
     /// Passes on to a rank the signal that its script has sent to its program.
     pub signal_rank: Box<dyn Fn(u32, i32) + Send + Sync>,
 }
@@ -150,12 +153,13 @@ impl Commands {
     pub fn spawn(
         &self,
         rank: u32,
-        (mut shell, (setup, places)): (Command, Setup),
+        (mut shell, mut setup): (Command, Setup),
         input: Stdio,
         terms: Option<Terms>,
         orders: Option<&Orders>,
     ) -> io::Result<Running> {
-        let output = [unnamed_file()?, unnamed_file()?];
+        let (output, places) = ([unnamed_file()?, unnamed_file()?], setup.places.clone());
+        self.hooks.get().inspect(|hooks| setup.begin_with_stack_limit((hooks.stack_limit)()));
         let mut capture = Some(Capture::new(&mut shell, [held(&output[0])?, held(&output[1])?])?);
         // A record that stays would say that the command has not begun.
         let interpose = |it: &Orders| {
@@ -168,7 +172,7 @@ impl Commands {
         shell.stdin(input);
         let report = terms.as_ref().map(|terms| terms.report.clone());
         let (child, supervised) = self.spawn_by(rank, shell, (terms, orders), |shell| {
-            setup::apply(&setup, shell);
+            setup::apply(setup, shell)?;
             if waiter.is_some() { shell.spawn() } else { self.groups.spawn(shell) }
         });
         if let Some(report) = report.filter(|_| supervised.is_none()) {

@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::ffi::OsString;
 use std::fs::File;
+use std::io::PipeWriter;
 use std::os::fd::OwnedFd;
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, Sender, channel};
@@ -15,6 +16,7 @@ use rustix::io::Errno;
 
 use super::background::{Background, Place};
 use super::command_input;
+use super::commands::removed_logs::Logs;
 use super::commands::{self, CommandHooks, Commands};
 use super::input::Input;
 use super::late_output::LeftFiles;
@@ -62,6 +64,29 @@ struct Waiting(Arc<Mutex<HashMap<u32, Script>>>);
 impl Waiting {
     fn take(&self, rank: u32) -> Option<Script> {
         self.0.lock().expect("a panic aborts").remove(&rank)
+    }
+
+    fn share(&self, rank: u32, pipes: &[(i32, i32)]) -> Vec<(i32, OwnedFd)> {
+        let Some(mut script) = pipes.first().and_then(|_| self.take(rank)) else { return Vec::new() };
+        let shared = pipes.iter().filter_map(|&(number, theirs)| Some((number, script.share(theirs).ok()?))).collect();
+        self.0.lock().expect("a panic aborts").insert(rank, script);
+        shared
+    }
+
+    /// Keeps a script from blocking on its stdout or stderr, until the result is dropped.
+    fn drain_output(&self, rank: u32) -> std::io::Result<PipeWriter> {
+        let (Waiting(scripts), (dropped, guard)) = (self.clone(), std::io::pipe()?);
+        let drain = move || scripts.lock().expect("a panic aborts").get_mut(&rank).map(Script::drain_output);
+        std::thread::Builder::new().spawn(move || {
+            while let Some(pipes) = drain() {
+                let mut watched = vec![PollFd::new(&dropped, PollFlags::IN)];
+                watched.extend(pipes.iter().map(|pipe| PollFd::new(pipe, PollFlags::IN)));
+                if poll(&mut watched, None).is_ok() && !watched[0].revents().is_empty() {
+                    break;
+                }
+            }
+        })?;
+        Ok(guard)
     }
 
     fn put_back(
@@ -174,7 +199,7 @@ impl Errands {
     /// The names in `background` of the commands whose ranks have their results.
     pub fn returned(&self, background: &Background) -> Vec<OsString> {
         let running = || self.records.values().map(|(record, _)| record).chain(self.own_records.values());
-        background.names().into_iter().filter(|name| running().all(|record| record.name() != name)).collect()
+        background.commands().into_iter().filter(|name| running().all(|record| record.name() != name)).collect()
     }
 
     /// A large file may take minutes.
@@ -204,7 +229,8 @@ impl Errands {
                 self.start(rank, move || inherit(record, report));
             }
             Request::Run { command, folder, ref variables, ref input, ref setup } => {
-                let setup = commands::setup::complete(rank, setup);
+                let mut setup = commands::setup::complete(rank, setup);
+                let (logs, scripts) = (Logs::at(&setup.places, files), self.scripts.clone());
                 let input = command_input::prepare(rank, input, files, standard);
                 let (shell, terms) = (self.shell(command, folder, variables), self.supervise(files, command, true));
                 self.awaited.insert(rank, (self.last_command, Vec::new()));
@@ -214,7 +240,10 @@ impl Errands {
                 self.start(rank, move || {
                     let input = input()?;
                     let stdin = input.as_ref().map(File::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
-                    commands.finish(commands.spawn(rank, (shell(), setup), stdin, terms, orders.as_ref())?, input)
+                    setup.pipes = scripts.share(rank, &setup.wanted.pipes);
+                    let _draining = setup.pipes.first().map(|_| scripts.drain_output(rank)).transpose()?;
+                    let running = commands.spawn(rank, (shell(), setup), stdin, terms, orders.as_ref())?;
+                    commands.finish(running, input).inspect(|answer| logs.print_if_removed(answer, &commands))
                 });
             }
             Request::OpenFilter { filter, command, folder, ref variables, ref setup } => {
@@ -274,6 +303,10 @@ impl Errands {
         self.commands.locks.take()
     }
 
+    pub fn take_locks_of_waiting_script(&self, rank: u32) -> Vec<OwnedFd> {
+        self.commands.locks.take_of_waiting(rank)
+    }
+
     /// The ranks whose scripts have told them to end, each with its code.
     pub fn terminated(&self) -> Vec<(u32, i32)> {
         self.commands.signals.terminated()
@@ -323,6 +356,7 @@ impl Errands {
     }
 
     pub fn start_script(&mut self, rank: u32, command: std::io::Result<Command>, files: &mut OpenFiles) {
+        files.locking.release_script(rank);
         let (terms, background) = (self.supervise(files, REST_OF_SCRIPT.as_bytes(), false), files.background());
         // No restart repeats what it does before the program, or beside it, so that must stay.
         files.unlogged.forget_command(files.undo_log.as_mut(), self.last_command);
@@ -337,7 +371,10 @@ impl Errands {
     }
 
     pub fn cue_script(&mut self, rank: u32, cue: Cue, files: &mut OpenFiles) {
-        matches!(cue, Cue::Exit { .. }).then(|| self.left_files.note(rank, files));
+        if let Cue::Exit { .. } = cue {
+            self.left_files.note(rank, files);
+            files.locking.release_script(rank);
+        }
         let (background, reporter) = (files.background(), self.reporter.clone());
         let ending = self.script_numbers.get(&rank).copied().filter(|_| matches!(cue, Cue::Exit { .. }));
         ending.inspect(|_| self.follow_rest_of_script(rank, files));

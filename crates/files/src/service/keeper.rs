@@ -41,9 +41,16 @@ const MESSAGE_MAX: usize = 1 << 16;
 const KEEP: &[u8] = b"+";
 const FORGET: &[u8] = b"-";
 const END: &[u8] = b".";
+/// A rank's number follows these. The first comes with a description of its script's. The second, which is answered by
+/// [`END`], closes those; without a number, every rank's.
+const HOLD: u8 = b'h';
+const RELEASE: u8 = b'r';
 
 /// By file, and by whether the description only pins that.
 pub(super) type Kept = HashMap<(FileId, bool), OwnedFd>;
+
+/// The descriptions of scripts that wait, each with its rank's number. They are never handed over.
+type Held = Vec<(Vec<u8>, OwnedFd)>;
 
 /// A launcher's connection to the keeper.
 pub(super) struct Keeper(OwnedFd);
@@ -94,6 +101,17 @@ impl Keeper {
     pub fn forget(&self, description: BorrowedFd) -> io::Result<()> {
         send(&self.0, FORGET, Some(description))
     }
+
+    pub fn hold_for_script(&self, rank: u32, description: BorrowedFd) -> io::Result<()> {
+        send(&self.0, &[&[HOLD][..], &rank.to_le_bytes()].concat(), Some(description))
+    }
+
+    /// Returns once they are closed, since the script may want the lock again at once.
+    pub fn release_scripts(&self, only: Option<u32>) -> io::Result<()> {
+        let rank = only.into_iter().flat_map(u32::to_le_bytes);
+        send(&self.0, &Vec::from_iter([RELEASE].into_iter().chain(rank)), None)?;
+        receive(&self.0, RecvFlags::empty()).map(drop)
+    }
 }
 
 /// The life of a keeper. `follow` gets a thread, the terms and whether there is a launcher. It may end the process.
@@ -108,15 +126,15 @@ pub fn keep_locks(follow: fn(&[u8], &dyn Fn() -> bool)) -> io::Result<()> {
     let has_launcher = Arc::new(AtomicBool::new(true));
     let seen = has_launcher.clone();
     std::thread::Builder::new().spawn(move || follow(&terms, &|| seen.load(Relaxed)))?;
-    let (mut launcher, mut kept) = (Some(first), HashMap::new());
+    let (mut launcher, mut kept, mut held) = (Some(first), HashMap::new(), Held::new());
     // A file server that is away does not say that the job is over.
     let is_dismissed = || read_record(&path).map_or_else(|it| it.kind() == io::ErrorKind::NotFound, |it| it != record);
-    while launcher.is_some() || !kept.is_empty() && !is_dismissed() {
+    while launcher.is_some() || kept.len() + held.len() > 0 && !is_dismissed() {
         let mut watched = Vec::from_iter(launcher.iter().chain([&listener]).map(|it| PollFd::new(it, PollFlags::IN)));
         poll(&mut watched, launcher.is_none().then_some(&LOOK_AGAIN)).ok();
         let is_called = watched.last().is_some_and(|it| !it.revents().is_empty());
         let successor = is_called.then(|| admit(&listener, &record).ok()).flatten();
-        launcher.take_if(|launcher| !take_news(launcher, &mut kept));
+        launcher.take_if(|launcher| !take_news(launcher, &mut kept, &mut held));
         if let Some(successor) = successor {
             let handed = kept.values().try_for_each(|it| send(&successor, KEEP, Some(it.as_fd())));
             launcher = handed.and_then(|()| send(&successor, END, None)).map(|()| successor).ok();
@@ -127,10 +145,15 @@ pub fn keep_locks(follow: fn(&[u8], &dyn Fn() -> bool)) -> io::Result<()> {
 }
 
 /// False if the launcher is gone.
-fn take_news(launcher: &OwnedFd, kept: &mut Kept) -> bool {
+fn take_news(launcher: &OwnedFd, kept: &mut Kept, held: &mut Held) -> bool {
     loop {
         match receive(launcher, RecvFlags::DONTWAIT) {
             Ok((word, Some(it))) if word == KEEP => kept.extend(id_of(&it).map(|id| (id, it))),
+            Ok((word, Some(it))) if word[0] == HOLD => held.push((word[1..].into(), it)),
+            Ok((word, None)) if word[0] == RELEASE => {
+                held.retain(|(rank, _)| !rank.starts_with(&word[1..]));
+                send(launcher, END, None).ok();
+            }
             Ok((_, it)) => _ = it.and_then(|it| kept.remove(&id_of(&it).ok()?)),
             Err(error) => return error.kind() == io::ErrorKind::WouldBlock,
         }

@@ -31,6 +31,10 @@ impl LateOutput {
         self.files.push((place, file, told));
     }
 
+    pub fn push(&mut self, place: Place, bytes: Vec<u8>) {
+        self.gathered.push((place, bytes));
+    }
+
     pub fn is_open(&self) -> bool {
         self.files.iter().any(|(_, file, _)| is_held(file))
     }
@@ -76,6 +80,7 @@ impl FileService {
             self.files.log_change(rank, &Request::Script(Cue::Exit { code }), &[]).ok();
             self.files.unsynced.is_anywhere = true;
             self.errands.follow_rest_of_script(rank, &mut self.files);
+            self.files.locking.release_script(rank);
             self.errands.resume_script(rank, code);
         }
         has_script
@@ -111,8 +116,10 @@ impl FileService {
     /// The stdout and stderr of what commands and scripts have left running, for when the job has ended. What belongs in a file is
     /// appended to that instead, unless that fails, or the launcher `may_write` no more, or a restart would find it there.
     pub fn take_late_output(&mut self, may_write: bool, has_failed: bool) -> [Vec<u8>; 2] {
-        let may_write = may_write && !(has_failed && self.files.undo_log.is_some());
-        let (mut printed, kept) = ([Vec::new(), Vec::new()], self.files.background().map(|it| it.take_output()));
+        let may_restart = has_failed && self.files.undo_log.is_some();
+        let may_write = may_write && !may_restart;
+        let (mut printed, kept) =
+            ([Vec::new(), Vec::new()], self.files.background().map(|it| it.take_output(may_restart)));
         for (place, bytes) in kept.into_iter().flatten().chain(self.errands.take_late_output()) {
             match place {
                 _ if bytes.is_empty() => {}

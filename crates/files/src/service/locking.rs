@@ -56,11 +56,17 @@ pub fn release_kept_locks(records: &Path) {
         kernel.release();
         keeper.forget(kernel.0.as_fd()).ok();
     }
+    keeper.release_scripts(None).ok();
 }
 
 impl Locking {
     pub fn end_wait(&mut self, rank: u32) {
         self.waits.remove(&rank);
+    }
+
+    /// The program of `rank` no longer has its script's files open.
+    pub fn release_script(&mut self, rank: u32) {
+        self.keeper.take_if(|keeper| keeper.release_scripts(Some(rank)).is_err());
     }
 
     /// The one that owns the kernel's locks on that file.
@@ -240,12 +246,21 @@ impl OpenFiles {
         }
     }
 
+    /// Lets any lock on a `description` of a script's outlast this launcher, and so that script.
+    pub(super) fn keep_for_script(&mut self, rank: u32, description: &OwnedFd) {
+        self.tell_keeper(|keeper| keeper.hold_for_script(rank, description.as_fd()));
+    }
+
     fn share_with_keeper(&mut self, description: &impl AsFd) {
+        self.tell_keeper(|keeper| keeper.keep(description.as_fd()));
+    }
+
+    fn tell_keeper(&mut self, tell: impl FnMut(&Keeper) -> std::io::Result<()>) {
         let Locking { keeper, terms, .. } = &mut self.locking;
         let start = self.records.as_ref().zip(terms.take_if(|_| keeper.is_none()));
         let started =
             start.map_or(Ok(()), |(records, terms)| Keeper::start(records, &terms).map(|it| *keeper = Some(it)));
-        if let Err(error) = started.and_then(|()| keeper.iter().try_for_each(|it| it.keep(description.as_fd()))) {
+        if let Err(error) = started.and_then(|()| keeper.iter().try_for_each(tell)) {
             *keeper = None;
             self.notice = Some(format!("has locks or removed files that may not outlast the launcher: {error}"));
         }

@@ -289,7 +289,7 @@ impl FileService {
         self.lasting_doubts.remove(&rank);
         if let Ok(Answer::Ran { stderr, .. } | Answer::Script(Progress { stderr, .. })) = reply {
             self.files.paths.explain(stderr).inspect(|text| self.notice(rank, text));
-            self.files.locking.of_scripts.extend(self.errands.take_script_locks());
+            self.after_start_of_program(rank, reply);
             self.files.after_command();
         }
         self.reply(rank, reply);

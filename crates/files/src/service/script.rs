@@ -1,5 +1,7 @@
 //! One rank's wrapper script, as it runs at the launcher. Its calls block, so they are errands.
 
+mod start;
+
 use std::cell::LazyCell;
 use std::io::{self, Write};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -86,7 +88,10 @@ impl Script {
         let reached = script.await_program(listener, &streams, gather, |signals, pid| {
             commands.signals.follow(signals, rank, is_under_timeout(pid))
         })?;
-        commands.locks.add(rank, locks, script.has_processes());
+        match script.is_waiting() {
+            true => commands.locks.add_of_waiting(rank, locks),
+            false => commands.locks.add(rank, locks, script.has_processes()),
+        }
         let progress = script.progress(reached);
         Ok((script, progress))
     }
@@ -128,6 +133,14 @@ impl Script {
             Reached::Transferred(script::receive(self.stand_in.insert(stand_in))?)
         };
         Ok(self.progress(reached))
+    }
+
+    /// A duplicate of one of the stand-in's.
+    pub fn share(&mut self, descriptor: i32) -> io::Result<OwnedFd> {
+        let stand_in = self.stand_in.as_ref().ok_or(Errno::SRCH)?.try_clone()?;
+        (&stand_in).write_all(&frame(&Cue::Share { descriptor }))?;
+        self.await_any(&[stand_in.as_fd()])?;
+        supervisor::receive(stand_in.as_fd(), RecvFlags::empty())
     }
 
     fn has_been_hung_up(&self) -> bool {
@@ -175,6 +188,8 @@ impl Script {
         let awaited = is_needed || !is_replaced;
         self.stand_in = Some(stand_in);
         if awaited {
+            // The script may unlock them, so the rank does not take them for its own.
+            gather_locks(pid, &mut descriptors.clone());
             relay(signals, pid)?;
         } else {
             // The script has become the program, so nothing of it is left to wait.
@@ -222,6 +237,12 @@ impl Script {
                 return Ok(index);
             }
         }
+    }
+
+    /// Keeps what it has printed for the next cue. Gives the pipes on which more may come.
+    pub fn drain_output(&mut self) -> Vec<OwnedFd> {
+        self.take_output();
+        self.output.iter().filter_map(|(pipe, _)| pipe.as_ref()?.try_clone().ok()).collect()
     }
 
     fn take_output(&mut self) {

@@ -1,5 +1,6 @@
 //! The `flock`s that a program inherits from a script that has become it. Its rank asks for each again, and the launcher grants that on the
 //! script's own open file description, so the lock is never free in between.
+//! Those of a script that waits stay its own. The keeper only has their descriptions open, for as long as the program would.
 
 use std::collections::HashMap;
 use std::os::fd::OwnedFd;
@@ -22,7 +23,10 @@ pub(super) type ByFile = HashMap<(u32, FileId), ScriptLock>;
 
 /// Those on their way from the scripts' errands to the service.
 #[derive(Default)]
-pub(super) struct ScriptLocks(Mutex<ByFile>);
+pub(super) struct ScriptLocks {
+    inherited: Mutex<ByFile>,
+    of_waiting: Mutex<HashMap<u32, Vec<OwnedFd>>>,
+}
 
 /// The flag for the lock that this descriptor of the `program` has, and its description.
 fn lock_of(program: Pid, number: i32) -> Option<(u32, FileId, OwnedFd)> {
@@ -47,10 +51,18 @@ pub(super) fn gather(program: Pid, descriptors: &mut [(i32, Origin)]) -> Vec<(Fi
 impl ScriptLocks {
     pub fn add(&self, rank: u32, found: Vec<(FileId, OwnedFd)>, is_borrowed: bool) {
         let locks = found.into_iter().map(|(id, description)| ((rank, id), ScriptLock { description, is_borrowed }));
-        self.0.lock().expect("a panic aborts").extend(locks);
+        self.inherited.lock().expect("a panic aborts").extend(locks);
+    }
+
+    pub fn add_of_waiting(&self, rank: u32, found: Vec<(FileId, OwnedFd)>) {
+        self.of_waiting.lock().expect("a panic aborts").insert(rank, found.into_iter().map(|it| it.1).collect());
+    }
+
+    pub fn take_of_waiting(&self, rank: u32) -> Vec<OwnedFd> {
+        self.of_waiting.lock().expect("a panic aborts").remove(&rank).unwrap_or_default()
     }
 
     pub fn take(&self) -> ByFile {
-        std::mem::take(&mut self.0.lock().expect("a panic aborts"))
+        std::mem::take(&mut self.inherited.lock().expect("a panic aborts"))
     }
 }

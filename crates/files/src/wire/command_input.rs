@@ -17,8 +17,10 @@ pub enum CommandInput {
     Standard(ByteBuf),
     /// One of its open files, from this position on.
     File(Handle, u64),
-    /// A script's pipe that is too long, or has not ended.
+    /// A pipe that is too long, or has not ended.
     Unknown,
+    /// One that has not ended, and is empty.
+    Idle,
 }
 
 /// What the command has read of that.

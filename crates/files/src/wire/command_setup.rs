@@ -16,6 +16,8 @@ pub struct CommandSetup {
     pub joins_output: bool,
     /// Where those two lead.
     pub outlets: [Outlet; 2],
+    /// The script's pipes, each by its number in the rank and in the stand-in.
+    pub pipes: Vec<(i32, i32)>,
 }
 
 /// What a rank has in place of its stdout or stderr.

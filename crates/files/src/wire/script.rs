@@ -34,6 +34,7 @@ pub enum Cue {
         code: i32,
     },
     /// Moves the position of an [`Origin::SharedFile`], and gives the new one in eight bytes.
+    /// An [`Origin::Pipe`] can only go back within its last read. It gives a byte that is 1 if no process has its other end.
     Seek {
         descriptor: i32,
         offset: i64,
@@ -41,6 +42,10 @@ pub enum Cue {
     },
     /// What [`crate::preview`] gives of a pipe.
     Preview {
+        descriptor: i32,
+    },
+    /// The launcher's own, for a command. The stand-in sends it the descriptor.
+    Share {
         descriptor: i32,
     },
 }

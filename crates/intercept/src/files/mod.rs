@@ -265,6 +265,7 @@ pub(crate) fn start(rank: u32, setting: Option<Setting>, state: exec::CallerStat
     files.adopt_open_files();
     files.note_stray(strays::look(), true);
     (rank == 0).then(|| files.take_over_input(input));
+    descriptors::streams::kernels_input::note_at_start();
     files.open_again(kept);
     setting.into_iter().for_each(|setting| files.take_on(setting));
     files.set_working_folder(files.folder.clone());
@@ -429,11 +430,15 @@ pub(crate) fn before_child(notice: impl FnOnce() -> String) {
 /// Runs a shell command at the launcher and gives its wait status, unless the caller is not the program.
 pub(crate) fn run(command: &[u8]) -> Option<Result<usize>> {
     let mut files = enter_for_command(command)?;
-    let (command, input, setup) = (&files.under_mask(command), files.input_for_command(), files.setup_for_command());
+    let (command, input) = (&files.under_mask(command), files.input_for_command());
+    let (mut setup, pipes) = (files.setup_for_command(), files.pipes_for_command(&input));
+    setup.pipes.clone_from(&pipes.numbers);
     let Files { client, folder, environment, .. } = &mut *files;
     let request = Request::Run { command, folder, variables: environment.changes(), input, setup };
     let answer = holdfast_rank::signals::endless_wait(|| client.request(&request));
     files.refresh_mappings(true, true);
+    files.check_pipes(&pipes);
+    answer.iter().for_each(|answer| files.report_named_log(command, answer));
     descriptors::streams::after_command(files, &answer);
     Some(answer.map(|answer| filters::print_output(answer, [1, 2])))
 }

@@ -1,5 +1,7 @@
 //! The program's side of a script at the launcher: the descriptors that it was given, and the script's last part.
 
+mod pipes;
+
 use holdfast_files::wire::script::{Cue, HAS_EXCLUSIVE_LOCK, HAS_SHARED_LOCK, Origin, Reached, Setting};
 use holdfast_files::wire::{Lock, LockFamily, LockMode};
 use libc::c_int;
@@ -13,6 +15,7 @@ use super::Files;
 use super::descriptors::shared_position::SharedPosition;
 use super::descriptors::{Backing, Description, Operation, borrowed, on_placeholder};
 use super::names::{NameOperation, shown};
+use crate::stand_in::pipes::READ_TWICE;
 
 /// Above those that a script can name, and those that the agent gives.
 pub(super) const OUTPUT_FROM: c_int = 1010;
@@ -23,7 +26,7 @@ pub(super) struct Awaiting {
     /// The rank's own stdout and stderr, which the script prints to.
     output: [OwnedFd; 2],
     is_last: bool,
-    /// The files that it has given the program to read, each with its number there and, unless it may be written, its first position.
+    /// What it has given the program to read, each with its number there and, unless it may be written, its first position.
     inputs: Vec<(c_int, Option<u64>, Rc<RefCell<Description>>)>,
 }
 
@@ -62,6 +65,7 @@ impl Files {
                 Origin::File { flags, .. } if flags as c_int == libc::O_RDWR => None,
                 Origin::File { flags, position, .. } if flags as c_int == libc::O_RDONLY => Some(position),
                 Origin::Copy { position, .. } => Some(position),
+                Origin::Pipe { .. } | Origin::Standard(0) => Some(0),
                 _ => return None,
             };
             Some((*number, first, self.descriptors.get(number)?.clone()))
@@ -138,8 +142,19 @@ impl Files {
         for (descriptor, first, input) in
             self.script.as_mut().map(|it| std::mem::take(&mut it.inputs)).unwrap_or_default()
         {
-            let position = input.borrow().position;
-            if let Some(position) = position.filter(|_| position != first) {
+            let input = &mut *input.borrow_mut();
+            if input.is_stream() {
+                let is_followed = self.script.as_ref().is_some_and(|script| !script.is_last);
+                self.follow_children(input, 0);
+                if is_followed
+                    && input.position != first
+                    && self.return_unread(descriptor, input).is_none()
+                    && input.has_read_ahead()
+                {
+                    let advice = "redirect the program's input from a file if the script needs that";
+                    self.report(format!("has read ahead in a pipe, so its script does not get the rest; {advice}"));
+                }
+            } else if let Some(position) = input.position.filter(|_| input.position != first) {
                 self.cue(Cue::Seek { descriptor, offset: position as i64, is_relative: false });
             }
         }
@@ -165,6 +180,10 @@ impl Files {
         let progress = self.client.cue(cue).ok()?;
         for (stream, bytes) in self.script.as_ref()?.output.iter().zip([&progress.stdout, &progress.stderr]) {
             super::write_all(stream, bytes).ok();
+        }
+        if matches!(progress.reached, Reached::Transferred(Err(error)) if error == READ_TWICE.raw_os_error()) {
+            let problem = "a rank and another process of its script have read the same bytes of a pipe";
+            holdfast_rank::abort(1, &format!("{problem}. The job is stopped; let them share a named pipe (mkfifo)"));
         }
         Some(progress.reached)
     }

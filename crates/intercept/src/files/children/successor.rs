@@ -4,7 +4,7 @@
 //! So does a rank whose script or standard streams need it.
 
 use holdfast_files::wire::Request;
-use libc::c_char;
+use libc::{c_char, c_int};
 use std::ffi::CStr;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -15,6 +15,9 @@ use crate::system_calls::dispatch;
 
 /// Among the keys of records.
 const KEY: u64 = (12 << 60) + 1;
+
+/// On x86-64 the kernel runs no handler without that flag.
+const SA_RESTORER: usize = 0x0400_0000;
 
 /// The thread that waits for the program as its child, or zero.
 static WAITER: AtomicUsize = AtomicUsize::new(0);
@@ -72,27 +75,47 @@ fn has_run(files: &mut Files) -> bool {
     has_run
 }
 
-/// Sets the kernel's action for `SIGCHLD`, and gives the old one.
+/// Sets the kernel's action for a `signal`, and gives the old one.
 ///
 /// # Safety
-/// It must be the default, or one that this has given.
-unsafe fn swap_child_action(new: [usize; 4]) -> rustix::io::Result<[usize; 4]> {
+/// It must be the default, one that this has given, or have a handler that never returns.
+unsafe fn swap_action(signal: c_int, new: [usize; 4]) -> rustix::io::Result<[usize; 4]> {
     let mut old = [0; 4];
-    let arguments = [libc::SIGCHLD as usize, new.as_ptr() as usize, old.as_mut_ptr() as usize, 8, 0, 0];
+    let arguments = [signal as usize, new.as_ptr() as usize, old.as_mut_ptr() as usize, 8, 0, 0];
     // SAFETY: both have the size of the kernel's structure.
     unsafe { kernel::call(libc::SYS_rt_sigaction, arguments) }?;
     Ok(old)
+}
+
+/// Stops a thread that would not have lived to crash. The waiter's crash, or another process's signal, still ends the rank.
+extern "C" fn on_crash(signal: c_int, cause: &libc::siginfo_t) -> ! {
+    // SAFETY: the action is the default, and the calls take no pointer.
+    unsafe {
+        (cause.si_code > 0 || cause.si_code == libc::SI_TKILL).then(|| park_after_exec(()));
+        swap_action(signal, [libc::SIG_DFL, 0, 0, 0]).ok();
+        loop {
+            kernel::call(
+                libc::SYS_tkill,
+                [rustix::thread::gettid().as_raw_pid() as usize, signal as usize, 0, 0, 0, 0],
+            )
+            .ok();
+        }
+    }
 }
 
 fn go_on_in_child() -> rustix::io::Result<()> {
     // SAFETY: the child only executes a program, and the kernel writes one status.
     unsafe {
         // Or the kernel or a handler might collect the child.
-        let action = swap_child_action([libc::SIG_DFL, 0, 0, 0])?;
+        let action = swap_action(libc::SIGCHLD, [libc::SIG_DFL, 0, 0, 0])?;
         let (child @ 1.., mut status) = (crate::children::fork_for(Way::Vfork)?, 0) else {
-            return swap_child_action(action).map(drop);
+            return swap_action(libc::SIGCHLD, action).map(drop);
         };
         WAITER.store(this_thread(), Relaxed);
+        let flags = (libc::SA_SIGINFO | libc::SA_NODEFER | libc::SA_ONSTACK) as usize | SA_RESTORER;
+        for signal in [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGFPE, libc::SIGILL] {
+            swap_action(signal, [on_crash as *const () as usize, flags, 0, 0])?;
+        }
         let arguments = [child, &raw mut status as usize, 0, 0, 0, 0];
         rustix::io::retry_on_intr(|| dispatch(libc::SYS_wait4, arguments))?;
         let code = if libc::WIFEXITED(status) { libc::WEXITSTATUS(status) } else { 128 + libc::WTERMSIG(status) };

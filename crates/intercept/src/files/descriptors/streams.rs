@@ -2,6 +2,8 @@
 //!
 //! A child or a command gets a copy of all that is left, and the rank then passes over what the child has read.
 
+pub(in crate::files) mod kernels_input;
+
 use holdfast_files::wire::command_input::{CommandInput, Taken};
 use holdfast_files::wire::script::{Cue, Reached};
 use holdfast_files::wire::{Answer, Request};
@@ -35,6 +37,17 @@ impl Description {
     pub(in crate::files) fn is_stream(&self) -> bool {
         matches!(self.backing, Backing::Input(_) | Backing::Pipe(..))
     }
+
+    pub(in crate::files) fn has_read_ahead(&self) -> bool {
+        matches!(&self.backing, Backing::Input(ahead) | Backing::Pipe(_, ahead) if !ahead.is_empty())
+    }
+
+    /// Another process may read some of it.
+    pub(in crate::files) fn forget_rest(&mut self) {
+        if let Rest::Known(..) = self.rest {
+            self.rest = Rest::Unasked;
+        }
+    }
 }
 
 impl Files {
@@ -49,7 +62,10 @@ impl Files {
             self.forget(0..=0);
             on_placeholder(libc::SYS_dup3, [null.as_raw_fd(), 0, 0]).ok();
         }
+        // The agent's `/dev/null` is open only for reading. A wrapper's, such as Python's `DEVNULL`, is no placeholder.
+        let is_read_only = |flags: OFlags| !flags.intersects(OFlags::ACCMODE);
         if !is_ours(0)
+            && borrowed(0).and_then(rustix::fs::fcntl_getfl).is_ok_and(is_read_only)
             && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == rustix::fs::makedev(1, 3))
         {
             self.bind(0, Description::new(Backing::Input(ahead.into()), libc::O_RDONLY)).ok();
@@ -119,7 +135,7 @@ impl Files {
     }
 
     pub(in crate::files) fn input_for_command(&mut self) -> CommandInput {
-        let Some(shared) = self.descriptors.get(&0).cloned() else { return CommandInput::Nothing };
+        let Some(shared) = self.descriptors.get(&0).cloned() else { return kernels_input::for_command() };
         let description = &mut *shared.borrow_mut();
         self.follow_children(description, 0);
         let is_readable = description.flags & libc::O_ACCMODE != libc::O_WRONLY;
@@ -139,11 +155,15 @@ impl Files {
 
 /// Has the rank go on after what a command has read.
 pub(in crate::files) fn after_command(mut files: Entered, answer: &rustix::io::Result<Answer>) {
-    let (Ok(Answer::Ran { taken, .. }), Some(input)) = (answer, files.descriptors.get(&0).cloned()) else { return };
+    let Ok(Answer::Ran { taken, .. }) = answer else { return };
     let advice = "add `< FILE` or `< /dev/null` to the command";
     match *taken {
         Taken::Bytes(0) => {}
         Taken::Bytes(length) => {
+            let Some(input) = files.descriptors.get(&0).cloned() else {
+                drop(files);
+                return kernels_input::skip(length);
+            };
             let input = &mut *input.borrow_mut();
             files.skip(input, length);
             input.shared_input.iter().zip(input.position).for_each(|(shared, position)| shared.move_to(position));

@@ -8,6 +8,8 @@ use std::sync::{Mutex, OnceLock};
 
 use super::own_id;
 use crate::files::borrowed;
+use crate::loaded;
+use crate::wrappers::SHELLS;
 
 pub(crate) const KEPT_MAX: usize = 16 << 20;
 
@@ -20,10 +22,20 @@ fn is_readable(origin: &Origin) -> bool {
     matches!(origin, Origin::Pipe { flags } | Origin::File { flags, .. } if *flags as i32 & libc::O_ACCMODE != libc::O_WRONLY)
 }
 
-/// Keeps what this process reads of the pipes among its `descriptors` from now on.
-pub(crate) fn watch(descriptors: &[Inherited]) {
+/// Filters such as `tee` and `gzip` cannot. A shell loads no MPI, and would pay for each byte of a `read`.
+fn may_load_mpi() -> bool {
+    let (path, own) = (std::env::current_exe().unwrap_or_default(), loaded::own_folder());
+    let is_shell = SHELLS.iter().any(|name| *name != "perl" && path.ends_with(name));
+    let is_users = |path: &[u8]| !path.starts_with(&own);
+    let objects = || loaded::paths().into_iter().zip(loaded::imports());
+    !is_shell && objects().any(|(path, imports)| is_users(&path) && imports.iter().any(|it| *it.name == *c"dlopen"))
+}
+
+/// Keeps what this process reads of the pipes among its `descriptors` from now on, if it `is_likely` to use MPI, or may load that.
+pub(crate) fn watch(descriptors: &[Inherited], is_likely: bool) {
     let pipes = descriptors.iter().filter(|it| matches!(it.origin, Origin::Pipe { .. }) && is_readable(&it.origin));
-    if !PIPES.get_or_init(|| (own_id(), pipes.map(|it| (it.id, it.number)).collect())).1.is_empty() {
+    let (_, pipes) = PIPES.get_or_init(|| (own_id(), pipes.map(|it| (it.id, it.number)).collect()));
+    if !pipes.is_empty() && (is_likely || may_load_mpi()) {
         crate::redirect::install_for_reads();
     }
 }
