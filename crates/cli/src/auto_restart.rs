@@ -3,11 +3,15 @@
 //! It is executed afresh, so that no thread, lock or open file of the old job's session is left.
 
 use std::collections::BTreeSet;
-use std::process::Command;
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::{FromRawFd, IntoRawFd, RawFd};
+use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
+use holdfast_files::taken_input;
 use holdfast_protocol::cluster::Ending;
 use holdfast_wire::Place;
 
@@ -46,6 +50,29 @@ pub fn signals_since(pairs: &[u64], set: Duration) -> Vec<i32> {
     let names = BTreeSet::from_iter(earlier.iter().filter_map(|it| signal_hook::low_level::signal_name(it[0] as i32)));
     names.iter().for_each(|name| say(format!("if a {name} came while that set was being taken, send it again")));
     later.iter().map(|[signal, _]| *signal as i32).collect()
+}
+
+/// Passes on what has been taken from a pipe. Failing that, `restart` gets no input, and so stops if the rank reads on.
+fn hand_over_input(restart: &mut Command) -> Result<()> {
+    match taken_input::hand_over() {
+        Some(bytes) if bytes.is_empty() => {}
+        Some(bytes) => {
+            let mut file = File::from(rustix::fs::memfd_create("input", rustix::fs::MemfdFlags::empty())?);
+            file.write_all(&bytes)?;
+            restart.arg(format!("--taken-input={}", file.into_raw_fd()));
+        }
+        None => _ = restart.stdin(Stdio::null()),
+    }
+    Ok(())
+}
+
+/// The other end of [`hand_over_input`].
+#[expect(unsafe_code, reason = "the descriptor is inherited")]
+pub fn inherit_input(descriptor: RawFd) -> Result<()> {
+    taken_input::inherit(std::fs::read(format!("/proc/self/fd/{descriptor}"))?);
+    // SAFETY: it is open, and the last launcher has left it for this alone.
+    drop(unsafe { File::from_raw_fd(descriptor) });
+    Ok(())
 }
 
 /// How a launcher has left its job.
@@ -97,6 +124,7 @@ impl AutoRestart<'_> {
         for (option, path) in [("--token-file", self.token.token_file.as_deref()), ("--events", self.events)] {
             command.args(path.into_iter().flat_map(|path| [option.as_ref(), path.as_os_str()]));
         }
+        hand_over_input(&mut command)?;
         Err(stop_signals::exec(command.arg(archive.to_string()), self.pool.is_empty()))
             .context("cannot run `holdfast restart`; run it yourself")
     }

@@ -17,7 +17,7 @@ use holdfast_files::sync_path;
 use holdfast_format::{from_stored_since, to_stored};
 use holdfast_launcher::fence::{FENCING_TIME, Marker, TAKEN_OVER};
 use holdfast_launcher::{DiaryPlace, Legacy, records};
-use holdfast_protocol::cluster::{JobSpec, Protect};
+use holdfast_protocol::cluster::{JobSpec, Pool, Protect};
 use holdfast_protocol::{JobId, Lane, MachineId};
 use holdfast_sandbox::{Grants, OWN_PREFIX, Policy, folder_of_jobs};
 use holdfast_wire::{Program, decode};
@@ -344,7 +344,7 @@ impl JobFolder {
 
     /// For a job that has ended. Waits for its launcher to finish with its files, or else fences both and retires the folder.
     /// False if the user's records of it are not here, without which no file can be fenced.
-    pub fn see_off(spec: &JobSpec) -> bool {
+    pub fn see_off(spec: &JobSpec, pool: &Pool, secret: &[u8]) -> bool {
         let Some(mut folder) = JobFolder::of(spec).ok().filter(|folder| folder.path().is_dir()) else { return false };
         let is_at_work = || folder.has_launcher() && (spec.protect == Protect::None || folder.diary().exists());
         let deadline = Instant::now() + FINISHING_TIME;
@@ -356,14 +356,18 @@ impl JobFolder {
         // One that stands still would wake with writes in hand.
         let fence = is_at_work();
         if (fence || !folder.has_launcher()) && folder.take_lock(fence).is_ok() {
-            folder.fence_grants().retire();
+            folder.fence_files(pool, secret).retire();
         }
         folder.grants().is_some()
     }
 
-    fn fence_grants(&self) -> &JobFolder {
+    fn fence_files(&self, pool: &Pool, secret: &[u8]) -> &JobFolder {
         let policy = self.grants().and_then(|grants| confinement::policy(&grants, [self.path().to_owned()]).ok());
         if let Some((legacy, policy)) = Legacy::read(&self.diary(), true).ok().zip(policy) {
+            let mut files = holdfast_files::FileService::new(policy.clone(), || {});
+            files.inherit_child_outputs(self.path());
+            let silent = holdfast_launcher::silent_machines(pool, secret, files.machines_with_child_outputs(), &[]);
+            files.fence_child_outputs(&silent).into_iter().for_each(say);
             legacy.fence_grants(policy).into_iter().for_each(say);
         }
         self

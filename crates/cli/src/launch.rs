@@ -154,6 +154,7 @@ impl Launch {
             }
             _ => true,
         });
+        terms.is_some().then(holdfast_files::taken_input::keep);
         let (code, ending) = self.run_with(channel(), seats.clone(), true, terms.is_some())?;
         let [replay_failed, has_run_to_its_end] =
             [is_failed_replay, holdfast_launcher::has_run_to_its_end].map(|test| ending.as_ref().is_some_and(test));
@@ -218,6 +219,7 @@ impl Launch {
             owns_pool,
             how_to_go_back: (owns_pool && outlasts_halts).then(how_to_go_back),
             ends_unrepeatable: owns_pool || restarts || !outlasts_halts,
+            restarts_after: if restarts { is_failed_replay } else { |_| false },
             diary,
             keeper,
             rank_command,

@@ -15,6 +15,7 @@ mod direct;
 pub mod inherited;
 pub mod preview;
 mod service;
+pub mod taken_input;
 pub mod wire;
 
 pub use direct::boot_id;

@@ -63,6 +63,17 @@ impl Lines {
         }
     }
 
+    /// Ends the unfinished lines if they would run into each other. A restart then finds them to differ, and prints them whole.
+    pub fn separate_unfinished(&mut self) {
+        let last = self.withheld.iter().map(|chunk| (chunk.rank, chunk.bytes.ends_with(b"\n")));
+        let begun = self.unfinished.keys().map(|rank| (*rank, false));
+        let ranks = BTreeMap::from_iter(self.speaker.map(|rank| (rank, false)).into_iter().chain(last).chain(begun));
+        ranks
+            .iter()
+            .filter(|(_, is_whole)| !**is_whole && ranks.len() > 1)
+            .for_each(|(rank, _)| self.push(*rank, b"\n"));
+    }
+
     pub fn finish_all(&mut self) {
         while let Some(rank) = self.speaker.or(self.unfinished.keys().next().copied()) {
             self.finish(rank);

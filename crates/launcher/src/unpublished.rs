@@ -17,10 +17,12 @@ pub struct Unpublished {
     pub pieces: Vec<(Stream, Vec<u8>)>,
     /// For the user, about the machines that may have had more.
     pub warnings: Vec<String>,
+    /// The addresses of those that have not answered.
+    pub silent: Vec<String>,
 }
 
-/// With false if there may be more.
-fn fetch_from(address: &str, secret: &[u8], job: JobId) -> (Vec<OutputPiece>, bool) {
+/// With false if there was more, and None if the machine does not say.
+fn fetch_from(address: &str, secret: &[u8], job: JobId) -> (Vec<OutputPiece>, Option<bool>) {
     let (mut pieces, mut waited, mut is_cut) = (Vec::new(), Duration::ZERO, false);
     loop {
         match request(address, secret, &Request::TakeOutput(job), TIMEOUT) {
@@ -30,7 +32,7 @@ fn fetch_from(address: &str, secret: &[u8], job: JobId) -> (Vec<OutputPiece>, bo
                 std::thread::sleep(ASK_AGAIN);
                 waited += ASK_AGAIN;
             }
-            last => return (pieces, last.is_ok() && !is_cut),
+            last => return (pieces, last.is_ok().then_some(!is_cut)),
         }
     }
 }
@@ -52,7 +54,8 @@ impl Unpublished {
                     all.pieces.extend((!new.is_empty()).then(|| (stream, new.to_vec())));
                 }
                 let warning = || format!("the last output from machine {} may be missing", machine.name);
-                all.warnings.extend((!is_whole).then(warning));
+                all.warnings.extend((is_whole != Some(true)).then(warning));
+                all.silent.extend(is_whole.is_none().then(|| machine.address.clone()));
             }
         }
         all

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-# Bug A108. Expected to fail.
-"""Rank 0 reads each byte of stdin once, or the job stops (P58). A pipe gives its first byte after the set, and the job restarts by itself."""
+# Bug A108.
+"""Rank 0 reads each byte of stdin once (P58). A pipe gives its first byte after the set, and the job restarts by itself."""
 import subprocess
 
 from desk import PRELUDE, main
@@ -34,7 +34,7 @@ def scenario(desk):
     desk.crash(max(desk.agents, key=lambda name: len(desk.family([desk.agents[name]]))))
     job.until("the restart", lambda: "restarting from" in job.said(99) or job.code() is not None)
     (desk.work / "end").touch()
-    return job.wait() != 0 or "total 42" in job.text(), f"code {job.code()}, {job.text()!r}"
+    return job.wait() == 0 and "total 42" in job.text(), f"code {job.code()}, {job.text()!r}"
 
 
 main(scenario)

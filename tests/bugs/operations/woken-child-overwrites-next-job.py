@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug A109. Expected to fail.
+# Bug A109.
 """A paused machine that wakes after it was replaced has no effect (P5, P22, P11). Its rank's child has an output open. The job
 is cancelled, and run again to its end. All settings are the defaults. --control kills that machine instead of waking it."""
 import os

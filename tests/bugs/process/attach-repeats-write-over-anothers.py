@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V120. Expected to fail.
+# Bug V120.
 """The next launcher must not repeat a rank's write over what another program has written there since. It is a race."""
 from file_runs import agree
 from harness import main

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E146. Expected to fail.
+# Bug E146.
 """`--auto-restart` must not glue together the lines that ranks had not finished."""
 import sys
 

@@ -146,7 +146,7 @@ fn stand_by(sight: &mut Sight, id: JobId) -> Option<i32> {
 /// For a job that the pool has ended. Its files may be another's by now.
 fn print_unpublished(output: &mut Output, pool: &Pool, secret: &[u8], id: JobId) -> Result<()> {
     let known = std::collections::BTreeMap::from_iter(output.published.iter().copied());
-    let Unpublished { pieces, warnings } =
+    let Unpublished { pieces, warnings, .. } =
         Unpublished::fetch(pool, secret, id, |it| known.get(&it).map_or(0, |it| *it));
     for (stream, bytes) in pieces.into_iter().filter(|(stream, _)| stream.lane != Lane::Files) {
         let sink = if stream.lane == Lane::Stdout { &mut output.stdout } else { &mut output.stderr };

@@ -65,14 +65,16 @@ impl Chosen {
     }
 
     pub fn cancel(self) -> Result<()> {
-        let (mut sight, jobs) = self.find()?;
+        let ((mut sight, jobs), secret) = (self.find()?, self.pool.contact()?.secret);
         for &id in &jobs {
             sight.enact(LogEntry::Job(id, JobLogEntry::End(cancellation(SIGTERM, "`holdfast cancel`"))), |pool| {
                 pool.has_ended(id)
             })?;
         }
-        let unfenced =
-            jobs.iter().filter_map(|id| sight.pool.jobs.get(id)).filter(|job| !JobFolder::see_off(&job.spec));
+        let unfenced = jobs
+            .iter()
+            .filter_map(|id| sight.pool.jobs.get(id))
+            .filter(|job| !JobFolder::see_off(&job.spec, &sight.pool, &secret));
         if unfenced.count() > 0 {
             std::thread::sleep(holdfast_launcher::leases_last(&sight.pool));
         }

@@ -75,6 +75,9 @@ pub struct Restart {
     /// The signals that the last launcher has passed on, each followed by its time
     #[arg(long, hide = true, value_delimiter = ',')]
     signalled: Vec<u64>,
+    /// A descriptor with what the last launcher has taken from standard input
+    #[arg(long, hide = true)]
+    taken_input: Option<i32>,
     /// This goes on from a `holdfast run`, whose Ctrl-C cancels the job
     #[arg(long, hide = true)]
     as_run: bool,
@@ -86,6 +89,7 @@ pub struct Restart {
 impl Restart {
     pub fn run(mut self) -> Result<i32> {
         crate::stop_signals::heed_blocked()?;
+        self.taken_input.map(auto_restart::inherit_input).transpose()?;
         let place = archiving::settled(&self.archive, &self.confinement)?;
         ensure!(
             place == self.archive || archived_jobs::all().iter().any(|job| job.place == place),

@@ -22,7 +22,7 @@ pub(super) enum ChildNews {
     Unseen,
     /// The rank has none left.
     Ended,
-    /// Only this is told without an archive too.
+    /// This is told in every job.
     Temporary(Vec<ChildEffect>),
     /// Likewise.
     Differs(crate::wire::supervisor::Difference),
@@ -30,6 +30,22 @@ pub(super) enum ChildNews {
     Settle,
     /// Likewise. One waits for room on a disk, to write this file or else to make one.
     NoRoom(Option<std::ffi::OsString>),
+}
+
+impl ChildNews {
+    /// Whether the launcher needs it: for its undo log, or for [`super::child_outputs`].
+    pub fn is_needed(&self, rank: &impl super::SupervisedRank) -> bool {
+        rank.has_archive() || rank.outlives_power_cuts() && matches!(self, ChildNews::Changes(..) | ChildNews::Ended)
+    }
+}
+
+/// Tells of an open file that children inherit. An undo log has that already.
+pub(super) fn tell_of_loan(rank: &impl super::SupervisedRank, path: &Path) {
+    let open = Change::Open(path.as_os_str().as_encoded_bytes().into(), rustix::fs::OFlags::WRONLY);
+    let news = ChildNews::Changes(open, inodes(path));
+    if !rank.has_archive() && news.is_needed(rank) {
+        rank.tell_launcher(postcard::to_allocvec(&news).expect("plain data"));
+    }
 }
 
 /// Those of the file and of its folder.
@@ -42,6 +58,7 @@ impl FileService {
     pub fn follow_children(&mut self, rank: u32, news: &[u8]) -> bool {
         let event = match postcard::from_bytes(news) {
             Ok(ChildNews::Starts) => return true,
+            Ok(ChildNews::Changes(..) | ChildNews::Ended) if self.files.unlogged.folder.is_none() => return false,
             Ok(ChildNews::Changes(change, theirs)) => {
                 let (name, follow) = change.names()[0];
                 match self.files.paths.writable(name, follow) {
@@ -86,13 +103,18 @@ impl FileService {
         }
     }
 
+    /// Has the next sync cover what ranks' children have written, which nobody knows.
+    pub fn suspect_children(&mut self) {
+        self.files.unsynced.is_anywhere |= self.files.has_had_children();
+    }
+
     /// Whether a rank has started a child, under this launcher or an earlier one.
     pub fn has_had_children(&self) -> bool {
         self.files.has_had_children()
     }
 
     /// Another process may have made or replaced the file meanwhile, so the same folder is enough.
-    fn is_own(path: &Path, theirs: [Option<u64>; 2]) -> bool {
+    pub(super) fn is_own(path: &Path, theirs: [Option<u64>; 2]) -> bool {
         inodes(path).into_iter().zip(theirs).any(|(ours, theirs)| ours.is_some() && ours == theirs)
     }
 

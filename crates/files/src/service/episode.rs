@@ -22,7 +22,7 @@ pub(super) struct Episode {
 
 /// A process whose rank has been replaced must change nothing that the undo log lacks.
 fn tell(rank: &impl SupervisedRank, news: &ChildNews) -> Result<(), Errno> {
-    let is_heard = !rank.has_archive() || rank.tell_launcher(postcard::to_allocvec(news).expect("plain data"));
+    let is_heard = !news.is_needed(rank) || rank.tell_launcher(postcard::to_allocvec(news).expect("plain data"));
     is_heard.then_some(()).ok_or(Errno::STALE)
 }
 

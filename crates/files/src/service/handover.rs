@@ -5,6 +5,7 @@
 //! that changes a name or runs a command is carried out alone, between two commits, so the disk shows how far it got.
 
 mod announcing;
+mod made_writes;
 mod names;
 mod unbegun;
 
@@ -18,10 +19,12 @@ use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+pub(super) use self::made_writes::MadeWrites;
 use self::names::{Kind, NameChange};
 use self::unbegun::Unbegun;
 use super::appends::Run;
 use super::background::Background;
+use super::child_outputs::ChildOutputs;
 use super::disk::mask_of;
 use super::input::Position;
 use super::mappings::Mapped;
@@ -164,6 +167,7 @@ impl FileService {
             None => witness(None),
         }));
         self.files.used_mounts.keep_in(&records);
+        (self.files.writes, self.child_outputs) = (MadeWrites::open(&records), ChildOutputs::open(&records, syncs));
         (self.files.records, self.files.syncs) = (Some(records), syncs);
     }
 
@@ -186,6 +190,7 @@ impl FileService {
     /// The state after all that [`Self::poll`] has returned: the `whole`, or what has changed since the last commit.
     pub fn commit(&mut self, whole: bool) -> Commit {
         let changes = self.files.take_changes();
+        self.files.writes.clear();
         let runs = self.files.appends.commit(|id| self.files.files.contains_key(&id));
         if !whole {
             self.spent[0].drain(..).for_each(|record| record.remove());
@@ -453,7 +458,8 @@ impl FileService {
     }
 
     /// For a failed sync. Unlike a rank's writes, those of a command whose result is not committed are not made again.
-    pub(super) fn void_records(&self) {
+    pub(super) fn void_records(&mut self) {
+        self.files.writes.clear();
         self.errands.records.values().map(|(record, _)| record).chain(&self.spent[1]).for_each(Record::void);
     }
 }

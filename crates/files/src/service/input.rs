@@ -22,6 +22,7 @@ use super::disk;
 use super::identity::Identity;
 use super::paths::Paths;
 use crate::preview::rest_of_pipe;
+use crate::taken_input;
 use crate::wire::command_input::Taken;
 use crate::wire::{Answer, Reply};
 
@@ -314,8 +315,8 @@ impl Source {
         let length = match self {
             Source::Own => Own.read(&mut bytes)?,
             Source::Begun(first) => {
-                bytes = std::mem::take(first);
-                *self = Source::Own;
+                bytes = first.drain(..first.len().min(CHUNK)).collect();
+                first.is_empty().then(|| *self = Source::Own);
                 bytes.len()
             }
             Source::File(file) => file.read(&mut bytes)?,
@@ -332,7 +333,7 @@ struct Own;
 
 impl Read for Own {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        match rustix::io::retry_on_intr(|| rustix::io::read(io::stdin(), &mut *into)) {
+        match taken_input::read(into, own_origin() == Origin::Pipe) {
             // `nohup` leaves one that is not open for reading.
             Err(Errno::BADF) => Ok(0),
             read => Ok(read?),
@@ -353,8 +354,10 @@ impl Position {
         let is_unknown = (self.length, self.first.0) == (0, 0) && !self.may_be_empty;
         let mut bytes = vec![0; self.first.0.max(is_unknown.into()).into()];
         match Own.read_exact(&mut bytes) {
-            _ if bytes.is_empty() => Source::Own,
-            Ok(()) if is_unknown || crc32fast::hash(&bytes) == self.first.1 => Source::Begun(bytes),
+            Ok(()) if bytes.is_empty() || is_unknown || crc32fast::hash(&bytes) == self.first.1 => {
+                bytes.extend(taken_input::read_inherited(usize::MAX));
+                if bytes.is_empty() { Source::Own } else { Source::Begun(bytes) }
+            }
             _ => Source::Lacking,
         }
     }

@@ -5,6 +5,7 @@ mod appends;
 mod background;
 mod bpf;
 mod capture;
+mod child_outputs;
 mod child_reads;
 mod child_writers;
 mod children;
@@ -137,6 +138,7 @@ pub struct FileService {
     second_writers: second_writers::SecondWriters,
     directory: Option<job_directory::JobDirectory>,
     lent: lent_files::LentFiles,
+    child_outputs: child_outputs::ChildOutputs,
     is_stopped: bool,
     /// The ranks whose requests wait for room on a disk, or behind one that does, in order; and what the first has met.
     blocked: Vec<u32>,
@@ -196,6 +198,7 @@ impl FileService {
             second_writers: Default::default(),
             directory: None,
             lent: Default::default(),
+            child_outputs: Default::default(),
             is_stopped: false,
             blocked: Vec::new(),
             no_room: String::new(),
@@ -306,11 +309,6 @@ impl FileService {
         let synced = self.files.sync().inspect_err(|_| self.void_records());
         (self.files.unsynced.has_roots && !self.has_commands()).then(|| self.files.close_roots());
         synced
-    }
-
-    /// Has the next sync cover what ranks' children have written, which nobody knows.
-    pub fn suspect_children(&mut self) {
-        self.files.unsynced.is_anywhere |= self.files.has_had_children();
     }
 
     /// All that the job or its commands may write to.

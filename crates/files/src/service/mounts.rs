@@ -46,6 +46,17 @@ impl Mounts {
         Mounts(places.filter_map(|place| identify(&place).map(|(id, is_root)| (place.into(), id, is_root))).collect())
     }
 
+    /// Equal for as long as the mount at `place` lasts.
+    pub(super) fn identity_at(place: &Path) -> impl Serialize + use<> {
+        identify(place).map(|(identity, _)| identity)
+    }
+
+    /// Whether `place` is on a disk of this computer's, of which no new mount could pass for this one.
+    pub(super) fn is_known_disk(place: &Path) -> bool {
+        matches!(identify(place), Some((Identity::Published(_), _)))
+            && place.metadata().is_ok_and(|it| fs::major(it.dev()) != 0)
+    }
+
     /// A place that has another mount now, or none.
     pub(super) fn changed(&self) -> Option<&Path> {
         self.changes().next().map(|(place, _)| place)

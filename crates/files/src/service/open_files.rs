@@ -56,6 +56,7 @@ pub(super) struct OpenFiles {
     pub used_mounts: super::used_mounts::UsedMounts,
     pub unsynced: Unsynced,
     pub appends: super::appends::Appends,
+    pub writes: super::handover::MadeWrites,
     /// The open files that have a name only there.
     pub kept: HashSet<FileId>,
     /// For those that children have removed.
@@ -140,6 +141,7 @@ impl OpenFiles {
             used_mounts: Default::default(),
             unsynced: Unsynced::default(),
             appends: Default::default(),
+            writes: Default::default(),
             kept: HashSet::new(),
             next_look: None,
             notice: None,
@@ -361,8 +363,8 @@ impl OpenFiles {
         match *request {
             Request::Write { offset, bytes, .. } => {
                 usage.changed_by(rank);
-                if offset.is_some() {
-                    disk::write(file, offset, bytes)?;
+                if let Some(offset) = offset {
+                    self.writes.make(rank, (file, *id), offset, bytes)?;
                 } else {
                     let end = self.appends.make(rank, (file, *id), bytes)?;
                     self.note_append((rank, handle), end);
@@ -380,6 +382,7 @@ impl OpenFiles {
                 let status = disk::status(fs::fstat(file)?);
                 if FileType::from_raw_mode(status.mode).is_file() && !(grow_only && status.size >= size) {
                     usage.changed_by(rank);
+                    (size < status.size).then(|| self.writes.repeat_all_of(*id));
                     // Another rank may be writing directly beyond that size, which `ftruncate` would cut off.
                     if !grow_only || fs::fallocate(file, fs::FallocateFlags::empty(), size - 1, 1).is_err() {
                         fs::ftruncate(file, size)?;
@@ -412,6 +415,7 @@ impl OpenFiles {
         user.has_mapped |= is_mapped;
         user.writable_handles += u32::from(writable);
         usage.changes += u64::from(flags.contains(OFlags::TRUNC));
+        flags.contains(OFlags::TRUNC).then(|| self.writes.repeat_all_of(id));
         if writable && usage.is_mapped() {
             self.mappings.state = Mapped::Changed;
         }

@@ -285,6 +285,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
             LEND => {
                 let name = std::fs::read_link(format!("/proc/{}/fd/{value}", call.pid)).or(Err(Errno::BADF))?;
                 let path = self.jobs_path((&self.agents_name(name.as_os_str().as_bytes()), true));
+                path.iter().for_each(|path| super::children::tell_of_loan(&self.rank, path));
                 path.into_iter().for_each(|path| self.episode.note_lent(path));
             }
             WITHHOLD => {

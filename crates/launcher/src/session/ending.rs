@@ -154,11 +154,17 @@ impl Session {
     }
 
     /// Fences the processes that the job may have left behind, which a pool that ends with this session does not.
-    pub(super) fn leave_files(&mut self, ending: &Ending) {
+    pub(super) fn leave_files(&mut self, ending: &Ending, silent: &[String]) {
+        let (pool, secret, machines) = (self.launcher.pool(), &self.secret, self.files.machines_with_child_outputs());
+        let silent = match machines.is_empty() {
+            true => machines,
+            false => self.keeping_lease(|| crate::silent_machines(pool, secret, machines, silent)),
+        };
         let (Some(lease), _guard) = (&self.lease, Guard::enter()) else { return };
         // The copy would take a file from under the next job.
         if !lease.is_long_over() || self.launcher.ending() == Some(ending) {
             self.files.fence_grants().into_iter().for_each(|failure| self.chronicle.warn(failure));
+            self.files.fence_child_outputs(&silent).into_iter().for_each(|notice| self.chronicle.warn(notice));
         }
         self.diary.take().into_iter().for_each(Diary::discard);
     }

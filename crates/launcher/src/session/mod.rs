@@ -83,6 +83,8 @@ pub struct Settings {
     pub how_to_go_back: Option<String>,
     /// A job that halts at a replay which differs is ended, since nobody will attach to it.
     pub ends_unrepeatable: bool,
+    /// Whether a restart follows such an end.
+    pub restarts_after: fn(&Ending) -> bool,
     /// How a rank starts.
     pub rank_command: RankCommand,
     /// For [`FileService::set_command_hooks`].
@@ -156,6 +158,7 @@ pub struct Session {
     owns_pool: bool,
     how_to_go_back: Option<String>,
     ends_unrepeatable: bool,
+    restarts_after: fn(&Ending) -> bool,
     has_told_of_halt: bool,
     /// What the job's end waits for.
     awaits_rank: ending::Wait,
@@ -239,6 +242,7 @@ impl Session {
             owns_pool: settings.owns_pool,
             how_to_go_back: settings.how_to_go_back,
             ends_unrepeatable: settings.ends_unrepeatable,
+            restarts_after: settings.restarts_after,
             has_told_of_halt: false,
             awaits_rank: Default::default(),
             awaits_script: Default::default(),
@@ -269,8 +273,9 @@ impl Session {
         let mut late_output = Default::default();
         if let Parting::Ended(ending) = &parting {
             self.print_held(self.held_output.chunks.len());
-            self.salvage_output(ending);
-            self.leave_files(ending);
+            let silent = self.salvage_output(ending);
+            self.leave_files(ending, &silent);
+            (self.restarts_after)(ending).then(|| self.stdout.lines.separate_unfinished());
             self.files.leave_temporary_folders(ending.code != 0).into_iter().for_each(|it| self.chronicle.warn(it));
             late_output = self.files.take_late_output(Writing::begin().is_some(), ending.code != 0);
         }

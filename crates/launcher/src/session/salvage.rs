@@ -16,12 +16,13 @@ use crate::unpublished::Unpublished;
 const LOOK_AGAIN: Duration = Duration::from_millis(5);
 
 impl Session {
-    pub(super) fn salvage_output(&mut self, ending: &Ending) {
+    /// Returns the addresses of the machines that have not answered.
+    pub(super) fn salvage_output(&mut self, ending: &Ending) -> Vec<String> {
         let is_cut_short = ending.may_precede_output() && !self.has_all_output;
         let Some((id, _)) = self.launcher.job().filter(|(_, job)| is_cut_short && job.launcher.1 == self.me) else {
-            return;
+            return Vec::new();
         };
-        let Unpublished { pieces, warnings } = self.fetch_unpublished(id);
+        let Unpublished { pieces, warnings, silent } = self.fetch_unpublished(id);
         warnings.into_iter().for_each(|it| self.chronicle.warn(it));
         let (mut requests, _guard) = (BTreeMap::<u32, Vec<u8>>::new(), Guard::enter());
         for (stream, bytes) in
@@ -36,14 +37,19 @@ impl Session {
         if self.files.keep_last_writes(requests) && !self.make_last_writes() {
             self.chronicle.warn("the ranks' last writes to files could not be made before the job's end".into());
         }
+        silent
     }
 
     fn fetch_unpublished(&self, id: JobId) -> Unpublished {
         let mut known = self.arrived.clone();
         self.tapes.arrivals.iter().for_each(|(stream, it)| *known.entry(*stream).or_default() += it.len() as u64);
         let (pool, secret) = (self.launcher.pool(), &self.secret);
+        self.keeping_lease(|| Unpublished::fetch(pool, secret, id, |it| known.get(&it).map_or(0, |it| *it)))
+    }
+
+    pub(super) fn keeping_lease<T: Send>(&self, wait: impl FnOnce() -> T + Send) -> T {
         std::thread::scope(|scope| {
-            let thread = scope.spawn(|| Unpublished::fetch(pool, secret, id, |it| known.get(&it).map_or(0, |it| *it)));
+            let thread = scope.spawn(wait);
             while !thread.is_finished() {
                 self.renew_lease();
                 std::thread::sleep(LOOK_AGAIN);

@@ -57,7 +57,11 @@ impl Session {
     pub(super) fn hear_children(&mut self) -> Vec<ChildRequest> {
         let (now, mut starts, waiting) = (self.millis(), Vec::new(), &mut self.replies.to_children);
         let before = waiting.len();
+        self.files.identify_child_outputs();
         while let Some(request) = self.launcher.next_child_request() {
+            if let Some((_, machine)) = self.launcher.job().and_then(|(_, job)| job.locate(request.rank)) {
+                self.files.note_child_outputs((machine.0, request.rank.0), &request.bytes);
+            }
             let is_start = self.files.follow_children(request.rank.0, &request.bytes);
             if is_start { starts.push(request) } else { waiting.push(request) }
         }

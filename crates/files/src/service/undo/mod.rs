@@ -17,7 +17,7 @@ mod fences;
 mod gone;
 mod later;
 mod made;
-mod notes;
+pub(super) mod notes;
 mod originals;
 mod own_appends;
 mod own_pages;

@@ -55,7 +55,7 @@ pub(super) fn begins_as_noted(path: &Path, from: u64, note: Option<&Note>) -> bo
     }
 }
 
-pub(super) fn with_checksum(value: &impl Serialize) -> Vec<u8> {
+pub(in crate::service) fn with_checksum(value: &impl Serialize) -> Vec<u8> {
     let body = holdfast_format::to_stored(value);
     postcard::to_allocvec(&(crc32fast::hash(&body), body)).expect("plain data")
 }
@@ -67,7 +67,7 @@ pub(super) fn take_checked<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8
 }
 
 /// Such values, up to the first that is not sound.
-pub(super) fn all_checked<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
+pub(in crate::service) fn all_checked<T: DeserializeOwned>(bytes: &[u8]) -> impl Iterator<Item = T> {
     std::iter::successors(take_checked(bytes), |(_, rest)| take_checked(rest)).map(|(value, _)| value)
 }
 
