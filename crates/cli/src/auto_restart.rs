@@ -55,7 +55,6 @@ pub fn signals_since(pairs: &[u64], set: Duration) -> Vec<i32> {
 /// Passes on what has been taken from a pipe. Failing that, `restart` gets no input, and so stops if the rank reads on.
 fn hand_over_input(restart: &mut Command) -> Result<()> {
     match taken_input::hand_over() {
-        Some(bytes) if bytes.is_empty() => {}
         Some(bytes) => {
             let mut file = File::from(rustix::fs::memfd_create("input", rustix::fs::MemfdFlags::empty())?);
             file.write_all(&bytes)?;

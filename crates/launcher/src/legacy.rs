@@ -48,6 +48,8 @@ pub struct Legacy {
     pub time: std::time::Duration,
     /// Those that the ranks had got after the set, and are to get again.
     pub signals: Vec<i32>,
+    /// Standard input is the job's, even if it is empty.
+    pub vouches_for_input: bool,
     sound_length: u64,
     is_forced: bool,
     pub(crate) relied_on: Reliance,
@@ -59,7 +61,7 @@ impl Legacy {
     pub fn read(path: &Path, force: bool) -> Result<Legacy, TakeoverError> {
         let unreadable = |error| TakeoverError::Unreadable(path.into(), error);
         let file = records::open(path, fs::File::options().read(true)).map_err(unreadable)?;
-        let mut legacy = Legacy { is_forced: force, ..Legacy::default() };
+        let mut legacy = Legacy { is_forced: force, vouches_for_input: force, ..Legacy::default() };
         while let Some(body) = frames::read(&file, &mut legacy.sound_length).map_err(unreadable)? {
             match holdfast_format::from_stored(&body).map_err(|cause| unreadable(cause.into()))? {
                 Entry::Doubt(doubt) => legacy.doubts.push(doubt),
@@ -116,6 +118,7 @@ impl Legacy {
     /// Opens the job's files again, and finds out what became of the requests in doubt.
     pub(crate) fn restore_files(&self, files: &mut FileService) -> Result<(), TakeoverError> {
         files.set_forced(self.is_forced);
+        self.vouches_for_input.then(|| files.vouch_for_input());
         files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)
     }
 

@@ -2,10 +2,11 @@
 # Bug O20.
 """A pool is ended, and a new one is founded on the same login node. An agent of deploy/slurm/agent.sbatch, on a node that has served
 the first, must join the new one (P124, P16). --control empties that node's TMPDIR between the two. It has a network of its own.
-With "early", the first pool does not answer until its agent has begun.
+With "early", the first pool does not answer until its agent has begun; with "late", the second.
 """
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -45,9 +46,16 @@ def scenario(desk):
     shutil.rmtree(desk.root / "m0")
     if CONTROL:
         shutil.rmtree(node)
+    if "late" in sys.argv:
+        submit(number + 2000)
+        need("its start", lambda: b"--data-dir" in (node / f"/proc/{desk.agents['node'].pid}/cmdline").read_bytes())
+        desk.agents["node"].send_signal(signal.SIGSTOP)  # Or `init` might hear of the old pool.
     desk.agent("m0")
     need("the new pool", lambda: desk.ask("init", pool).returncode == 0)
-    submit(number + 2000)
+    if "late" in sys.argv:
+        desk.agents["node"].send_signal(signal.SIGCONT)
+    else:
+        submit(number + 2000)
     joined = within(40, has_joined)
     said = (desk.root / "node.log").read_text().splitlines()[-2:]
     return joined, f"joined: {joined}; the agent's code: {desk.agents['node'].poll()}; it says {said}"

@@ -1,7 +1,9 @@
 #!/usr/bin/env python3
 # Bug A143.
 """Rank 0's commands open an input for update, as Fortran does, and change nothing. Rank 1's `gzip -c` must be able to read it
-meanwhile (P1, P23). --control has no archive."""
+meanwhile (P1, P23). --control has no archive. With "append" they open it to append."""
+import sys
+
 from desk import CONTROL, PRELUDE, Missed, main
 
 SOURCE = PRELUDE + r'''
@@ -13,6 +15,8 @@ static void model(char **argv) {
     } else system("set -- $(yes input | head -n 200); until [ -e done ]; do gzip -c $@; done 2>&1 > /dev/null");
 }
 '''
+if "append" in sys.argv:
+    SOURCE = SOURCE.replace("read value <> input", ": >> input")
 
 
 def scenario(desk):

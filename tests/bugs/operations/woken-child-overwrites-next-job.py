@@ -1,9 +1,11 @@
 #!/usr/bin/env python3
 # Bug A109.
 """A paused machine that wakes after it was replaced has no effect (P5, P22, P11). Its rank's child has an output open. The job
-is cancelled, and run again to its end. All settings are the defaults. --control kills that machine instead of waking it."""
+is cancelled, and run again to its end. All settings are the defaults. --control kills that machine instead of waking it.
+With "detached" the job has no launcher by then, and the child inherits the file. With "archive" the job has one."""
 import os
 import signal
+import sys
 import time
 
 from desk import CONTROL, PRELUDE, Missed, main
@@ -18,14 +20,20 @@ static void model(char **argv) {
     wait(NULL);
 }
 '''
+if "detached" in sys.argv:
+    OPEN = 'open("series", O_WRONLY | O_CREAT | O_TRUNC, 0644);'
+    SOURCE = SOURCE.replace(f"int file = {OPEN}", "").replace("if (!rank && !fork", f"int file = rank ? -1 : {OPEN} if (!rank && !fork")
 
 
 def scenario(desk):
     pool, series, model = desk.found(4), desk.work / "series", desk.build("model", SOURCE)
-    job = desk.start("run", pool, "-n", 2, model, "old")
+    archive = ("--archive", desk.root / "archive") if "archive" in sys.argv else ()
+    job = desk.start("run", pool, "-n", 2, *archive, model, "old")
     job.until("the child", lambda: series.exists() and "3" in series.read_text())
     machine = max(desk.agents.values(), key=lambda agent: len(desk.family([agent])))
     desk.signal_all([machine], signal.SIGSTOP)
+    if "detached" in sys.argv:
+        job.stop(signal.SIGKILL)
     desk.ask("cancel", pool, 1)
     if job.wait() is None or desk.start("run", pool, "-n", 2, model, "new").wait() != 0:
         raise Missed(desk.launchers[-1].said())

@@ -150,6 +150,7 @@ impl Restart {
         self.check_rollback(&folder, set, &legacy, &policy)?;
         archiving::read_files(&program, spec.submitter)?;
         (legacy.lock, legacy.continues_run) = (lock, self.as_run);
+        legacy.vouches_for_input = self.force || self.taken_input.is_some();
         self.unchecked.then(|| legacy.forget_checksums());
 
         let submitter = MachineId(holdfast_wire::random_id());

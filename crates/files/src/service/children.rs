@@ -56,7 +56,10 @@ pub(super) fn inodes(path: &Path) -> [Option<u64>; 2] {
 impl FileService {
     /// Logs what the supervisor of `rank` tells. True if that is the start of a child, which the caller may hold back.
     pub fn follow_children(&mut self, rank: u32, news: &[u8]) -> bool {
-        let event = match postcard::from_bytes(news) {
+        let news = postcard::from_bytes(news);
+        // The rank goes on only once a successor would find the open files that its children have removed.
+        matches!(news, Ok(ChildNews::Ended)).then(|| self.files.keep_all_nameless());
+        let event = match news {
             Ok(ChildNews::Starts) => return true,
             Ok(ChildNews::Changes(..) | ChildNews::Ended) if self.files.unlogged.folder.is_none() => return false,
             Ok(ChildNews::Changes(change, theirs)) => {

@@ -364,7 +364,7 @@ impl FileService {
         (!snapshots.is_empty() && background.is_none()).then(|| self.files.used_mounts.inherit());
         self.files.background().zip(background).inspect(|(all, kept)| all.retain(kept));
         self.actions.extend(self.flaw().map(Action::Notice));
-        (!snapshots.is_empty()).then(|| self.input.restore(input, &mut self.files.paths, self.files.is_forced));
+        (!snapshots.is_empty()).then(|| self.input.restore(input, &mut self.files.paths));
         mask.map(|mask| rustix::process::umask(rustix::fs::Mode::from_bits_truncate(mask)));
         // Any other has been announced anew, since another program came first.
         let last_name = doubts.iter().rfind(|doubt| matches!(doubt, Doubt::Name(_)));

@@ -125,6 +125,11 @@ pub(super) fn rest_of(file: BorrowedFd, at: Option<u64>) -> Option<Vec<u8>> {
 }
 
 impl super::FileService {
+    /// Has [`Self::restore`] take even an empty input for a pipe that had given nothing yet.
+    pub fn vouch_for_input(&mut self) {
+        self.input.position.may_be_empty = true;
+    }
+
     /// Whether a commit is due even without a request, so that a later launcher can check its standard input.
     pub fn has_input_begun(&mut self) -> bool {
         self.input.has_just_begun()
@@ -145,9 +150,9 @@ impl Input {
     }
 
     /// Goes on from an earlier launcher's `position`. That may be forged, so it opens only what the job could.
-    pub fn restore(&mut self, mut position: Position, paths: &mut Paths, is_forced: bool) {
+    pub fn restore(&mut self, mut position: Position, paths: &mut Paths) {
         position.is_at_end |= position.origin == Origin::Nothing;
-        position.may_be_empty = is_forced;
+        position.may_be_empty = self.position.may_be_empty;
         let file = match &position.origin {
             Origin::Terminal if self.position.origin != Origin::Nothing => return,
             Origin::File(path) => paths.open(path.as_bytes(), OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty()).ok(),

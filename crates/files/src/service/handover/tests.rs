@@ -156,6 +156,25 @@ fn appends_in_doubt_are_made_once_and_no_other_byte_goes() {
 }
 
 #[test]
+fn a_write_by_position_is_repeated_only_where_it_may_be_lost() {
+    let write = |offset, bytes| Request::Write { handle: Handle(1), offset: Some(offset), bytes };
+    for (left, expected) in [
+        ("aabbcc", "aabbcc"),
+        ("aXXbcY", "aXXbcY"),
+        ("other, and more", "other, and more"),
+        ("old", "aabbcc"),
+        ("aaaa", "aabbcc"),
+        ("\0\0\0\0\0\0", "aabbcc"),
+    ] {
+        let folder = tempfile::tempdir().unwrap();
+        let log = folder.path().join("log");
+        std::fs::write(&log, "old").unwrap();
+        repeat(folder.path(), [&[write(0, b"aaaa"), write(2, b"bbcc")], &[]], || std::fs::write(&log, left).unwrap());
+        assert_eq!(std::fs::read_to_string(&log).unwrap(), expected, "from {left:?}");
+    }
+}
+
+#[test]
 fn a_request_that_has_failed_is_not_taken_for_done_when_another_program_changes_the_name() {
     let folder = tempfile::tempdir().unwrap();
     let lock = folder.path().join("lock");

@@ -25,6 +25,9 @@ const WENT_ON: u64 = 1;
 pub(super) const TRANSCRIPT: u64 = 2;
 pub(super) const ENDED: u64 = 3;
 
+/// On a busy computer each scan of its processes is slow, and the job stands still meanwhile.
+const SCANS_TIME: Duration = Duration::from_secs(10);
+
 /// The time, and the rank's tree with the kernel and namespace that give its ids a meaning.
 type Start = (u64, Option<Tree>, (Vec<u8>, u64));
 
@@ -172,7 +175,8 @@ pub(super) fn have_ended(tree: Tree, first_start: u64) -> bool {
     let (monitor, group) = (monitor_name(first_start), tree.root());
     let is_zombie =
         |it: Process| (it.group == group || it.name == monitor || tree.has_living(&it)).then_some(it.is_zombie);
-    (0..100).any(|_| {
+    let deadline = nanoseconds(ClockId::Monotonic) + SCANS_TIME.as_nanos() as u64;
+    (0..100).take_while(|scan| *scan == 0 || nanoseconds(ClockId::Monotonic) < deadline).any(|_| {
         std::thread::sleep(Duration::from_millis(50));
         let found = Vec::from_iter(processes().filter_map(is_zombie));
         let is_empty = Pid::from_raw(group).is_some_and(|group| test_kill_process_group(group) == Err(Errno::SRCH));
