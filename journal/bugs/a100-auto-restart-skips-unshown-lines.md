@@ -7,3 +7,4 @@
 - **Test.** `tests/bugs/operations/auto-restart-carries-all-over.py`.
 - **Cost.** That copy.
 - **Left.** If the restart fails or is killed while it returns the files, only `holdfast logs` of the old job has them.
+  `failed-restart-drops-unshown-lines.py` shows that, and is expected to fail.

@@ -7,3 +7,4 @@
 - **Test.** `tests/bugs/operations/auto-restart-carries-all-over.py`.
 - **Cost.** None.
 - **Left.** A signal that came between the ranks' snapshots and the set is only named. One that comes between the failed job's end and the `exec` is dropped.
+  Two scripts that sent it while a slow rank delayed the set did not show this.

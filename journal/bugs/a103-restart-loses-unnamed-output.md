@@ -7,3 +7,4 @@
 - **Test.** `tests/bugs/operations/restart-loses-unnamed-output.py`.
 - **Cost.** None.
 - **Left.** The copy lies in the job's directory, so a link on another file system fails with `EXDEV`.
+  `restart-loses-unnamed-output-elsewhere.sh` shows that, and is expected to fail.

@@ -7,3 +7,4 @@
 - **Test.** `tests/bugs/power/reboot-loses-scratch-file.py`.
 - **Cost.** A standby on another computer needs `--force` even for a file that the job would never have read again.
 - **Left.** During the same boot, a missing file only draws a warning: another program may rightly have taken it, or a command removed it unseen. Under `--tmp rank` without an archive, commands' files may not be noted. Those in a folder that was renamed are forgotten.
+  `attach-goes-on-without-scratch-file.py` shows that, and is expected to fail.

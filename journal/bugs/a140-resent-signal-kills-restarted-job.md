@@ -6,4 +6,5 @@
 - **Fix.** Agents hold such a signal until the rank catches it.
 - **Test.** `tests/bugs/operations/auto-restart-carries-all-over.py`.
 - **Cost.** None.
-- **Left.** A rank that takes it by `sigwait`, with no handler, gets it only with the next of its kind (from reading the code).
+- **Left.** A rank that takes it by `sigwait`, with no handler, gets it only with the next of its kind.
+  `auto-restart-withholds-awaited-signal.py` shows that, and is expected to fail.

@@ -6,4 +6,5 @@
 - **Fix.** Stamps take no lease. So only new files have proofs, and those that are watched for their appends anyway.
 - **Test.** `tests/bugs/operations/watchers-lease-fails-readers.py`.
 - **Cost.** A restart keeps a copy of each older file that a command or child has overwritten.
-- **Left.** The leases for appends can fail such an open too (from reading the code).
+- **Left.** The leases for appends can fail such an open too.
+  `appends-lease-fails-readers.sh` shows that, and is expected to fail.

@@ -9,3 +9,4 @@
 - **Not chosen.** An agent that empties its folder on meeting another pool would destroy the last copies after an `init` by mistake.
 - **Second fix.** A folder that is made before its pool answers gets the number later (`early-slurm-agent-keeps-ended-pool.sh`).
 - **Left.** An agent that starts while no pool answers takes any free folder, since that may have a rank's last copy.
+  `slurm-agent-precedes-new-pool.sh` shows that, and is expected to fail.
