@@ -22,6 +22,7 @@ use super::disk;
 use super::identity::Identity;
 use super::paths::Paths;
 use crate::preview::rest_of_pipe;
+use crate::taken_input;
 use crate::wire::command_input::Taken;
 use crate::wire::{Answer, Reply};
 
@@ -124,6 +125,11 @@ pub(super) fn rest_of(file: BorrowedFd, at: Option<u64>) -> Option<Vec<u8>> {
 }
 
 impl super::FileService {
+    /// Has [`Self::restore`] take even an empty input for a pipe that had given nothing yet.
+    pub fn vouch_for_input(&mut self) {
+        self.input.position.may_be_empty = true;
+    }
+
     /// Whether a commit is due even without a request, so that a later launcher can check its standard input.
     pub fn has_input_begun(&mut self) -> bool {
         self.input.has_just_begun()
@@ -144,9 +150,9 @@ impl Input {
     }
 
     /// Goes on from an earlier launcher's `position`. That may be forged, so it opens only what the job could.
-    pub fn restore(&mut self, mut position: Position, paths: &mut Paths, is_forced: bool) {
+    pub fn restore(&mut self, mut position: Position, paths: &mut Paths) {
         position.is_at_end |= position.origin == Origin::Nothing;
-        position.may_be_empty = is_forced;
+        position.may_be_empty = self.position.may_be_empty;
         let file = match &position.origin {
             Origin::Terminal if self.position.origin != Origin::Nothing => return,
             Origin::File(path) => paths.open(path.as_bytes(), OFlags::RDONLY | OFlags::NONBLOCK, Mode::empty()).ok(),
@@ -314,8 +320,8 @@ impl Source {
         let length = match self {
             Source::Own => Own.read(&mut bytes)?,
             Source::Begun(first) => {
-                bytes = std::mem::take(first);
-                *self = Source::Own;
+                bytes = first.drain(..first.len().min(CHUNK)).collect();
+                first.is_empty().then(|| *self = Source::Own);
                 bytes.len()
             }
             Source::File(file) => file.read(&mut bytes)?,
@@ -332,7 +338,7 @@ struct Own;
 
 impl Read for Own {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
-        match rustix::io::retry_on_intr(|| rustix::io::read(io::stdin(), &mut *into)) {
+        match taken_input::read(into, own_origin() == Origin::Pipe) {
             // `nohup` leaves one that is not open for reading.
             Err(Errno::BADF) => Ok(0),
             read => Ok(read?),
@@ -353,8 +359,10 @@ impl Position {
         let is_unknown = (self.length, self.first.0) == (0, 0) && !self.may_be_empty;
         let mut bytes = vec![0; self.first.0.max(is_unknown.into()).into()];
         match Own.read_exact(&mut bytes) {
-            _ if bytes.is_empty() => Source::Own,
-            Ok(()) if is_unknown || crc32fast::hash(&bytes) == self.first.1 => Source::Begun(bytes),
+            Ok(()) if bytes.is_empty() || is_unknown || crc32fast::hash(&bytes) == self.first.1 => {
+                bytes.extend(taken_input::read_inherited(usize::MAX));
+                if bytes.is_empty() { Source::Own } else { Source::Begun(bytes) }
+            }
             _ => Source::Lacking,
         }
     }

@@ -18,7 +18,7 @@ mod gone;
 mod later;
 mod left_running;
 mod made;
-mod notes;
+pub(super) mod notes;
 mod originals;
 mod own_appends;
 mod own_pages;
