@@ -92,6 +92,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The check of every promise](promise-check.md)
 - [Verdicts on checks that were loosened or replaced](loosened-checks.md)
 - [The unlanded work that followed 36260a08](unlanded-after-36260a08.md), and [its run on 1,000 machines](largest-run.md)
+- [Four doubts from a review of 36260a08](unexplained-after-36260a08.md)
 - [Which process is the rank](joining.md)
 - [Reads and writes that no filter sees, and a program that runs twice](unseen-reads-and-writes.md)
 - [What became of the limits that were admitted before](admitted-limits.md)

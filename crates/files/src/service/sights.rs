@@ -59,7 +59,7 @@ pub(super) struct ModuleSearches {
 struct Searches {
     /// The last name whose status it has asked for, and how often in a row.
     last: Option<(Vec<u8>, u32)>,
-    /// Python keeps a finder for each, so any later listing is the program's own.
+    /// Python keeps a finder for each, so a later listing cannot be told from the program's own.
     folders: HashSet<Vec<u8>>,
 }
 
