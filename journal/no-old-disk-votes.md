@@ -104,7 +104,7 @@ That leaves a third limit. If all the old machines that followed the first rebui
 
 **S840:** a dead link between two seats kept both from voting (`dead-link-after-blackout.py`). Agents now pass on the answers that they have had from seats themselves, with their ages.
 Such an answer counts under the same conditions as its bearer's, and only if it is later than the hearer's start and last news of a majority.
-Still open, by reading: the shorter logs that may start are chosen without regard to links, so the longest may be unable to reach one. All seats must choose alike, and they do not see links alike.
+Still open (`dead-link-between-unequal-logs.py`, expected to fail): the shorter logs that may start are chosen without regard to links, so the longest may be unable to reach one. All seats must choose alike, and they do not see links alike.
 
 The argument above holds. `docs/promises.md` said that the wait begins once *most* seats have restarted, but one is enough if two of five have just been destroyed. It also lacked the return to an earlier roster.
 The launcher now repeats whom the seats await.

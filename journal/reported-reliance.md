@@ -16,5 +16,6 @@ A witness that is given up before it reports, or within a round trip of that, is
 
 A survivor had lent its synced log of a rank that was being restored there. Then its disk filled, and the fold trusts no log of a full disk, so the disk recovery fell short. The holders were still writing the loan down, which would have been enough.
 Now a disk recovery that has ordered loans halts only when it is overdue, after 45 s. If the disk fills before the loan is made, the job still halts. To trust the log as it was reported would change the fold.
+With that seed's other faults, and a disk that is full for 1 to 60 s from a moment between 2.5 and 6.7 s, 26 of 600 simulated jobs halted. The checker allows that, and their traces were not read. No script shows it on real processes.
 
 **Tests.** Both seeds are in the simulator's `found`.

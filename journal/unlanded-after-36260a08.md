@@ -14,3 +14,4 @@ Its last CI run failed in `shapes::a_deep_multigrid_keeps_its_bytes_through_a_lo
 The bytes were right: the assertion that failed comes after their comparison, and says that the healthy machine `m5` was given up.
 That is [T12](bugs/t12-healthy-machine-given-up.md).
 Memory and disk were not flat in a run of four minutes on one host, which is also still to be tried without it.
+T10 has no short script, since its growth, from 48 to 70 MB, took 28 minutes of churn.

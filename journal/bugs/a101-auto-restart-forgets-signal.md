@@ -8,3 +8,4 @@
 - **Cost.** None.
 - **Left.** A signal that came between the ranks' snapshots and the set is only named. One that comes between the failed job's end and the `exec` is dropped.
   Two scripts that sent it while a slow rank delayed the set did not show this.
+- **What is left shows** in `tests/bugs/operations/auto-restart-drops-last-signal.py`, which is expected to fail. It sends the signal just before the `exec`, which strace delays.

@@ -8,3 +8,4 @@
 - **Test.** `tests/bugs/operations/restart-beside-old-jobs-child.py`.
 - **Cost.** A sync for each old file that a rank's children open or inherit for writing, and that copy. Another program that has the file open goes on writing to the one that is kept.
 - **Left.** On the server of an NFSv3 export, a lease does not show the clients' writers (from reading the code).
+  There is no script for that, and it was not tried: the kernel that the tests run on has no NFS.

@@ -7,4 +7,5 @@
 - **Test.** `tests/bugs/process/command-lacks-wrappers-input.py`.
 - **Cost.** That copy is in the journal for each command. The first waits a second for a pipe that stays open.
 - **Tried in vain.** Deciding at each command whether to record: a restored rank may lack the pipe. It is decided as the process joins.
-- **Still open** (from reading the code). A wrapper's `/dev/null` that is open only for reading stands for the job's stdin. A command of a thread without MPI gets nothing, which is said.
+- **Still open.** A wrapper's `/dev/null` that is open only for reading stands for the job's stdin. A command of a thread without MPI gets nothing, which is said.
+- **What is left shows** in `tests/bugs/process/wrappers-null-reads-jobs-input.py`, which is expected to fail. The thread's case is from reading the code.

@@ -9,3 +9,4 @@
 - **Rejected.** A signal would stop the threads at once, but one may have a lock that the rank needs to end.
 - **A thread that crashes** or calls `abort` is stopped by a handler (`thread-aborts-after-exec.py`).
 - **Still open.** Until then a thread still computes and writes to mappings, and one that overflows its stack ends the rank. A call that is under way is completed.
+- **What is left shows** in `tests/bugs/process/thread-stores-after-exec.py`, which is expected to fail. The tool sees a counter in shared memory rise.

@@ -7,4 +7,5 @@
 - **Fix.** In a program or library that has a `WAIT`, such a `WRITE` is done before it returns. The first case then went through 14 kills without a second try.
 - **Test.** `tests/bugs/process/command-races-asynchronous-write.py`.
 - **Cost.** Formatting no longer overlaps the computation, and an error is reported by the `WRITE`, not by the `WAIT`.
-- **Left,** from reading the code. An asynchronous `READ`, a static libgfortran and code that is loaded later still have the race.
+- **Left.** An asynchronous `READ` still has the race. From reading the code, so do a static libgfortran and code that is loaded later.
+- **What is left shows** in `tests/bugs/process/command-races-asynchronous-read.py`, which is expected to fail. One kill after 20 such `READ`s stops the job.

@@ -9,3 +9,4 @@
 - **The drain.** Independent testing found that the third holder could not be drained while the job was below its minimum. It now enters `ReleaseHolder` once two holders that stay are ready,
   and no further copy can be made or is under way. That is a new entry, since stored logs must fold as they did (`third-holder-is-drained.py`, `the_third_holder_of_a_waiting_rank_can_be_drained`).
 - **Left.** By reading, a rank that waits for returning disks, or has a machine and cannot start, is still kept at two. After a blackout its own copy is there uncounted, and a further one of every rank would slow the recovery.
+- **What is left shows** in `tests/bugs/operations/stalled-rank-gets-no-third-copy.py`, which is expected to fail. There a hung disk keeps the rank from starting.

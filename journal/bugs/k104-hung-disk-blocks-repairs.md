@@ -6,4 +6,5 @@
 - **Fix.** The machine whose disk the job waits for is neither chosen nor counted (`cluster/placement/repairs.rs`).
 - **Test.** `tests/bugs/operations/hung-disk-blocks-repairs.py`. Two scenarios for the simulator passed without the fix, and were dropped.
 - **Cost.** A disk that is only slow may cause one more copy.
-- **Left.** A job names one stall at a time, so by reading a second hung disk is still counted.
+- **Left.** A job names one stall at a time, so a second hung disk is still counted.
+- **What is left shows** in `tests/bugs/operations/second-hung-disk-blocks-repairs.py`, which is expected to fail. The rank stays at one copy.

@@ -5,7 +5,7 @@ On a named pool its launcher leaves with 75, and no set is archived. The message
 
 **Cause.** Nobody knows which files a command has written, so [every writable file system is synced](l8-holes-in-syncing.md), and any error counts.
 
-**Test.** `tests/bugs/power/dead-mount-ends-job.py` is expected to fail.
+**Test.** `tests/bugs/power/dead-mount-ends-job.py`.
 
 **Tried, and taken out.** As it started, a launcher synced the top folder of each disk below a writable folder, and passed over the later errors of one that refused.
 
@@ -21,3 +21,4 @@ Passing over every mount that the job is not known to have written, since a disk
 **After `attach` and `restart`** every mount still counted as used. A restart now begins with none, since its set is durable. A launcher keeps the used mounts among the job's records
 (`files/src/service/used_mounts.rs`), and removes that file while any command has a process, which might go on unseen. Without the file, or in another boot, the next launcher takes all for used.
 That costs an unsynced removal and a small write for each command. The test is `dead-mount-ends-attached-job.py`.
+What is left on another computer shows in `dead-mount-ends-job-attached-elsewhere.py`, which is expected to fail.

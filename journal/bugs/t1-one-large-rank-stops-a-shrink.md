@@ -12,3 +12,4 @@
   generation is being sealed. A commit of format 3 still decodes, and folds as it did.
 - **Rejected.** Listing only the few largest ranks, which fails for a coupled model whose halves differ.
 - **Later.** Since [T20](t20-blackout-repacks-unlike-ranks.md), ranks that run are moved to make room for a large lost one.
+- **What is left shows** in `tests/bugs/operations/large-rank-awaits-those-that-make-way.py`, which is expected to fail. No machine can start the large rank before a small one has left.
