@@ -29,7 +29,7 @@ def scenario(pool):
     for name in shortest, middle:
         os.kill(*pool.named(name, "etcd"), signal.SIGSTOP)
         subprocess.run(["ip", "netns", "exec", pool.hub, "timeout", "2", HOLDFAST, "drain", f"--pool={pool.address[longest]}:{PORT}", name],
-                       env=pool.env, capture_output=True)
+                       env=pool.env, capture_output=True, check=False)
     pool.crash(*pool.alive)
     other = shortest if "--control" in sys.argv else middle
     for one, two in (longest, other), (other, longest):

@@ -1,7 +1,7 @@
 #!/usr/bin/env -S unshare --mount python3 -B
 # Bug K104. Expected to fail.
-"""The job pauses for one hung disk, and a spare's hangs too. A rank that has no copy on either loses its machine and a holder.
-It must get a second copy on a sound disk. With --control the spare's disk is sound."""
+"""The job pauses for one hung disk, and a spare's hangs too. Two ranks that hold each other's copies, and have none on either, are lost.
+Each must get a second copy on a sound disk. With --control the spare's disk is sound."""
 import contextlib
 import sys
 
@@ -18,11 +18,13 @@ def scenario(pool):
     need(sick, lambda: len(pool.machines()) == 6, 5)
     job = pool.run(6, 10**9, 50000, program="chain", options=OFTEN)
     job.await_saved(6)
-    rank, machines = next(it for it in job.copysets().items() if sick not in it[1])
+    machines = next(it for it in job.copysets().values() if sick not in it)
+    ranks = [rank for rank, it in job.copysets().items() if it == machines][:2]
     hung = [sick] if "--control" in sys.argv else [sick, spare]
 
     def copies():
-        return [name for name in pool.alive if name not in hung and any((pool.folder / name).glob(f"parcels/1-{rank}-*"))]
+        sound = [pool.folder / name for name in pool.alive if name not in hung]
+        return {rank: sum(any(disk.glob(f"parcels/1-{rank}-*")) for disk in sound) for rank in ranks}
 
     with contextlib.ExitStack() as faults:
         faults.enter_context(hung_disk(pool, sick))
@@ -31,11 +33,11 @@ def scenario(pool):
         if spare in hung:
             faults.enter_context(hung_disk(pool, spare))
         need("the pause", lambda: pool.job()[0] == "paused", 15)
-        for name in sorted(machines, key=lambda name: name != job.places()[rank][0])[:2]:
+        for name in [job.places()[rank][0] for rank in ranks]:
             pool.destroy(name)
-        if not within(15, lambda: len(copies()) >= 2) and not pool.status()["majority"]:
+        if not within(15, lambda: min(copies().values()) >= 2) and not pool.status()["majority"]:
             raise Missed("the majority is lost")
-        return len(copies()) >= 2, f"rank {rank} has copies on {copies()}, and the job is {pool.job()}"
+        return min(copies().values()) >= 2, f"the ranks' sound copies are {copies()}, and the job is {pool.job()}"
 
 
 main(scenario)
