@@ -11,4 +11,5 @@
   On a network file system, a machine that has crashed amid a child costs a needless copy.
 - **Not chosen.** To fence without asking would copy the outputs of every cancelled job, and part a shared log from its other writers.
 - **Left.** Jobs with `--archive` (`woken-child-of-archived-job.sh`, expected to fail). In three trials a restart took such a copy, but none had a file that was open at the set, or appended to.
+  A job without a launcher that is cancelled while another runs in the pool ([A200](a200-cancel-cuts-next-jobs-output.md)).
   From reading the code: `--protect none`; a job that ends with neither a launcher nor a `cancel` that has its records; a file that anybody but a child has renamed; and a call that was let go just before the pause.

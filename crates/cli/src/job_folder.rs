@@ -367,7 +367,12 @@ impl JobFolder {
             let mut files = holdfast_files::FileService::new(policy.clone(), || {});
             files.inherit_child_outputs(self.path());
             let silent = holdfast_launcher::silent_machines(pool, secret, files.machines_with_child_outputs(), &[]);
-            files.fence_child_outputs(&silent).into_iter().for_each(say);
+            // A copy would take the file from under a job that has opened it since.
+            if silent.is_empty() || pool.jobs.values().all(|job| job.ending.is_some()) {
+                files.fence_child_outputs(&silent).into_iter().for_each(say);
+            } else {
+                say("a child on a silent machine may still write to its outputs, which are not fenced while jobs run");
+            }
             legacy.fence_grants(policy).into_iter().for_each(say);
         }
         self

@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
-# Bug A200. Expected to fail.
+# Bug A200.
 """A job that ends with code 0 has its whole output (P1, P109). A machine crashes while a rank's child has an output open, and that job
-halts. The user runs it again, and cancels the halted one meanwhile. --control cancels it first."""
+halts. The user runs it again, and cancels the halted one meanwhile. --control cancels it first.
+With "local" the second run does not use the pool."""
+import sys
+
 from desk import CONTROL, PRELUDE, Missed, main
 
 SOURCE = PRELUDE + r'''
@@ -24,7 +27,7 @@ def scenario(desk):
     if CONTROL:
         desk.ask("cancel", pool, 1)
     before = series.stat().st_mtime_ns
-    job = desk.start("run", pool, "-n", 2, model)
+    job = desk.start("run", *([] if "local" in sys.argv else [pool]), "-n", 2, model)
     job.until("the new child", lambda: series.stat().st_mtime_ns != before and series.read_text())
     said = "" if CONTROL else desk.ask("cancel", pool, 1).stderr
     (desk.work / "end").touch()
