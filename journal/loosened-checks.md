@@ -99,3 +99,8 @@ This covers up to c05d3870. Tests that only gained cases or a new field, or are 
 Its control now sees the original being read. It **lost** the named draft, which is used only where `O_TMPFILE` fails. That is **restored** by `attach-copies-through-a-link.sh`.
 
 `event_loop.py` was judged likewise. **The old test was wrong:** one rank could enter the barrier while the other finalized. The new one is **as strict.** The old failed 6 of 183 runs, and the new none of 300.
+
+## Since 94dbe78d
+
+Those who tested the fixes judged the changed tests, mostly by reading, and found each **as strict** or stricter.
+`scripts-lock-is-dropped.py` rightly expects code 1 for a script that waits, but does not check the reason.

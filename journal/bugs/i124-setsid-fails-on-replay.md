@@ -7,3 +7,4 @@
 - **Fix.** The group and session that a rank leads have its id, in `getpgrp`, `getpgid`, `getsid`, `setpgid`, `kill`, the waits and the priorities (`crates/intercept/src/identity.rs`).
 - **Tests.** `setsid-fails-on-replay.py` and `group-differs-after-restore.py` in `tests/bugs/process`.
 - **Cost.** As with `getpid`, that id may mean nothing to another process. The first of those calls waits for the launcher.
+- **Mended since.** Only a `getpgid` that succeeded made the record, so a replay differed once the other process was gone. `polled-worker-stops-replay.py` showed that in 48 of 48 runs.

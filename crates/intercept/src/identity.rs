@@ -87,6 +87,8 @@ pub(crate) fn to_program(leader: pid_t) -> pid_t {
 
 /// `getpgid` or `getsid`.
 pub(crate) fn leader(number: libc::c_long, of: pid_t) -> rustix::io::Result<usize> {
+    // The id's record must not depend on whether the call succeeds.
+    pid();
     // SAFETY: neither takes a pointer.
     let leader = unsafe { files::dispatch(number, [to_kernel(of) as usize, 0, 0, 0, 0, 0]) }?;
     Ok(to_program(leader as pid_t) as usize)
