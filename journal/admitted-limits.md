@@ -2,7 +2,7 @@
 
 At dcc7773 the journal and the documents admitted 59 defects and limits, and an outside review suspected more by reading. Somebody who wrote none of the code
 judged each at dc71865. A number without "open" is the [bug](bugs/README.md) whose fix covers it, going by that note, its test and the code. Those numbered from 40 were found open here,
-and each was reproduced. Many have been fixed since: the [known issues](../README.md#known-issues) say which are open now.
+and each was reproduced. Many have been fixed since: the [known issues](../docs/known-issues/README.md) say which are open now.
 
 | # | What | Verdict |
 | --- | --- | --- |

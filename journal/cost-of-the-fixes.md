@@ -88,3 +88,19 @@ The same at a48d76b6, with two more jobs. All twelve runs of the solver printed 
 | They each read a line by `popen`, 50 times | 1.85, 1.85, 2.15 | 2.05, 2.20, 2.36 | 1.19 |
 
 Only the last two medians lie outside the old range. Archives were not timed.
+
+## The rules of format 7
+
+da218ec9 against 9159cd75, alternately. The seconds are the whole job's.
+
+    bench/run undisturbed --profile main --compare log --repeats 1 --steps N --run-options '--checkpoint-every 8s'
+
+| Host | da218ec9 | Its false alarms | 9159cd75 | Its false alarms |
+| --- | --- | --- | --- | --- |
+| An idle one with 32 cores; 30 steps | 54.3, 50.5, 40.9 | 0, 0, 0 | 50.0, 47.7, 37.8 | 0, 0, 0 |
+| Another, whose cores waited 24 to 169 s in all for their host, and which saved under one checkpoint a rank; 22 steps | 58.4, 38.6, 38.0 | 1, 0, 0 | 39.3, 49.1, 51.3 | 0, 7, 5 |
+
+**So a cost cannot be excluded where a host is short of time.** The order of transfers and its window are the first suspects.
+
+Only one pair of three ended in time under losses, on a host of the second kind: `bench/run goodput --spares 6 --steps 80 --timing-steps 3 --seed 8000 --loss-gap 25 --replace-after 60`.
+With four losses da218ec9 took 99.2 s, with one false alarm, and 9159cd75 took 117.9 s, with none. They put 12.7 and 27.1 s down to checkpoints. Both outputs were right.

@@ -28,7 +28,6 @@ These read the machine's counter. If that changes a message or output, the repla
 - Code that is made at run time, libc and the loader, and objects with text relocations.
 - Code without unwind tables, unless `shl rdx, 32` follows. Constants lie among such code, and two bytes cannot tell them from it.
 - A site with fewer than five bytes between the targets of jumps on its two sides.
-- Constructors of the libraries that a program is linked against, which run before the process joins. That holds for every clock.
 - Anything under Valgrind, and what is loaded later under a debugger that has a breakpoint in the loader's function.
 
 After a restore the counter ticks at the new machine's rate.

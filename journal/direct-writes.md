@@ -1,5 +1,7 @@
 # I/O that grows with the job
 
+Direct writes have been deleted, since [no fence holds them](bugs/l17-nobody-fences.md). Commit da218ec9 has the code that this note describes.
+
 **Decision.** A rank that can reach the file writes bulk data itself, under a grant. If it is replaced meanwhile, a copy takes the
 file's name. Replies that a replay may need are on the launcher's disk, equal ones once. [What users see](../docs/files.md#bulk-writes).
 

@@ -55,7 +55,7 @@ may need the old release once more. An archive decodes too, but its images have 
 
 ## Not done
 
-An archive does not carry its release, which has 160 MB with its line tables. Agents of two formats never meet, so there is no
+An archive did not carry its release [until format 8](releases.md). Agents of two formats never meet, so there is no
 rolling upgrade, and an old archive needs old agents or a local pool. The wait for the new era is tested on real processes, and
 not in the simulator.
 
@@ -69,3 +69,20 @@ No seat has a log of this format before the new era, so a `rebuild` amid an upgr
 
 Packets changed, and log entries and undo records gained last variants. The golden cluster logs of formats 2 and 3 fold to the same states, so their data folders are used as they are.
 The launcher's diary and snapshot changed in place, since a job keeps its release.
+
+## Format 8
+
+The queue and third holders add fields to the fold's state, so earlier entries no longer fold to the same bytes, and the era cannot go on. Formats 2 to 7
+now take format 1's way: a converted history and a new era. That removes the second way, and its price.
+
+They need no frozen types. A field that is marked `since_8` has its default while an earlier value is decoded. Frozen shapes would have been
+170 more lines; the marks cost the rule that nothing is removed from those types. Old cluster logs are kept, and must decode to their last byte.
+
+This work was written to share format 7, which was then released without it. To find what differs, every type that derives `Deserialize` was compared with its
+namesake in 73455493. Those that an upgrade reads have gained only marked fields and last variants. Packets, shared memory and the launcher's diary have changed in place,
+since agents of two formats never meet and a job keeps its release.
+
+## Real restarts under format 8
+
+`upgrade-keeps-archives.py` gives `restart` a script in place of each old release, so no test runs an old job to its end. That was done by hand for formats 1 and 7, with builds of f0bf633c and 73455493.
+Each archived `ocean` on a local pool, and was cancelled after a fifth of its steps. The build of 329c514c then asked for `--release`, and with that handed over. Both outputs equalled stock MPICH's. Formats 2 to 6 were not tried so.

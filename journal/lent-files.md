@@ -32,7 +32,7 @@ So the second run writes over them, and is compared with what was there (`childr
 - If it differs, it takes the first run's place, unless anybody has asked for the file since. Otherwise the old bytes are put back, and the job stops.
 - In append mode others' bytes may lie in between, so it gets a stand-in and must repeat its own. What it adds is passed on late, so only if nobody else can have looked.
 - If the first run had ended it gets a stand-in too, and may repeat the lines in another order, as children of two threads do.
-- If the first run may live on, only the rank's last act may write again, and not in append mode. That is the guard's rule for a file that a child opens itself.
+- If the first run may live on, only the rank's last act may write again, not in append mode, and only once [a copy has taken the file's place](bugs/a201-child-lives-beside-second-run.md).
 
 ## What it costs
 

@@ -104,3 +104,172 @@ Its control now sees the original being read. It **lost** the named draft, which
 
 Those who tested the fixes judged the changed tests, mostly by reading, and found each **as strict** or stricter.
 `scripts-lock-is-dropped.py` rightly expects code 1 for a script that waits, but does not check the reason.
+
+## Limits that stock MPICH shares, and the queue of tests
+
+| Test | Verdict |
+| --- | --- |
+| `f08-component.py` | **Justified** (B18): it shows stock MPICH losing the same receive, and demands that the manual's way works. |
+| `f08-start-of-extended-type.py` | **Justified** (B21): it takes the right bytes, or a failure that names the way out before anything is printed. |
+| `open-mpi-partial-read.py` | **Stricter:** it adds writes and the shared pointer. Open MPI 5.0.11 prints its line. |
+| `line-precedes-data.py`, `views.c`, `views.py` | **Justified** (V2): stock MPICH comes short on two mounts with a write-back cache, and closed or synced writes must be whole under both. The ways that left `views.c` had no other user. A child that is told by shared memory is not run; it reads as any program on its node does. |
+| `watched-mapping-stays-stale.py` | **Justified** (M40, M473). It has no writer outside the job. By hand, on `bindfs`, stock MPICH missed such a write after a message too. It saw it at the next `open`, and Holdfast only once the mount's cached times had lapsed. |
+| `orphaned-command-shares-tmp.py` | **Justified** (M32). The command now calls `setsid`, by which it also outlives stock `mpiexec`. |
+| The unit test in `mpiexec/src/options.rs` | **As strict.** Its second program needs `-n`, as under Open MPI. |
+| `caught-signal-ends-job.py` | **As strict.** It only waits for the new process. If that has left before the signal, code 0 is still demanded, and a whole run follows on a new pool. |
+| `simulate.sh`, `tests/src/programs.rs` | **As strict.** They share a build and the oracle's answers within one run. |
+
+The queue finds every script, crate binary, suite and documentation test that `make test` ran at da218ec9, but for three scripts that went with direct writes. That was judged by their headers and by reading.
+The cheaper passes over `/proc` were read too, and cover the same folders in the same namespaces.
+
+## What is not recorded
+
+These were judged by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `replay-repeats-shared-stores.py`, `inotify-is-not-replayed.py`, `constructors-socket-differs-in-replay.py`, `second-libc-is-unprotected.py` | **Justified.** Each now accepts a stop, but only with code 1, its cause, and no output from after the loss. Limits and workloads are the same, and the last has one more case. |
+| `replay-meets-raw-files.py` | **Justified.** An undeclared log must now stop the job with one line, where it had two. The declared one must still go on. |
+| `second_look.py` | **As strict.** Only a new case gets the added file. |
+| `table-in-var-differs-after-move.py` | **Unchanged,** but weak now that it holds: it passes on any code but 0, and does not look for the pause or the file's name. |
+
+## The tracer
+
+| Test | Verdict |
+| --- | --- |
+| `checkpoint-cuts-wait-just-begun.py` | **As strict.** Only its new way, without `ptrace`, accepts a named stop. |
+| `command-calls-amid-signals.sh` | It now needs idle cores, with the same limit and workload. A tenth of that took 7 to 20 s on shared cores, and 10 to 19 s at da218ec9, when each script had its cores nearly to itself. The whole took 92 and 121 s on a loaded host, and 85 s at da218ec9, so its limit of 120 s is near. |
+
+## The tests that proofs for `attach` changed
+
+| Test | Verdict |
+| --- | --- |
+| `attach-cuts-others-appends.py` | It accepts a named refusal that A1 allows, since another program has appended to the file. The final checks are the same, and also hold after `--force`. It **lost** any bound: a system that refused at each turn passed. **Restored** in part: at most 5 of its 20 kills may lead to one. |
+| `rescues.py`, the cause "was making" | **Justified.** The stranger does change that folder, the refusal is named, and the files must be unchanged. Seeds without power cuts still allow none. |
+| `rescues.py`, code 1 | **Justified,** and seed 6 had shown the old test to be wrong: it let a stranger's lines leave the log for a copy with code 0, which is L40. Code 1 passes only if the named copy has such lines, and no byte may go. Seeds, timing and workload are the same. |
+| `handover/tests.rs` | The old tables could not tell a kill from a power cut. Each old row is kept under the fault that can leave it, and a refusal must change nothing. It **lost** two rows for a kill, where another program has cut the file. They are **restored,** as refusals. Zeros over a made write now stay after a kill, which is right: only another program can have put them there. |
+
+## Commands' descriptors and limits
+
+| Test | Verdict |
+| --- | --- |
+| `attach-changes-commands-file-limit.py` | **Justified.** The old one demanded that a lowered hard limit be raised again, which the kernel refuses without `CAP_SYS_RESOURCE`. The new one keeps that workload, and accepts only a named refusal with the command not run. For soft limits it is **stricter.** |
+| `late-output-spoils-rewritten-file.py` | **Justified.** The old one demanded late output on stdout, where MPICH never puts it. The new one demands MPICH's code, files and stdout. |
+| `script-lacks-rest-of-pipe.py` | **Stricter,** by two cases. |
+
+## The end of direct writes
+
+| Test | Verdict |
+| --- | --- |
+| `fence-copy-loses-old-data.py` | **Lost** by its deletion, since a silent child's fence makes the same copy. **Restored** with such a child, but not yet seen to fail. |
+| `direct_writes.rs`, `stale-writer-stops-before-write.py`, `bulk-by-launcher`, and the controls without direct writes | **Justified:** they tested only what is deleted, or now equal another case. |
+| `rank-has-no-descriptor-of-output.py` | **Stricter:** no value of the variable gives a descriptor. |
+| The replaced rank in `takeover.rs` | **Justified,** by reading. It still wakes the rank, and compares the files. |
+
+## The rest since da218ec9
+
+This covers up to ee0346c6, by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `lookups-under-tools-replay.py` | **Lost** its case under Valgrind, where a replay stops (I223). The test was not wrong. `valgrind-bars-replay.py` is expected to fail but makes no lookup, so nothing tested lookups under Valgrind. The case is **restored** with its checks, and with Valgrind's temporary files in a folder that counts as its machine's. |
+| `command-calls-amid-signals.sh` | **Not justified.** Its limit and workload are the same, but it now has the whole machine, where at da218ec9 it ran beside other scripts. It took 85 s then, and 92 and 121 s since, on a loaded host. A slowdown has not been ruled out. |
+| `user-lookup-loses-job.py` | **Justified** for the replay, which read a file of `/var/cache` that differs, as R12 now forbids. It **lost** the restore of a rank that has such a file open, since nscd's is exempt from the comparison. |
+| The tests of priorities in `blob_store.rs` | **Justified,** as `give_way` and `press` are gone. A held pull still outlasts its patience, now at both ends. They **lost** a little: none has a restore pass a server that holds others back, and the pull that passes four others has 60 s instead of 10, which is **not justified.** A plain repair no longer goes first, by design. |
+| The simulator's links | **Justified,** but another model: links are shared by priority and not in order of arrival, and a cancelled transfer frees its link. Rates and seeds are the same, but those of `Scenario::large` give other runs. The mark for kept output is **stricter.** |
+| `TOO_RARE` in `seeds.rs` | **Justified.** The mark is new, and `notices.rs` demands the decree that only it leads to. |
+| `proxy.rs` | **The old proxy was wrong:** it closed both directions at a half-close, which no network does. Its faults are the same. |
+| The harnesses that parse `status` | **As strict.** They take the answers that had code 0 before T101, and drop the one that had code 1. They no longer notice a wrong code. |
+| `three-images.py`, and the other scripts that now need idle cores | **As strict.** They had their cores nearly to themselves at da218ec9. The first still looks for own copies without waiting for them. |
+| `pools-end-drops-output.py` | **The old test was wrong:** it could end the launcher amid the rank's `fclose`, which rightly waits for one. Its checks are the same. |
+| `constructors-files-named-by-pid-collide.py` | **Justified.** It awaited two equal ids, which `getpid` no longer gives, so it now asks the kernel. No rank may read another's data, as before. |
+| `first-run-of-any-program-takes-input.py` | **Justified.** Only the way with `child`, which was expected to fail, accepts a named stop without output. It **lost** a little: both ways now start a child first. |
+| `thread-aborts-after-exec.py` | **As strict.** The thread is now stopped before it can abort, so the old wait could not end. One that is not stopped still crashes the job. |
+| `attach-changes-commands-file-limit.py`, 09ddff83 | **Stricter,** by a limit that the script has raised. |
+| `thread-stores-after-exec.py`, `command-lacks-wrappers-input.py`, `constructors-clock-is-not-replayed.py`, `wrappers-null-reads-jobs-input.py`, `upgrade-keeps-*.py` | **Stricter.** Each keeps its cases, and adds some. |
+
+## Since ab7a58b1
+
+This covers up to 4327a381, by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `Scenario::notices` | **Lost** a fifth of its 60 runs with logs, whose seeds now draw `Protect::Global`. They are **restored,** and those that draw it run as well. |
+| `undo-folder-loses-the-job.py` | **The old test was wrong:** if the folder went while old lines were repeated, the launcher left with a message, as it does at da218ec9, and the wait ran out. The fault now comes later, and its checks are the same. It **lost** that earlier moment, which it met only by chance. |
+| `last-output-outlives-agent.py` | **As strict.** Other machines now keep copies, so it removes those too before it makes the same checks. |
+| `inotify-is-deaf-elsewhere.py` | **Justified.** The watch is no longer refused, so it demands a named stop without output. A missed event with code 0 fails as before. |
+| `command-seeks-beside-child.py` | **Justified.** It was expected to fail. Its one case now accepts a named stop in place of the right log, and five are new. |
+| `lock`, in `command-shares-ranks-descriptors.py` | **The old case was wrong:** its background process held the lock until it had closed its own copy. A copy that Holdfast keeps still fails it. |
+| `cut-off-launcher-writes-on.py` | **As strict.** It injects the same error into the call that the launcher now makes, too. |
+| `lookups-under-tools-replay.py`, the pull that passes four others in `blob_store.rs` | **Restored,** with the old checks and the limit of 10 s. |
+| The older etcd in `cold_start.rs` | **The old test was wrong:** a late seat rightly waited for a roster that never came. All three now resume before they get one. Other tests there still resume with a roster. |
+| `etcdctl` in the cluster log's tests | **Justified.** A question is asked again for up to 60 s, where one slow answer failed the test, or passed as an empty list. They no longer notice one slow answer. The stranger is still asked once. |
+| `cut-host-is-last-copy.py`, `io-thread-*.sh`, `vouch-ahead.py`, and the timed stage of the queue | **As strict.** They get idle cores, as the scripts nearly had at da218ec9. No limit, workload or seed differs. |
+
+## With the queue of jobs
+
+By reading.
+
+| Test | Verdict |
+| --- | --- |
+| The harnesses that set `HOLDFAST_OVERSUBSCRIBE`, and `elasticity.rs` | **As strict.** Their jobs overlap as before. So those scripts do not exercise the default, which queues. |
+| `restart-ignores-release-of-one-format.py` | **Justified.** An archive now has its own release, so that is removed first. The checks are the same. |
+| `stored_format.rs` | **Justified** by the new rule that no upgrade folds an earlier job's entries. It **lost** the comparison of folds for formats 2 to 6: their logs need only decode to the last byte, so fields of one type could change places unseen. |
+| The marks that `seeds.rs` leaves out | **As strict.** All four are new, and `bursts.rs`, `queue.rs` and `large_pools.rs` demand them. |
+| The unit tests of compression, `idle_time.rs` and `plan` | **Justified.** They follow new costs, a longer list and another model. `plan`'s risk is now checked at exact values, but no longer at 0 and 1. |
+| The unit tests of the archive, `sealing.rs` and `accounting.rs` | **As strict.** They have moved, or follow a new argument or part. |
+| `monitoring.rs`, `metadata.py`, `checking.rs`, `halos.c`, `flood.c`, `ticker.c`, `planted.rs`, `upgrade-refuses-ended-job.py` | **Stricter,** or the same. Each keeps its cases and their workload. |
+
+## A restart awaits the lines that it cuts
+
+This covers 9fa4e480, by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `restart-beside-old-command.py`, `restart-cuts-others-appends.py` | **Justified** by the fix of L40, though the old tests were not wrong. Each has a command whose second run leaves out what the first appended, and that now ends with 1 by design. They demand that code and the file's name, and compare the same contents, with the same faults and limits. They **lost** the check of code 0. And since only one file is named, the second would not notice a needless complaint about another. |
+
+## From 70a007a3 to be9c8399
+
+This also covers 77cff03e. All is by reading.
+
+| Test | Verdict |
+| --- | --- |
+| `counts.rs`: `a_timed_step_of_a_large_job` | **Weaker, though unchanged.** Its clocks may now tick, which saves the syncs and writes that it bounds. So a dearer exact reading could pass. It should pass `--exact-clocks`. |
+| `launcher-leaves-as-the-halt-ends.py` | **As strict in what it asserts.** Its ring reads a clock at each step, so a slow disk may make that tick, and it then has fewer records. `--exact-clocks` would fix its workload. |
+| The other tests that sync | **As strict.** `stopwatches.c` reads each clock thousands of times between messages, which keeps it exact. The programs of `usual-order.py` and `short-log-leaves-replay-waiting.py` read none, that of `slow-thread-halts-replay.py` has threads, and the rest have wildcards. |
+| The two marks that went to `TOO_RARE` | **Looser.** Both were there before, but only generations in memory reach them, which the usual seeds lack. No test demands that a generation waits for room, or that a parked rank's journal is cut. Each needs a scenario. |
+| The other marks that `seeds.rs` leaves out | **As strict.** `in_memory.rs`, `placement.rs` and `stragglers.rs` demand each of them. |
+| "a generation has lost all of its ranks" (77cff03e) | **As strict for that branch,** which the large seeds must now reach under the same checker. It is no longer demanded with the usual seeds' programs and faults, and the commit does not say which change took it from those. |
+| The model in `host/wing.rs` | **Justified.** An agent reports a load only if its log is still open (`handle_loaded`). The model drops **somewhat more**: with logs on disk, also a queued report of an ordinary write to the closed log. Scenarios without such a disk keep those. |
+| `many_ranks.rs` | **Justified, and stricter.** The old test asserted that a folder's new files are synced one by one, which has changed by design. The new one cuts after each of three files, still demands no `--force`, and adds six cases that must be refused. |
+| The unit tests of `child_starts.rs` | **As strict.** They have the same cases and expectations, with new arguments. A third is new. |
+| The unit tests of `accounting.rs` and `idle_meter.rs` | **As strict.** They follow a new part and a new argument. |
+| `system/in_memory.rs`, which gained `--no-balancing` | **Justified.** It is new since 70a007a3, and its faults need pairs of ranks that stay together. So it has no loan amid a deferred replay. |
+| `checker.py`, `history.py` | **Stricter,** or the same. They follow a parked rank's processes, and one that is unparked may repeat no round. An interval is replaced only if the caller names one. |
+| The simulator's `in_memory.rs`; the scripts of V210 to V212; the two `upgrade-keeps-*` scripts | **Stricter:** 200 seeds for 60, no longer expected to fail, and format 7 too. |
+| `operations/lab.py`, `proxy.rs`, `tests/src` | **The same** by default. They have only new options and events. |
+
+The simulator's scenarios take no rest between generations unless they ask for it, while real jobs with `--checkpoint-every` do. One test of 300 seeds covers that.
+
+The first two now pass `--exact-clocks`, which gives them their old workloads. The two marks still have no scenario.
+
+## After dcca5e22
+
+All is by reading. [The reasons](rare-failures.md) are those of whoever made the changes.
+
+| Test | Verdict |
+| --- | --- |
+| Six scripts of E1, whose rank now calls `getpid` before its cue | **As strict.** That call waits for the launcher, as the manual says, so the old ones could hang by their own doing. |
+| Six scripts of `attach`, which wait for the cue's whole line | **As strict.** They no longer take a launcher away amid a line, which was never their subject. |
+| `own-restart-file.c`, `security/probe.c` | **As strict.** The first now is what its test assumes, a rank that cannot be saved. The second prints the same lines. |
+| The harnesses and scripts that list processes or parcels which may vanish | **As strict,** but that `blocked-stdout-says-running.py` counts a parcel as empty if it is renamed at that instant. It crashed then. |
+| `cuts-amid-gaps.py`, `power-cut-after-rotation-voids-archive.py`, `unprotected-loss-drops-output.py`, `no-majority-repairs-nothing.py` | **The same assertions and limits, in milder conditions.** Each now has idle cores, so it no longer meets another script's load. |
+| `fenced-result-leaves-no-list.py` | **As strict** for A109: the same assertion, and only the job's end can make the copy. The second run that rewrote the file is now in `child-lives-beside-second-run.py`. |
+| `alarm-bars-deferred-replay.py` | **Stricter.** It has the same faults and limits, and is no longer expected to fail. |
+| `lent-log-goes-wrong.py`, `epochs.rs`, `planted-links-in-options.py` | **As strict.** Each now waits for, or marks, the state that its unchanged assertion assumes. |
+| `counts.rs`: the two tests of a checkpoint | **As strict,** and the old ones were wrong: they could pay for a generation that they did not count. One limit is halved. They **lost** the check of code 0, since the job is cancelled. |
+| `seats-restart-beside-a-learner.py` | **As strict.** Idle cores make its fault likelier to land. |
+| `orphan-escapes-undo-log.py` | **Stricter.** It has a second rank and a second case. |
+| The simulator's `a_loss_before_the_first_save_has_the_first_generation_go_to_memory` | **Looser,** after a change by design: the second generation may be the one that is saved. It allows that even where no rank stood by the program's start. A new test demands that branch, and a save under each seed. It has since been tightened to allow the second only where a rank stood by, which has had no second reader. |
+| `history.py`, `harness.py` | **As strict,** in the view of somebody who did not make the change. It consents to a halt only if it has itself destroyed the disk that is away, which it now also knows [if it has put back a predecessor's](promise-check.md#seed-703161). |
+| The simulator's `every_promise_holds_under_faults_amid_a_batch` | **As strict, together with the new test beside it.** It is unchanged, but four of its seeds no longer reach their fault. The new one has the same seeds, faults, delay and checker, and demands that all five reach theirs. Its first loss comes 14 s sooner, so its batches **may carry shorter logs.** |

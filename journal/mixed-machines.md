@@ -59,3 +59,9 @@ Xeon. The other direction, and a pool that has both at once, were not tried.
   mapped file, and a replay [those that it reads again](bugs/r12-replay-unchecked-on-disk.md#installed-files). A rank that is moved to such a machine
   goes back to its checkpoint.
 - Under `--any-processor`, a program's own use of `cpuid`, of `-march=native`, or of approximate reciprocals under `-ffast-math`, is not detected.
+
+## Our own libraries choose too
+
+A rank checks spilled blocks with `crc32fast`, which has come to use AVX-512, and Rust remembers what it has found. So a rank that was restored on a lesser processor would have met an illegal instruction,
+and the registers above the sixteenth, which the loader may save on the program's stack, kept bytes that a replay would not repeat. Both were found by reading, and neither was seen.
+Now all of a rank's libraries choose as it starts, `shm/src/instructions.rs` says whether that still holds, and the registers are cleared. The restore has not been tried on a real lesser processor.

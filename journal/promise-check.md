@@ -53,7 +53,7 @@ P30 to P37, P40 to P42, P45, P51 and P52. It had 69 faults in long jobs, 12 shor
 passed stock MPICH, and noticed 46 of 46 forged records.
 
 Most kinds of fault struck once or twice, so this says little about rare timings. The longest stall was 42 s, in the job that met `no_majority` and `drain_everything`.
-[The known issues](../README.md#known-issues) still break several of these promises, with requests and faults that this check does not make.
+[The known issues](../docs/known-issues/README.md) still break several of these promises, with requests and faults that this check does not make.
 
 ### Promises that are weaker than at dcc7773
 
@@ -456,9 +456,138 @@ By the trace, the frozen rank is let run to its next safe point, so that it can 
 Held sends changed the programs of two fixed scenarios, `to_a_machine_for_good_whose_new_holders_have_its_log_and_whose_old_ones_have_its_checkpoint` and `waits_that_nobody_has_counted_end_as_before_only_because_replays_keep_to_their_turn`.
 No promise broke, but they no longer reached the state that they assert. Each now makes its old assertions of its old program, and also runs with held sends. Nobody else has checked that change.
 
+## From fe10345d to 3bf8427b
+
+**No run had a wrong byte, lost saved work, took a survivor back unasked or heard a replaced process.** Up to four runs shared four cores, on a host with a load of 100 to 190. These are all that were made.
+The three builds were of about fe10345d, 6e2d9957 (with the fixes of H903 and E1) and 3bf8427b.
+
+[`gossip.py`](../tests/independent/gossip.py) is new. Its six ranks run on nine machines, whose disks, like the launcher's, lose unsynced writes. Each message depends on clocks, wildcards and polls,
+and names the one before it. The ranks check memory of seven kinds in each round, and write two files through aggregators. Its checker passed stock MPICH, and noticed 14 of 14 forgeries that were made by hand.
+
+| Build | Run | Seeds | Verdict |
+| --- | --- | --- | --- |
+| First | `gossip.py`: 57 faults, 97 restores | 983836, 107929, 525733; 560751 at 8 Mbit/s; 985981 and 649796 with three holders | Held, but for a false alarm under 649796 |
+| First | `history.py`: 66 faults, 220 restores | 677779; 773560 with three holders; 908173 without syncing | Held |
+| First | Ledgers; aimed | 753671; 468850 | Held; **a short job missed its 90 s** |
+| Second | `gossip.py`: 49 faults, 93 restores | 21655, 620508, 784162; 42680 with syncing; 186307 with three holders | Held |
+| Second | `history.py`: 35 faults, 100 restores | 929809 | Held |
+| Third | `gossip.py`: 28 faults, 27 restores | 609630 with every fault; 170208 | Held |
+| Third | `history.py`: 22 faults, 86 restores | 668900 | Held |
+| Third | Aimed, halts, disks and archives, each on four cores | 468850 again, 796371, 607000, 603249 | Held |
+
+- **The short job** took 177 s, of which it was paused for 98 s amid further faults, while four pools and stock MPICH shared the cores. It ended with 0 and a sound record, and so did the long job.
+  With cores of their own, 25 short jobs kept the limit under that seed. That suggests load, but the build was another.
+- **The false alarm** was P132. The check counted rounds by stdout, where an earlier restart had rightly printed four again. It now demands every byte that a record had before the `stop`.
+
+Put to the test: P1 to P18, P20 to P26, P28 to P38, P40 to P42, P45, P51, P52, P57 to P59, P66, and P131 to P136. At least three restores were handed back.
+Of P131 and P132, `--after`, `--time` and the order of several waiting jobs were not, nor was a burst with three holders, since each choice would have taken most seats.
+Notices were by SIGTERM, with images of a few MB, and none ran out, though at 8 Mbit/s some drains took 27 of their 30 s. The order of transfers was not observed. `history.py` ran some of its workloads, without its controls.
+P137, scale and security were not checked, and neither was any promise that is not named here.
+
+## From 24245c8b to be9c8399
+
+**No run had a wrong byte, lost saved work, took a survivor back unasked or heard a replaced process. One hung: [H910](bugs/h910-alarm-bars-deferred-replay.md), under `--checkpoint-in-memory`, which has since been fixed.**
+Up to four runs shared four cores, on a host with a load of 45 to 230. These are all the recorded runs that were made. The builds were of 24245c8b, fccddd0a (with ticks) and be9c8399.
+
+[`cruncher.py`](../tests/independent/cruncher.py) is new, and uses the disks of `gossip.py`, which lose unsynced writes. Two of its six ranks compute for seconds in eight ways, with messages under way,
+and check their memory, vector and x87 registers, rounding mode and `errno` against closed forms. After each run that ended with 0, its checker noticed all of 13 forgeries, or of 10 where nothing is saved.
+`history.py` passed stock MPICH and noticed 58 of 58, on the second build.
+
+| Build | Run | Seeds | Faults | Verdict |
+| --- | --- | --- | --- | --- |
+| First | `cruncher.py`, twice | 668379 | 15 | A false alarm in both |
+| First | With threads; in memory | 172401; 388231 | 14 | Held |
+| Second | With ticks; with `--requeue` | 580827, 837463; 75076 | 22 | Held |
+| Second | In memory | 57563 | 6 | **Hung (H910)** |
+| Second | `gossip.py` with syncing; `history.py` in memory | 378478; 257648 | 18 | Held |
+| Last | `cruncher.py`; with ticks; in memory; with `--requeue` | 426256; 374277; 778808; 523527 | 32 | Held |
+| Last | The launcher's power is cut amid 12,600 new files in one folder | 139678 | 24 | Held, and no `attach` needed `--force` |
+| Last | `gossip.py`; in memory | 463926; 771534 | 16 | Held |
+| Last | `history.py`: `direct`, `windows`, `bulk` | 703161 | 21 | **`windows` was judged to break P9**; the others held |
+| Last | `history.py`: `wild`, `spilled`, `mpiio`; `windows` with stale disks | 177868; 299946 | 16 | Held |
+
+Two more runs gave no verdict, through faults of the new script that are mended: 700472 cut a machine that was off, and 469047 filled the folder that holds the disks.
+
+- **The false alarm** was P21. Rank 0 printed half a line and then computed. The launcher takes that for a prompt, and lets other ranks print after 5 s. The second run kept its stdout, in which every byte came once.
+  Stock MPICH mixes such lines too. Rank 0 now prints whole lines, and the rule is unchanged.
+- **`windows` under 703161** halted, as [the documents allow](../docs/faults.md#when-a-machine-and-both-its-holders-come-back) for a job that syncs and lacks a rank's own disk, and said why.
+  The script consents only if it has emptied that disk. Here it had put back an "old" copy, and the pool still counted the disk as away. That machine had been replaced 29 s before, so the copy was most likely its predecessor's.
+  That was inferred at the time, and [shown later](#seed-703161).
+- **Amid a computation** a rank went on in another process 22 times, in seven of the eight ways. The eighth is a reduction's callback. A program whose own `malloc` has a lock was saved and restored inside it, and was not entered again.
+- **Machines were given up** 0.8 to 2.8 s after a pause or a cut, and 5.4 to 7.3 s after their event loop alone was stopped, with a patience of 2 s.
+- **The summary is misleading (P64)** for a rank that is saved amid its computation: it booked 16.5 of 20 s as checkpoints, [as was known](saving-anywhere.md).
+
+Put to the test on the last build: P1 to P7, P9, P10, P12 to P15, P21, P22, P24, P25, P28 to P35, P37, P38, P40 to P42, P45, P51, P59, P66, P68, P131 to P133, and P138 to P142.
+**Only one deferred replay was completed, on the second build,** and that job hung later, so no checked output has followed one. Of P141 the timers' totals were not checked, and of P142 only losses under `--protect none`.
+Images in those runs had about 14 MB at most, so large restores and resumed transfers were hardly exercised, and no move was dear enough for a batch. P143 to P147, scale and security were not checked, and neither was any promise that is not named here.
+
+## From dcca5e22 on
+
+**No run had a wrong byte, lost saved work, took a survivor back unasked or heard a replaced process. One script found a hang,** the twin of [H910](bugs/h910-alarm-bars-deferred-replay.md), which is fixed.
+On the last build, 5a9ab6ad, every promise that was checked held through 125 faults. [H911](bugs/h911-poll-bars-deferred-replay.md) and the other open bugs still break promises, with programs that these runs do not have.
+
+[`diffuser.py`](../tests/independent/diffuser.py) is new, and aims at what the last check had missed. Its disks lose unsynced writes. Its ranks write down each outcome that goes into their state,
+so the checker computes every state, halo, sum and slice of memory again, without a second run. That checker passed stock MPICH, and noticed 25 of 25 forgeries after each run that ended.
+
+A *fault* below is one scenario, such as the loss of a keeper or a storm of six power cuts. A *harm* is a further fault amid the deferred replay, transfer or move that it causes, or just after it.
+Up to four runs shared three cores of a busy host, and on the last build eight runs shared sixteen. These are all the recorded runs, but for those under [seed 703161](#seed-703161).
+
+| Build | Run | Seeds | Faults; harms | Verdict |
+| --- | --- | --- | --- | --- |
+| dcca5e22 | `deferred`, also with ticks, storms, and the usual faults | 203360, 141387, 102854, 223449, 704839, 429373, 313869 | 51; 22 | Held, through 102 deferred replays. Of the harms, 20 met a parked rank. |
+| dcca5e22 | `large`, with 96 MB a rank | 823740, 286501 | 28; 24 | Held |
+| dcca5e22 | `batches`, once in memory | 954288, 412350, 983581 | 15; 10 | Held, with 105 moves. Drains beside waiting guests took 7 to 9 s. |
+| dcca5e22 | `ticks`; `timers` | 201334; 518584, 15422 | 27 | Held; a false alarm under 15422 |
+| dcca5e22 | `commands`; `namesakes`; `slow` | 109633, 68311; 314112; 210980, 748626 | 16 | Held; false alarms under 314112 and 748626 |
+| A first fix of H910 | `deferred` | 848543 | 8; 3 | Held, through 46 deferred replays |
+| b3d23bce | `deferred`; `large`, with 64 MB; `ticks`; `gossip.py` | 814538; 843897; 508957; 171730 | 28; 6 | Held |
+| b3d23bce | `namesakes` | 78413, 907530 | 22 | Held; a false alarm under 907530 |
+| b3d23bce | `batches`; `commands`; `slow` | 575451; 163723; 783565 | 7; 1 | Held |
+| b3d23bce | `cruncher.py` | 318304 | 17 | Held |
+| About 271b1256 | `deferred` with ticks; `batches` | 467910; 474391 | 14; 10 | Held |
+| About 12166848 | `deferred`; `ticks`; `batches`; `large`; `history.py` | 76218; 470547; 658835; 127425; 893491 | 38; 5 | Held |
+| **5a9ab6ad** | `deferred`, also with ticks | 970416, 924558 | 13; 8 | Held, through 51 deferred replays. All harms met a parked rank. |
+| **5a9ab6ad** | `large`, with 64 MB; `batches` | 125035; 268389 | 24; 11 | Held |
+| **5a9ab6ad** | `ticks`; `timers`; `commands`; `namesakes`; `slow` | 123050; 343379; 404199; 571962; 318897 | 29 | Held |
+| **5a9ab6ad** | `gossip.py`; `cruncher.py`; `history.py` | 730811; 463428; 245883 | 59 | Held |
+
+Two more runs of `large` gave no verdict, through faults of the new script that are mended: 95998 awaited the end of an agent that it had restarted, and 54513 filled the folder that holds the disks.
+
+- **The hang.** Under `--checkpoint-in-memory`, a restored rank that sleeps until a ticking clock advances could not be parked, so the job stayed `paused`. A script of its own showed that in 1 of 2 runs on dcca5e22, and in 4 of 4 with the first fix of H910.
+  It held in one run without the option. `diffuser.py` with such a loop (704839, 313869) did not meet it. With the fix the script held in 5 runs of 5, one of them on the last build.
+- **Timers** (P141) were off by at most 1.6 s in a job of 85 s, and by 1.5 s in one of 180 s, with ticks of 100 ms. That is within 2% of the job, but **up to 23% of the timer itself.**
+  The script first took 2% of the 70 s that it had asked for, which was the alarm. It now takes the job's real length.
+- **A slow link** (P144) of 2 Mbit/s made its machine leave, but only after 85, 40 and 66 s. At 1 Mbit/s with a longer queue, the machine was declared lost within 2 s and did not rejoin in 90 s, while the job went on without it.
+  The script took that for a machine that stays. It now counts it as a fault that has not landed. Why the machine did not rejoin was not looked into.
+- **The two alarms about namesakes** were the script's. It demanded `moved` before `drain` returns, though that event came 0.4 s later, and it then compared a name that it had itself changed.
+- **Batches are inferred.** No event names one. In the run that was looked at, generations took 5.5 to 8.5 s, which makes moves dear by the rule, and the first move came up to 8 s after the replay. Where it came at once, the harm may have met no batch.
+
+Put to the test on the last build: P1 to P7, P9, P10, P12 to P16, P21, P22, P25, P28 to P35, P37, P38, P40 to P42, P45, P59, P66, P68, P131 to P133, P138 to P141, P143 to P146, and the namesakes of P147.
+Five tries there caused no deferred replay within 20 s, and are not counted. `history.py` ran four of its workloads, without its controls.
+
+These were not exercised by a recorded job:
+
+- **Scale** (P100) and security. No job had over nine machines or 20 ranks, and no image had over about 100 MB.
+- **Under `--checkpoint-in-memory`,** a disk that is destroyed or full amid a deferred replay, images of over 16 MB, and too little memory (P150).
+- **Of P143 to P147,** copies that spread again, a slow disk, a name that does not resolve, a memory limit and a path with a space. Scripts with fixed faults held for all of those but the disk: the first on dcca5e22, and the others on the last build too.
+- P142, P148, P149, and any promise that is not named here.
+
+### Seed 703161
+
+**The script was wrong, and the product was right.** The seed raised the same alarm again, with the script unchanged: at most 21 s after a machine had been replaced by a new one, the script deleted its disk and put back an "old" copy.
+Another run of that seed took another course. The script did not record whose copy it was, so each case was then forced, in a job that syncs, with a power cut to a rank's machine and both holders.
+
+| The rank's machine returns with | The job | The old script |
+| --- | --- | --- |
+| An old copy of its own disk | Halts, and names no disk as away. The launcher exits with 69. | Consents, and all holds. |
+| A copy of its predecessor's disk | Halts, with the same words as under 703161, and names the machine as away. The launcher stays. After a consent the record is sound. | Reports P9. |
+| The same, and after 75 s with its true disk | **Goes on by itself** within 4 s, with no general rollback and a sound record. | |
+
+So the disk that the job awaited was really away, and was worth the wait, as P17 says. The script now notes that it has destroyed that disk, as it does when it empties one. Both forced cases then hold.
+
 ## Not covered
 
-`make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only the scripts in `tests/bugs/power` drop those. Votes are not
+`make promise-check` gives no verdict on the promises below. Its power cuts kill processes and keep their unsynced writes; only `gossip.py`, `cruncher.py`, `diffuser.py` and the scripts in `tests/bugs/power` drop those. Votes are not
 recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
 
 | Promises | Are put to the test by |

@@ -24,7 +24,7 @@ The folder and the file each have a watch. That covers other names, and keeps th
 | --- | --- |
 | Hold up each `write` of a command | A filter cannot pick by file, so every write would wait, and might fail with `EINTR`. Children share their rank's filter. |
 | Give the command a pipe or a file of its own | `fstat`, `lseek` and readers would see something else. |
-| Cut, and end with 1 unless the bytes come back | `date >> log` never passes, and two jobs that log the same line always do. |
+| Only cut, and end with 1 unless the bytes come back | `date >> log` never passes, and two jobs that log the same line always do. |
 | Always ask | Every job with `>>` in a command would need `--force`. |
 
 ## What it costs
@@ -39,9 +39,35 @@ and if a command wrote there shortly before the launcher's computer was lost.
 Linux tells no unprivileged process who has opened a file. So a stranger's open passes for the job's if one of the job's on that file has failed unforeseeably in the 2 s before,
 as for lack of descriptors; or if it coincides with another open so closely that their events merge. In that case its close still takes the proof back, unless that merges too or comes after the command's end.
 
-That is no limit. To always ask would close it. So might a supervisor that opens the file itself, takes a lease for writing on that description, and hands it to the command. Children would need the same from their agent.
+**So the proof only lets the restart go on without a person. The lines that it cuts must also [come back](#bytes-of-unknown-origin-must-come-back), in any order, or the job ends with 1.**
+A job that ends with 0 then has every line that the file had. The test is `restart-awaits-commands-appends.py`; it cannot force two opens to coincide, so it lets the command's own line differ.
+The cost is a needless code 1 for `date >> log`, after all work is done. Two things together still pass: such a coincidence, and a stranger's line that equals one which the job writes later. That line is then there once less.
+To always ask has no such rest, and was built again (the branch's commit is in the history). It lost because `--auto-restart` would stop for any job with a `>>` in a command. The other options:
 
-Once a command has opened a file to rewrite it, its end is unknown too. In these cases the bytes are kept, in a copy that the restart names. In a copy of the job's directory, files are [recognised by their names](bugs/a50-restart-in-copy-cuts-others-appends.md).
+| Option | What stays |
+| --- | --- |
+| The supervisor opens the file itself, under a lease for writing | That is exact only for a sole opener. A second command or a `tail -f` bars the lease, and a kept description would keep a command's `flock`. |
+| `fanotify`, which merges no two processes' events | It still merges those of one process, tells of no failed open, and is missing in most containers. |
+| The commands' library counts the bytes that it appends | Counted after the write, that is exact. But a static program, or one that is killed between the two, would need `--force`, and children need the same. It is the most promising. |
+
+In these cases the bytes are kept, in a copy that the restart names. In a copy of the job's directory, files are [recognised by their names](bugs/a50-restart-in-copy-cuts-others-appends.md).
+
+## Bytes of unknown origin must come back
+
+Once a command has rewritten a file that a rank appends to, or a child has got the rank's descriptor, nothing shows where the job has left its end. The restart kept a copy and went on, so a stranger's lines left the file with code 0.
+
+Unless the file's time proves that the job changed it last, the job must now write those bytes again (`undo/awaited.rs`). The file is compared with the copy before each of the job's changes, since it may be rewritten or renamed later.
+If it never has them, the job names the copy and ends with 1. To refuse the restart would stop every job whose commands print to its log.
+
+At first that held for every log, so a plain `./model > log` with timings and one `system("date")` ended with 1 after each restart (`restart-fails-log-with-timings.py`).
+But no program can share a file that the job writes by position: in any run the job's next write lands on what another has appended. So such a file only gets its copy, like any other that the job overwrites.
+To compare lines but for their digits was not chosen, since the likeliest stranger is another run of the same model.
+
+A power cut can leave a file in a state that it never had: a later name and size, with an earlier version of its bytes and then zeros. Those could not come back, and seeds 1799579485 and 1799579581 of `power/rescues.py` ended with a needless 1.
+So the zeros at a copy's end are left out, and the bytes also count if they are the very end of a file that the job is about to write, at the same offset and under any name.
+
+The cost is a needless code 1, after all work is done, where a file that the job appends to has lines that differ from run to run, such as timings. Deleting the copy before the job's end waives it.
+The test is `tests/bugs/operations/restart-cuts-appends-after-rewrite.py`.
 
 ## Ranks' appends are known by their contents
 

@@ -1,14 +1,14 @@
 # The unlanded work that followed 36260a08
 
-Commit 5ccab066 is in the history, and only some of its fixes are in the tree (O1, O2, S841 to S843, L840 to L842, M420, H802, C13, the grace under strain): it failed CI, and mixes fixes with features and speed work in 589 files.
-`git show 5ccab066:PATH` reads a file of it. Its notes describe that commit only.
+Commit 5ccab066 failed CI, and mixed fixes with features and speed work in 589 files. Most of it has since been merged. `git show 5ccab066:PATH` reads a file of it.
 
-| It holds | In its `journal/` |
+| What is still left out | In its `journal/` |
 | --- | --- |
 | A fix that was left out, since by its own note it can stop fit programs with threads: output that waits for a replay's check (W2) | `replay-checksums.md` |
 | [The run of 16,000 ranks on 1,000 machines](largest-run.md), whose bytes after the first loss were not compared | `largest-run.md` |
-| Features | `queue.md`, `releases.md`, `debugging.md`, `fleet-size.md` |
-| Speed work | `followers.md`, `leases.md`, `direct-piggybacks.md`, `collective-buffering.md`, `regrouping.md` |
+| [Followers](followers.md), [regrouping](regrouping.md) and [another schedule of checkpoints](cost-of-a-loss.md), which showed no gain | `followers.md`, `regrouping.md`, `cost-of-a-loss.md` |
+| File leases, which allow a stale size; and eager commits | `leases.md`, `commits.md` |
+| Staging down a tree, and cheaper bulk files, which must be written anew | `scale.md`, `bulk-files.md` |
 
 Its last CI run failed in `shapes::a_deep_multigrid_keeps_its_bytes_through_a_loss_and_all_of_its_time_is_accounted_for` alone.
 The bytes were right: the assertion that failed comes after their comparison, and says that the healthy machine `m5` was given up.

@@ -36,6 +36,7 @@ link() { [[ -L dist/$2 ]] || ln -s "$1" "dist/$2"; }
 portable "$built/holdfast" bin/holdfast
 put "$built/holdfast-restore" bin/holdfast-restore
 portable "$built/libholdfast_retry.so" lib/libholdfast_retry.so
+portable "$built/holdfast-names" lib/holdfast-names
 portable build/ocean bin/ocean
 # Our own build is static. A link leads to Debian's, which is not.
 if [[ -L build/etcd ]]; then portable build/etcd bin/etcd; else put build/etcd bin/etcd; fi

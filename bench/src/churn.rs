@@ -12,6 +12,7 @@ use holdfast_testbed::pool::{Hardware, Pool};
 use holdfast_testbed::{cores, wait};
 
 use crate::stall::Loss;
+use crate::victims::Victims;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(15);
 /// A job that prints nothing for longer than a replacement takes, and this too, has hung.
@@ -26,8 +27,11 @@ pub struct Sample {
     pub disk: u64,
 }
 
-/// Losses at Poisson times, drawn from all machines alike.
+/// Losses at Poisson times, drawn from all machines alike unless there are `victims`.
 pub struct Churn {
+    pub victims: Option<Victims>,
+    /// Seconds after which no further machine is doomed.
+    pub lasts_for: f64,
     random: fastrand::Rng,
     mean_gap: f64,
     notice: Duration,
@@ -56,6 +60,8 @@ impl Churn {
     pub fn new(seed: u64, mean_gap: f64, notice: Duration, replace_after: Duration) -> Churn {
         let random = fastrand::Rng::with_seed(seed);
         Churn {
+            victims: None,
+            lasts_for: f64::INFINITY,
             random,
             mean_gap,
             notice,
@@ -72,15 +78,21 @@ impl Churn {
         -self.mean_gap * (1.0 - self.random.f64()).ln()
     }
 
-    fn doom_one(&mut self, pool: &mut Pool) {
+    /// False if no machine may be lost just now, so long after the start.
+    fn doom_one(&mut self, pool: &mut Pool, job: &mut Job, elapsed: Duration) -> bool {
         let mut machines = pool.machines();
         machines.retain(|machine| self.doomed.iter().all(|(_, doomed)| doomed != machine));
-        let Some(machine) = self.random.choice(machines) else { return };
+        let chosen = match &mut self.victims {
+            Some(victims) => victims.choose(machines, job.history(), elapsed, &mut self.random),
+            None => self.random.choice(machines),
+        };
+        let Some(machine) = chosen else { return self.victims.is_none() };
         if !self.notice.is_zero() {
             pool.terminate(&machine);
             eprintln!("gave {machine} notice");
         }
         self.doomed.push_back((Instant::now() + self.notice, machine));
+        true
     }
 
     fn destroy(&mut self, pool: &mut Pool, machine: String) {
@@ -119,8 +131,9 @@ impl Churn {
         let (mut printed, mut printed_at) = (0, start);
         while !job.ended() {
             let now = Instant::now();
-            if start.elapsed().as_secs_f64() >= next_loss {
-                self.doom_one(pool);
+            let elapsed = now - start;
+            // A loss that is put off delays no later one, so their rate stays.
+            if (next_loss..self.lasts_for).contains(&elapsed.as_secs_f64()) && self.doom_one(pool, job, elapsed) {
                 next_loss += self.gap();
             } else if let Some((_, machine)) = self.doomed.pop_front_if(|(due, _)| *due <= now) {
                 self.destroy(pool, machine);
@@ -135,7 +148,8 @@ impl Churn {
             } else if now >= next_sweep {
                 (unsampled, next_sweep) = (pool.machines(), now + SAMPLE_EVERY);
                 let length = job.stdout().len();
-                if length > printed {
+                // Losses that have an end may keep the job from printing until then.
+                if length > printed || self.lasts_for.is_finite() && elapsed.as_secs_f64() < self.lasts_for {
                     (printed, printed_at) = (length, now);
                 } else if now - printed_at > self.replace_after + SILENCE {
                     return Err(format!("the job has printed nothing for {:.0?}", now - printed_at));

@@ -3,8 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use holdfast_testbed::event::History;
+
 use crate::churn::{Churn, Sample};
+use crate::large::COORDINATORS;
 use crate::report::{self, Run, Supply};
+use crate::victims::Victims;
 use crate::workload::{self, Timing, Workload};
 use crate::{statistics, timeline};
 
@@ -17,15 +21,21 @@ pub struct Options {
     workload: workload::Options,
     #[command(flatten)]
     supply: Supply,
-    /// About how long the job takes unprotected
-    #[arg(long, default_value_t = 35.0, conflicts_with = "steps")]
+    /// About how long the job takes unprotected; 1.25 for the profile `large`
+    #[arg(long, default_value_t = 35.0, default_value_if("profile", "large", "1.25"), conflicts_with = "steps")]
     minutes: f64,
     /// The job's length in steps instead
     #[arg(long)]
     steps: Option<u64>,
-    /// Mean seconds between losses; `inf` for none
-    #[arg(long, default_value_t = 70.0)]
+    /// Mean seconds between losses; `inf` for none; 10 for the profile `large`
+    #[arg(long, default_value_t = 70.0, default_value_if("profile", "large", "10"))]
     loss_gap: f64,
+    /// Ends the losses after so many seconds. The goodput is then that of this time alone, by the lines that were printed in it
+    #[arg(long, value_name = "SECONDS")]
+    losses_for: Option<f64>,
+    /// Seconds for which the profile `large` spares a triple that has been struck. A loss waits while all are spared
+    #[arg(long, value_name = "SECONDS", default_value_t = 10.0)]
+    spare_for: f64,
     /// Seconds for which a machine has been sent SIGTERM before it is destroyed; 0 for silent losses
     #[arg(long, default_value_t = 0)]
     notice: u64,
@@ -34,18 +44,30 @@ pub struct Options {
     /// Repeats an earlier run's losses [default: a new one]
     #[arg(long)]
     seed: Option<u64>,
-    /// Times the unprotected runs over only so many steps, and scales them up
-    #[arg(long)]
+    /// Times the unprotected runs over only so many steps, and scales them up; 10 for the profile `large`
+    #[arg(long, default_value_if("profile", "large", "10"))]
     timing_steps: Option<u64>,
-    /// The right output, from an earlier run's expected.out; with --timing-steps it saves a full run of MPICH
+    /// The right output, from an earlier run's expected.out; with --timing-steps it saves a full run of MPICH. If it does not exist, it is written
     #[arg(long, requires = "steps")]
     expected: Option<PathBuf>,
 }
 
+impl Options {
+    fn churn(&self, seed: u64, workload: &Workload) -> Churn {
+        let (notice, replace_after) =
+            (Duration::from_secs(self.notice), Duration::from_secs_f64(self.supply.replace_after));
+        let mut churn = Churn::new(seed, self.loss_gap, notice, replace_after);
+        churn.lasts_for = self.losses_for.unwrap_or(f64::INFINITY);
+        churn.victims = self.workload.is_large().then(|| Victims::new(workload.rehearse(), self.spare_for));
+        churn
+    }
+}
+
 pub fn measure(options: &Options) -> Result<(), String> {
     let seed = options.seed.unwrap_or_else(|| fastrand::u64(..1 << 32));
-    let mut expected = options.expected.as_deref().map(report::read).transpose()?;
-    let mut workload = Workload::start(&options.workload, options.supply.spares)?;
+    let mut expected = options.expected.as_deref().filter(|path| path.exists()).map(report::read).transpose()?;
+    let mut workload =
+        Workload::start(&options.workload.clone().with_grace_period(options.notice), options.supply.spares)?;
     if options.supply.spares > (workload.machines / 100).max(6) {
         return Err("the benchmark allows 6 spares, or 1% if that is more".to_owned());
     }
@@ -64,9 +86,7 @@ pub fn measure(options: &Options) -> Result<(), String> {
     let time_both = |workload: &Workload| [workload.time_stock(timing_steps), workload.time_unprotected(timing_steps)];
     let mut timings = Vec::from(time_both(&workload));
 
-    let (notice, replace_after) =
-        (Duration::from_secs(options.notice), Duration::from_secs_f64(options.supply.replace_after));
-    let mut churn = Churn::new(seed, options.loss_gap, notice, replace_after);
+    let mut churn = options.churn(seed, &workload);
     let mut job = workload.launch(&options.protect, steps);
     let ended = churn.run(&mut workload.pool, &mut job);
     write_records(&churn, &logs);
@@ -93,7 +113,9 @@ pub fn measure(options: &Options) -> Result<(), String> {
         unprotected = unprotected.min(whole.seconds);
         whole.stdout
     });
-    std::fs::write(logs.join("expected.out"), &expected).expect("the folder is ours");
+    for path in options.expected.iter().filter(|path| !path.exists()).chain([&logs.join("expected.out")]) {
+        std::fs::write(path, &expected).map_err(|error| format!("cannot write {}: {error}", path.display()))?;
+    }
 
     let run = Run {
         output_is_right: outcome.stdout == expected,
@@ -105,11 +127,27 @@ pub fn measure(options: &Options) -> Result<(), String> {
         supply: options.supply,
     };
     run.print_stalls();
+    if options.workload.is_large() {
+        churn.samples.retain(|sample| !workload.pool.machines()[..COORDINATORS].contains(&sample.machine));
+    }
     print_use(&churn.samples, run.seconds);
     run.check()?;
     timeline::print(&run.history, &run.losses, &churn.printed, run.seconds - unprotected);
-    run.print_goodput(unprotected);
+    match options.losses_for.filter(|seconds| *seconds < run.seconds) {
+        Some(seconds) => print_goodput_within(&run.history, &churn.printed, seconds, unprotected),
+        None => run.print_goodput(unprotected),
+    }
     Ok(())
+}
+
+/// For a job that has outlasted its losses. Its lines, whose Unix times are `printed`, stand for equal parts of its work.
+fn print_goodput_within(history: &History, printed: &[f64], seconds: f64, unprotected: f64) {
+    let end = history.0.first().map_or(0.0, |event| event.time) + seconds;
+    let (lines, all) = (printed.partition_point(|time| *time <= end), printed.len());
+    let goodput = unprotected * lines as f64 / all as f64 / seconds;
+    println!(
+        "\ngoodput {goodput:.3} = {lines} of {all} lines x {unprotected:.1} s unprotected / {seconds:.1} s of losses"
+    );
 }
 
 fn fastest(timings: &[Timing], factor: f64) -> f64 {

@@ -5,6 +5,7 @@ mod crowd;
 mod drain;
 mod goodput;
 mod imitation;
+mod large;
 mod latency;
 mod matrix;
 mod plot;
@@ -15,6 +16,7 @@ mod stall;
 mod statistics;
 mod timeline;
 mod undisturbed;
+mod victims;
 mod workload;
 
 use std::process::ExitCode;

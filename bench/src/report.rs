@@ -18,8 +18,8 @@ pub struct Supply {
     /// Machines beyond those that the job fills
     #[arg(long, default_value_t = 4)]
     pub spares: usize,
-    /// Seconds from a loss until its replacement starts
-    #[arg(long, default_value_t = 180.0)]
+    /// Seconds from a loss until its replacement starts; 26 for the profile `large`
+    #[arg(long, default_value_t = 180.0, default_value_if("profile", "large", "26"))]
     pub replace_after: f64,
 }
 

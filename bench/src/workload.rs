@@ -4,24 +4,25 @@ use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Instant;
 
-use holdfast_testbed::event::Kind;
+use holdfast_testbed::event::{History, Kind};
 use holdfast_testbed::job::{Job, Outcome};
 use holdfast_testbed::pool::{Hardware, Pool, address_of};
 use holdfast_testbed::site::Site;
 use holdfast_testbed::{cores, programs};
 
 use crate::imitation::{DISK_BYTES, Imitation};
+use crate::large::Large;
 
-#[derive(clap::Args)]
+#[derive(clap::Args, Clone)]
 #[group(skip)]
 pub struct Options {
     /// The solver's profile, or a program of another shape
-    #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "small", "deep", "cartesian", "transposes", "particles"])]
+    #[arg(long, default_value = "main", value_parser = ["main", "fine", "heavy", "large", "small", "deep", "cartesian", "transposes", "particles"])]
     profile: String,
-    /// Machines that the job fills [default: as many as have 24 cores in all]
+    /// Machines that the job fills [default: as many as have 24 cores in all; 9 for large]
     #[arg(long)]
     machines: Option<usize>,
-    /// Cores of each machine [default: 8 for fine and heavy, otherwise 1]
+    /// Cores of each machine [default: 8 for fine and heavy, 2 for large, otherwise 1]
     #[arg(long)]
     cores_each: Option<usize>,
     /// Further cores of each machine, which get no ranks
@@ -33,8 +34,27 @@ pub struct Options {
     /// Further options for `holdfast run`, in one argument; a headline figure has none
     #[arg(long, default_value = "", allow_hyphen_values = true)]
     run_options: String,
+    /// Further options for the agents of the profile `large`, in one argument
+    #[arg(long, default_value = "", allow_hyphen_values = true)]
+    agent_options: String,
+    #[command(flatten)]
+    large: Large,
     #[command(flatten)]
     imitation: Imitation,
+}
+
+impl Options {
+    pub fn is_large(&self) -> bool {
+        self.profile == "large"
+    }
+
+    /// Tells the agents of the profile `large` how long they last after SIGTERM.
+    pub fn with_grace_period(mut self, seconds: u64) -> Options {
+        if seconds > 0 {
+            self.agent_options += &format!(" --grace-period {seconds}s");
+        }
+        self
+    }
 }
 
 /// A run without protection or faults.
@@ -157,10 +177,13 @@ fn busy_ticks() -> Vec<f64> {
 impl Workload {
     /// A pool of fewer than three machines gets further spares, so that there are two holders.
     pub fn start(options: &Options, spares: usize) -> Result<Workload, String> {
-        let (ranks_per_core, usual_cores) =
-            if matches!(&*options.profile, "fine" | "heavy") { (1, 8) } else { (16, 1) };
+        let (ranks_per_core, usual_cores) = match &*options.profile {
+            "fine" | "heavy" => (1, 8),
+            "large" => (1, 2),
+            _ => (16, 1),
+        };
         let cores_each = options.cores_each.unwrap_or(usual_cores);
-        let machines = options.machines.unwrap_or(24 / cores_each);
+        let machines = options.machines.unwrap_or(if options.is_large() { 9 } else { 24 / cores_each });
         let spares = spares.max(3usize.saturating_sub(machines));
         let slots = ranks_per_core * cores_each;
         println!("{}", describe_host());
@@ -175,13 +198,24 @@ impl Workload {
             println!("not the default settings: {}", options.run_options);
         }
         let imitation = Some(&options.imitation).filter(|it| it.imitate).inspect(|it| println!("{it:?}"));
+        let (mut solver_options, mut run_options) = (options.solver_options.clone(), options.run_options.clone());
+        let pool = if !options.is_large() {
+            found(machines + spares, cores_each + options.idle_cores, slots, imitation)?
+        } else if imitation.is_some() || options.idle_cores > 0 {
+            return Err("the profile `large` takes neither --imitate nor --idle-cores".to_owned());
+        } else {
+            println!("{:?}", options.large);
+            solver_options = format!("{} {solver_options}", options.large.solver_options());
+            run_options += " --sync-determinants";
+            options.large.found(machines + spares, cores_each, &options.agent_options)?
+        };
         Ok(Workload {
-            pool: found(machines + spares, cores_each + options.idle_cores, slots, imitation)?,
+            pool,
             machines,
             ranks: machines * slots,
             profile: options.profile.clone(),
-            solver_options: options.solver_options.clone(),
-            run_options: options.run_options.clone(),
+            solver_options,
+            run_options,
             cores: cores::available()[..machines.div_ceil(options.imitation.machines_a_core.into()) * cores_each]
                 .to_vec(),
         })
@@ -208,6 +242,16 @@ impl Workload {
     pub fn launch_command(&self, protect: &str, command: &str) -> Job {
         let (ranks, options) = (self.ranks, &self.run_options);
         self.pool.holdfast("run", &format!("-n {ranks} --protect {protect} {options} {command}"))
+    }
+
+    /// The events of a small job with as many ranks, until its first save. The next job gets the same places and holders.
+    pub fn rehearse(&self) -> History {
+        let (ranks, ocean) = (self.ranks, programs::shipped("ocean"));
+        let solver = format!("{ocean} --profile small --grid-for {ranks} --steps 1000000");
+        let mut job = self.pool.holdfast("run", &format!("-n {ranks} --name rehearsal --checkpoint-every 1s {solver}"));
+        job.until_all_saved(ranks);
+        self.pool.holdfast("cancel", "rehearsal").finish().succeeded();
+        job.finish().history
     }
 
     /// Times stock MPICH on the same grid and cores, with one rank a core since it spins.

@@ -8,8 +8,8 @@
 #include "tile.h"
 
 const char options_usage[] =
-    "usage: ocean [--profile main|fine|heavy|small] [--steps N] [--seed N] [--report-every N]\n"
-    "             [--grid WIDTHxHEIGHT | --grid-for RANKS] [--timers on|off]\n"
+    "usage: ocean [--profile main|fine|heavy|large|small] [--steps N] [--seed N] [--report-every N]\n"
+    "             [--grid WIDTHxHEIGHT | --grid-for RANKS] [--timers on|off] [--tracers N]\n"
     "The grid grows with the number of ranks unless it is given. On one grid, any number of ranks\n"
     "prints the same bytes.\n";
 
@@ -20,6 +20,8 @@ static const struct options profiles[] = {
      .steps = 2000, .report_every = 100, .ranks_per_machine = 8, .time_exchanges = true},
     {.profile = "heavy", .tile = 48, .layers = 300, .tracers = 47, .tolerance = 0.03,
      .steps = 100, .report_every = 5, .ranks_per_machine = 8},
+    {.profile = "large", .tile = 48, .layers = 300, .tracers = 63, .tolerance = 0.03,
+     .steps = 100, .report_every = 2, .ranks_per_machine = 2, .time_exchanges = true},
     {.profile = "small", .tile = 32, .layers = 8, .tracers = 2, .tolerance = 0.1,
      .steps = 100, .report_every = 10, .ranks_per_machine = 8},
 };
@@ -79,6 +81,8 @@ const char *options_parse(struct options *options, int argc, char **argv, int ra
             good = read_grid(value, &options->width, &options->height);
         else if (strcmp(name, "--grid-for") == 0)
             good = read_count(value, &ranks);
+        else if (strcmp(name, "--tracers") == 0)
+            good = read_count(value, &options->tracers);
         else if (strcmp(name, "--timers") == 0)
             options->time_exchanges = strcmp(value, "off") != 0;
         else if (strcmp(name, "--profile") != 0)
@@ -87,6 +91,8 @@ const char *options_parse(struct options *options, int argc, char **argv, int ra
             return "an option's value is not a positive number";
     }
 
+    if (options->tracers < 2 || options->tracers > 1000)
+        return "there must be from 2 to 1000 tracers";
     if (options->width == 0) {
         tile_arrange(ranks, &options->width, &options->height);
         options->width *= options->tile;

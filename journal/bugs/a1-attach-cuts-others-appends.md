@@ -9,16 +9,8 @@
 - **Tests.** `tests/bugs/operations/attach-cuts-others-appends.py`, and `appends_in_doubt_are_made_once_and_no_other_byte_goes`.
 - **Cost.** One more sync where a rank overwrites or truncates a file that it has just appended to. The diary's encoding has changed; no job outlives its release.
 - **Not chosen.** A record for each append costs a sync each. Cutting after a check of the bytes still races with the other writer.
-- **Left.** If another program appends after a torn write, `attach` names the file and needs `--force`. If the launcher is lost between the record and the write, and another program then appends
-  the very bytes that were to come, those pass for the job's. After a kill that window is [nearly closed](a2-attach-repeats-removal.md); after a power cut it is one sync long.
-
-**Why no record closes that after a power cut.** The write and a record of it cannot be made in one step. In one history the launcher appends, the bytes reach the disk, and the power fails. In another the power fails just before the write,
-and another program appends the same bytes. The successor finds the same records and the same file, which does not say who wrote it. It must append in the second history and must not in the first.
-Only a refusal is right in both, and every job that shares nothing would then need `--force` whenever a launcher is lost amid an append.
-
-**That argument does not hold for names.** A launcher could make a draft, record it, and rename it into place. The draft's absence would then prove that the name was made. That is not done yet: each new file would take
-its own syncs, others would see the drafts, and NFS cannot rename without replacing. `attach-makes-removed-name-again.py` is expected to fail.
-
-**An independent check, by reading.** The proof for appends holds, given that others may never see a placeholder in the file. It shows that no successor can always go on rightly, not that the loss must be silent.
-The refusal's cost is overstated: it is needed only where the bytes are found and nothing proves whose they are. Withdrawing the claim for names is right, so that part is an open bug.
-The draft is a proof only if it is durable before its record, and nobody else removes it, as `rm -r` of its folder would.
+- **The rest of it.** Another program's equal bytes passed for the job's, and a name that another had removed was made again. Both now need [a proof](../proof-or-refusal.md), or `attach` refuses.
+  So it does if another program has appended after a torn write. The tests are `attach-makes-removed-name-again.py` and `a_name_that_another_program_has_removed_is_not_made_again`.
+- **The call under way.** Another program that did exactly the same as a call in doubt was still taken for the job. That call now needs [a witness of its own](../proof-or-refusal.md#the-call-that-was-under-way).
+  The tests are `attach-takes-others-append-for-own.py`, `attach-takes-others-lock-for-own.py`, and the last three in `handover/tests.rs`.
+- **A wrong guess.** This note first claimed that no record could close either after a power cut. An independent check found that true for appends only, and only where the file shows no other writer.

@@ -6,5 +6,5 @@
 - **Fix.** It copies them into the new job's records, and they are shown first (`cli/src/spool/unshown.rs`).
 - **Test.** `tests/bugs/operations/auto-restart-carries-all-over.py`.
 - **Cost.** That copy.
-- **Left.** If the restart fails or is killed while it returns the files, only `holdfast logs` of the old job has them.
-  `failed-restart-drops-unshown-lines.py` shows that, and is expected to fail.
+- **A restart that fails.** The lines were first held in memory until the new job had records, so a failure in between lost them (`failed-restart-drops-unshown-lines.py`).
+  They are now copied to the undo log's folder before that changes its owner, and the old job's records are retired only afterwards.

@@ -5,6 +5,5 @@
 - **Cause.** Its copy was made under a name and removed, and Linux links no such file.
 - **Fix.** The copy is made by `O_TMPFILE`, where the file system has that.
 - **Test.** `tests/bugs/operations/restart-loses-unnamed-output.py`.
-- **Cost.** None.
-- **Left.** The copy lies in the job's directory, so a link on another file system fails with `EXDEV`.
-  `restart-loses-unnamed-output-elsewhere.sh` shows that, and is expected to fail.
+- **On another file system.** The copy lies in the job's directory, so a link elsewhere failed with `EXDEV`. The launcher now copies it there, and the ranks go on with that (`restart-loses-unnamed-output-elsewhere.sh`).
+- **Cost.** That second copy. Such a link also succeeds where the original's would have failed with `EXDEV`.

@@ -7,5 +7,6 @@
   the rollback first puts a copy in its place. The old file is kept and named. One with several names, or another user's, needs `--force`.
 - **Test.** `tests/bugs/operations/restart-beside-old-jobs-child.py`.
 - **Cost.** A sync for each old file that a rank's children open or inherit for writing, and that copy. Another program that has the file open goes on writing to the one that is kept.
-- **Left.** On the server of an NFSv3 export, a lease does not show the clients' writers (from reading the code).
-  There is no script for that, and it was not tried: the kernel that the tests run on has no NFS.
+- **On a file server.** There a lease does not show the writers on NFS 3 clients. So the log also notes the children's boot id, and a lease counts only if that is the restart's own.
+  After a reboot that costs a needless copy. The end of a rank's children no longer clears those that it had on an earlier machine.
+  A unit test in `fences.rs` holds both. NFS itself was not tried: the kernel that the tests run on has none.

@@ -14,4 +14,4 @@
 - **Fix.** The rank's supervisor opens such a file system before a child first changes it, and syncs through that when the children have ended (`files/src/service/rank_supervisor/mounts.rs`). It does so for any but the local disks of the writable folders, which the launcher covers. So a network file system is asked on the child's own computer; that has not been tested.
 - **Test.** `failed-write-of-a-child-on-a-new-mount.py`.
 - **Cost.** If the job can outlive a power cut, a `syncfs` at the end of each episode that has changed such a file system. Another program's failed write there meanwhile also stops the job.
-- **Left.** The changes of a 32-bit child, or of one whose memory the agent may not read, are not known beforehand (`failed-write-of-an-unseen-child.py`).
+- **Unknown changes.** Those of a 32-bit child, or of one whose memory the agent may not read, have no path. So the supervisor opens every such file system that the job can write before the first (`failed-write-of-an-unseen-child.py`).

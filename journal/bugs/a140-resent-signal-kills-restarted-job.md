@@ -3,8 +3,7 @@
 - **Found by** independent testing of the fixes.
 - **How it showed.** Code 138, where the set was older than the handler.
 - **Cause.** The fix of A101 sent it at once.
-- **Fix.** Agents hold such a signal until the rank catches it.
-- **Test.** `tests/bugs/operations/auto-restart-carries-all-over.py`.
-- **Cost.** None.
-- **Left.** A rank that takes it by `sigwait`, with no handler, gets it only with the next of its kind.
-  `auto-restart-withholds-awaited-signal.py` shows that, and is expected to fail.
+- **Fix.** The rank holds such a signal until it catches, ignores or blocks it.
+- **Tests.** `auto-restart-carries-all-over.py`, `auto-restart-withholds-awaited-signal.py` and `auto-restart-aborts-before-handler.py` in `tests/bugs/operations`.
+- **Cost.** Two system calls at each send, wait or clock reading while a signal is held so.
+- **Not taken.** The agent first decided, by `/proc/PID/status`, and so missed `sigwait`. That file cannot tell: the library blocks all signals at times, and the kernel unblocks one that is awaited.

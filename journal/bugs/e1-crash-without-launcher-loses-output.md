@@ -12,8 +12,10 @@
 - **The pool itself ends a job** at a loss under `--protect none`, when it gives up a rank's copies, and at corrupt memory; a local pool's launcher does at a replay that differs. None waits for the output.
   The machines now keep what is unpublished, and the launcher fetches it at once, or `attach` later (`unprotected-loss-drops-output.py`, `pools-end-drops-output.py`).
   They leave out a stream whose replay has not matched, and what the gate holds unless only copies were lacking.
-  The launcher makes the writes whose calls had returned, while its lease lasts (`unprotected-loss-drops-writes.py`). An agent keeps up to 256 MiB of a job for ten minutes, and 128 MiB in all after that.
+  The launcher makes the writes whose calls had returned, while its lease lasts (`unprotected-loss-drops-writes.py`).
   The simulator's `kept_output` tests what is kept, and every seed compares that with what was published.
 - **Rejected.** Leaving that end to the launcher too: stored cluster logs are folded by today's rules, so old jobs would come back to life.
-- **Still open.** Such writes are lost without a launcher, which `attach` says (`loss-without-launcher-drops-writes.py`, expected to fail), or if it cannot make them within about 6 s, since the files may be another job's by then. A named pool's job that halts at a replay which differs
-  keeps what a slow reader had not taken, and `cancel` deletes that.
+- **Without a launcher, and at `cancel`.** Those writes were lost, as were the unread lines of a job that had halted. The machines now keep all of it until [a launcher, `cancel` or `attach` has delivered it](../last-writes.md).
+  The tests are `loss-without-launcher-drops-writes.py`, `ended-job-delivers-last-writes.py` and `cancel-keeps-halted-jobs-output.py`.
+- **The kept output had one copy,** on the rank's machine. It now has [three](../last-writes.md#three-copies) (`last-output-outlives-machine.py`).
+  A machine that is destroyed before it has made those takes its part along, and `attach` names it.

@@ -10,4 +10,5 @@
 - **Rejected.** Holding a command back while the disk is full misses one that fills meanwhile. Having the supervisor make each `write` would serve static programs too, for two context switches a call, on pipes as well.
 - **Children** ask their rank's supervisor in the same way, which tells the launcher. A command that replaces its `LD_PRELOAD` (E82) gets the library back at its `execve`, as children do (`child-loses-lines-on-a-full-disk.py`).
   At first no child's question arrived: it had the mark that lets Holdfast's own calls pass the filter.
-- **Still open.** A static program gets the error (`static-command-loses-lines.py`, expected to fail), and so does a child that has outlived its rank.
+- **Static and 32-bit programs** are made to ask by their [tracer](../tracer.md), which also finishes a write of which the disk has taken a part (`static-command-loses-lines.py`, `programs-without-library-lose-writes.py`).
+- **A child that has outlived its rank** waits too, as long as its job lasts. After that it gets the error, as under any MPI. Every command now has a supervisor to ask, also under `--tmp` with `--allow-ipc`.

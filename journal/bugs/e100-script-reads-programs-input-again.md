@@ -8,5 +8,6 @@
 - **Cost.** One request for each such file that the program has moved in.
 - **Pipes.** The rank read up to 1 MiB ahead. The stand-in now copies a pipe's bytes by `tee(2)`, and takes only those that the rank has used (`script-lacks-rest-of-pipe.py`). A file on the job's stdin is moved back.
   That costs a second copy and a pipe of twice the size. If another process reads the same pipe meanwhile, the job stops.
-- **Rejected.** Reading no more than the program asks for: each 4 KiB of stdio would wait for the launcher.
-- **Still open.** The script lacks the rest of a named pipe, or of one on the job's stdin, which is now said (`script-lacks-rest-of-jobs-pipe.sh`, expected to fail). A crash gives nothing back.
+- **The job's stdin.** While rank 0's script waits, the launcher does the same with a pipe or socket there (`script-lacks-rest-of-jobs-pipe.sh`).
+- **Named pipes and terminals** are read only as far as the program asks, since other processes may share them. Each 4 KiB of stdio then waits for the launcher, which is why other pipes are copied.
+- **A crash** gives nothing back, and the job's code is not 0 then.

@@ -7,4 +7,6 @@
 - **Test.** `tests/bugs/process/first-run-takes-input.py`.
 - **Cost.** Two system calls for each `read` of a script's Python that has a pipe, and up to 16 MiB for each pipe.
 - **Other programs** keep their input too, if they are linked against MPI or import `dlopen`, and are no shell (`first-run-of-any-program-takes-input.py`). Doing so for all would cost each `tee` 16 MiB.
-- **Still open.** What a child of the first run has read of a pipe is lost (`first-runs-child-takes-input.sh`, expected to fail).
+- **A child's reads** cannot be kept, so they stop the job (`first-runs-child-takes-input.sh`). `inotify` tells of every read of those pipes, also by a static program, and the process takes its own away.
+  Refusing every first run that has had a child would stop a Python that has only run `ldconfig`. That is done only where no watch can be had.
+  A read that is made while the process itself waits in one goes unseen, but such a race has no right answer under any MPI.

@@ -1,6 +1,7 @@
-# E200: a command's output through two descriptors is reordered
+# E200: a command's output through two descriptors was reordered
 
 - **Found by** independent testing of the fix of [E44](e44-command-lacks-ranks-descriptors.md).
-- **How it shows.** Under `prog 3>&1 | cat`, `system("echo a; echo b >&3; echo c")` prints `b a c`. Before that fix, `b` was lost.
-- **Likely cause.** Descriptor 3 is written at once, while stdout is held until the command ends.
-- **Open.** No fix was tried, and it has no script.
+- **How it showed.** Under `prog 3>&1 | cat`, `system("echo a; echo b >&3; echo c")` printed `b a c`.
+- **Cause.** Descriptor 3 was written at once, while stdout was held until the command ended.
+- **Fix.** The command has [the pipe itself](../real-descriptors.md) under both numbers.
+- **Test.** `tests/bugs/process/commands-output-is-reordered.py`.

@@ -9,5 +9,5 @@
 - **Tests.** `tests/bugs/process/scripts-signal-misses-program.py` and `scripts-timeout-misses-program.py`.
 - **Cost.** A thread and a pipe at the launcher for each script that waits. Signals that end a program come half a second late, since a shutdown sends them to the stand-ins too,
   and the launcher must have left by then. So a program runs on for that long after `SIGKILL`.
-- **A bare `SIGKILL`** looks like [the OOM killer's](e81-outside-signal-ends-scripted-job.md). So a script's `kill` first leaves word on a socket that is named for its target (`scripts-kill-misses-program.py`).
+- **A bare `SIGKILL`** looks like [the OOM killer's](e81-outside-signal-ends-scripted-job.md). So the seccomp filter tells the launcher of each that a script sends (`scripts-kill-misses-program.py`).
 - **Rejected.** Telling a shutdown's signal by its sender: `timeout` passes on the one that it gets. Letting the rank die of the signal itself: one that hangs outside MPI never would, and any other would be replayed twice.

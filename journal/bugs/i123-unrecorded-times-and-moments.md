@@ -10,7 +10,4 @@
 
 - **Without a script.** A time that is printed in LLVM's or Intel's `single`, a signal that another thread takes, and padding that a handler has touched.
 - **Open.** No fix was tried for those.
-- **Narrowed:** a clock or random bytes in a linked library's constructor, which runs before the process joins. It then waits for a checkpoint (`constructors-clock-is-not-replayed.py`).
-  Left are a rank that cannot be saved; a wrapper's descendant, whose checkpoint would lose the wrapper; and `clock`, `rdtsc` and `/dev/urandom` there.
-  That costs one checkpoint: a program that was linked against Debian's HDF5, curl and hwloc took it, and one with OpenBLAS, OpenMP and C++ did not.
-  Joining at the reading was rejected, untried: allocators read clocks as they start.
+- **Narrowed.** A linked library's constructor now runs [after the process has joined](../joining-before-constructors.md), so its clocks and random bytes are recorded (`constructors-clock-is-not-replayed.py`).

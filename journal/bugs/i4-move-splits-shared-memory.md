@@ -28,9 +28,39 @@ and names it, if another rank has the first one's lock or had it then. Descripto
 
 **Test.** `tests/bugs/process/replay-splits-shared-memory.py`.
 
-**Left.** A replay that does find the same memory repeats its stores there, and reads newer values. Stderr says that shared memory is not recorded.
-A stop for that too was rejected: it would end the jobs that only share a table or a lock, which replay today.
-`replay-repeats-shared-stores.py`, which is expected to fail, gets a sum of 3 for 2, with code 0.
+**The same memory.** A replay that did find it repeated its stores there, for a sum of 3 for 2 (`replay-repeats-shared-stores.py`). A stop was first rejected, since it ends the jobs that only share a table or a lock.
+But nothing shows that their replays are right, so the job [now stops](../unrecorded.md#shared-memory-semaphores-and-queues).
 
 **Also rejected, untried.** A private copy until the replay has caught up: no record says which stores came after the last message, so those would still be made twice.
 A stop if the contents change during the replay misses the same stores, and would end jobs whose ranks each fill their own part.
+
+## A child's System V objects
+
+**How it showed.** A child that ran again added to a segment twice, with code 0. A child that began after the loss of its machine made a second segment under the key of an earlier child's.
+
+**Fix.** The supervisor of a rank that was lost or moved admits a child only to objects without a key that have been made under it (`rank_supervisor/system_v.rs`). No earlier process can have used those.
+Any other use stops the job, also under `--allow-ipc`. A job that is undisturbed is not judged.
+A child's use beside its rank's own also demands a checkpoint, since a transcript would not repeat its stores to an object that the replay makes anew.
+Under `--allow-ipc` the rank's first process was not watched at first, and such a replay gave 0 for 1. Its filter now picks these calls too, so each waits for the supervisor, as it does without that option.
+
+**Test.** `tests/bugs/process/child-repeats-system-v-stores.py`.
+
+**Not taken.** The launcher could judge children as it does ranks, which would admit a key that nobody has used before. But a child knows neither its rank's home nor the number of its use, and each call would wait for the launcher.
+
+**Cost.** A tool that keeps a segment under a key stops its job if it runs as a child after any loss, move or `restart` of its rank. As a command it does not.
+
+## A child's named semaphores and segments
+
+**How it showed.** A child that ran again posted to a named semaphore twice. A replay that had made its rank's semaphore or segment anew skipped the child that had added to it. Each ended with code 0.
+
+**Fix.** The supervisor sees each such opening in `/dev/shm` (`rank_supervisor/objects.rs`). A child's use of a name that its rank has used demands a checkpoint.
+After a loss or move a child may use only a semaphore that its rank has opened since, or that a child has made since with `O_EXCL`, as Python's `multiprocessing` does. One that runs again may use the rank's only if that is new.
+The guard already stopped a second run at a changed segment. A POSIX queue needs no rule, since the sandbox refuses `mq_open`.
+
+**Test.** `tests/bugs/process/child-repeats-posix-stores.py`.
+
+**On another machine.** A child that started after a loss made a second segment under an earlier child's name, or a second semaphore if it asked for `O_EXCL` (`later-child-misses-segment.py`: 1 for 2).
+The supervisor cannot tell either from a first use. So it tells the launcher, which keeps where each rank's children have left a name until that is removed (`service/childrens_objects.rs`).
+After a loss or move, a rank or its child stops the job if it uses such a name anywhere else, or one that only another rank's children have left.
+
+**Cost.** A child's first opening of such a name waits for the launcher, and so does the removal. A child's `shm_open` that only reads is not judged: on another machine it fails with `ENOENT`.

@@ -9,4 +9,6 @@
 - **Cost.** The wait may last up to three times its limit.
 - **Third fix.** `sendfile` goes on, and a peek begins again, if a stop has come amid the call. A blocking `sendmmsg` or `recvmmsg` is made a message at a time, since by Linux's source an interrupted
   batch leaves an error for the next call. That costs a few system calls a message. All eight transfers of `checkpoint-cuts-socket-transfer.py` were cut before, by a checkpoint and by a pause.
-- **Left.** A transfer by the program's own instruction still ends after a part, and its count says so (`checkpoint-cuts-send-without-libc.py`, expected to fail). The handler would have to make the rest of the call. That was not tried.
+- **Fourth fix.** A transfer by the program's own instruction, or by libc's `syscall`, still ended after a part. The handler now learns the call by a [trace](../tracer.md#a-checkpoint-traces-threads-for-a-moment), and makes the rest (`image/src/threads/transfers.rs`).
+  The rest of a batch, a peek or a receive with control data would not be what the whole is, so these stop the job. So does a call that may have been a transfer, where tracing is refused.
+  The tests are `checkpoint-cuts-send-without-libc.py` and `checkpoint-cuts-raw-transfers.py`.

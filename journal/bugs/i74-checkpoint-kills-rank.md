@@ -5,4 +5,4 @@
 - **Cause.** That fix ended a process whose interrupted call it could not name, so that a replay would give the right result. With many such threads nearly every snapshot met one.
 - **Fix.** That part is undone.
 - **Test.** `tests/bugs/process/checkpoint-kills-rank.py`.
-- **Cost.** Such a call fails with `EINTR` again, if it has begun within microseconds of the signal.
+- **Cost.** Such a call failed with `EINTR` again, until a [trace](../tracer.md#a-checkpoint-traces-threads-for-a-moment) named it.

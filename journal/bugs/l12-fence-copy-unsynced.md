@@ -6,7 +6,7 @@
 
 **Fix.** The copy is always synced first, and its folder with the next commit or at the end.
 
-**Test.** `tests/bugs/power/fence-copy-loses-old-data.py`.
+**Test.** `tests/bugs/power/fence-copy-loses-old-data.py`. It first lost a rank amid a [direct write](l17-nobody-fences.md). Those are gone, but the copy remains for [a silent child](../silent-writers.md), so it now loses one of those.
 
 **Cost.** A fence waits until the disk has the copy.
 

@@ -6,17 +6,16 @@ Likewise, a launcher that stood still with requests in hand carried those out wh
 
 **Cause.** A grant lasted for as long as its run of writes did, and a launcher's right to write until it heard otherwise.
 
-**Fix, for ranks.** A grant is also a lease: no direct write begins later than 4 s after the rank asked for it, by a clock that counts a suspended computer's sleep. The rank then asks again.
+**First fix, for ranks.** A grant was also a lease: no direct write began later than 4 s after the rank asked for it, by a clock that counts a suspended computer's sleep.
 
 **Fix, for the launcher.** It carries out file requests only under a lease of 3 s (`launcher/src/lease.rs`), which it renews while it runs and has news of a majority. Once that has lapsed, only an agent's
 word that the job still runs renews it, so Ctrl-Z and `fg` work as before. A launcher that was stopped between two batches just serves no files until then. One that was stopped within a batch gets the
 signal of [the fence](../takeover.md#the-fence) before its next instruction, and waits in the handler while another thread asks. If the job has ended, it exits there with the job's code.
-Nor does a launcher fence grants long after its lease, since the copy would take the file from under the next job.
 
 **Fix, for `cancel`.** One that lacks the records returns only when all leases are over. At first it waited 4 s. But news of a majority may be 3 s old when it renews the launcher's,
 so one that was cut off from the pool, and waited for room on its disk, wrote for 2 s more. Now `cancel` waits for that too (`leases_last`).
 
-**Still open.** A rank's lease does not stop a process that stands still between its look at the clock and its write, and no lease stops a write that a frozen kernel has begun. That is one write, where nobody has fenced.
+**What leases left.** A rank's lease did not stop a process that stands still between its look at the clock and its write, and no lease stops a write that a frozen kernel has begun. That is one write, where nobody has fenced.
 The signal was not tried in ranks, where the program owns the handlers and the masks.
 
 **Why no fix closes it.** A writer checks its right, and then writes. It may stand still in between for any time, in its own code or in a kernel, so only the storage can refuse the write. Of a POSIX file system
@@ -29,7 +28,7 @@ that can be asked only by moving the file from under the descriptor, which takes
 3. No call shows another client's descriptors or cache, so the successor does the same in both.
 4. If it leaves the file, the old write lands in the first history. If it puts a copy there, the other program's confirmed bytes are lost in the second, which is [A1](a1-attach-cuts-others-appends.md).
 
-A late removal or rename goes by its folder's handle, so the same holds for the job's directory and whoever works in it. Only waiting is right in both histories, and `attach` does so without `--force` or `--standby`.
+A late removal or rename goes by its folder's handle, so the same holds for the job's directory and whoever works in it. Only waiting is right in both histories, or turning the old computer off.
 A server that can evict a client, as Lustre's and CephFS's can, closes the gap from outside.
 
 **An independent check, by reading.** The second proof holds for a server that keeps no state, as in NFS 3, and a successor that cannot change the file's owner. So no fence is right on every server.
@@ -40,9 +39,9 @@ shuts out others' locks, and has not been tried. Waiting is right only without a
 But the kernel cannot tell a rank that has yet to write from one that is writing, or has just written. A pause of 5 s amid the writes ended a job under `--protect none` with code 137.
 Where each process's first write took 5 s, a healthy rank was killed 9 times, and 5.6 s became 47 s. Slow disks and pauses are far more common than this bug, and after a crash nobody waits for the lease anyway.
 
-**Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh`, `cut-off-launcher-writes-on.py` and `stopped-launcher-goes-on.py`. `stale-writer-stops-before-write.py` is expected to fail.
+**Tests.** In `tests/bugs/power`: `stale-writer-never-fenced.py`, `stopped-launcher-never-fenced.sh`, `cut-off-launcher-writes-on.py` and `stopped-launcher-goes-on.py`.
 
-**Cost.** A long run of direct writes waits for the launcher every 4 s, and so pauses without one. Such a `cancel` takes 7 s, and half a second more for each doubling of the pool beyond 32 machines. No files are served from 6 s after the last news of a majority; the job pauses at 8 s anyway.
+**Cost.** Such a `cancel` takes 7 s, and half a second more for each doubling of the pool beyond 32 machines. No files are served from 6 s after the last news of a majority; the job pauses at 8 s anyway.
 A launcher that exits in the handler writes no `finished` event, and leaves its records in the job's directory until an `attach`. If it was stopped inside the allocator, and the asking thread needs that lock, it leaves with 75 after 15 s.
 
 **Not taken.** A fence by a later `attach`: by then another job may have the file open, and would lose its writes to the copy. Nor should every launcher that has stood still give up, since that would end Ctrl-Z and `fg`.
@@ -52,5 +51,13 @@ With syncs of 3.1 s, five runs began 3, 4, 6, 6 and 6 sets, where one without a 
 
 The longer wait of `cancel` was attacked by reading only. It is a fixed time, once for all jobs named, so it cannot hang.
 
-**Direct writes are now off by default.** What is left cannot be closed on plain POSIX storage, so a rank gets no descriptor of a job's file unless the user sets `HOLDFAST_DIRECT_WRITES`.
-Bulk output is back at the launcher's [0.4 to 0.7 GB/s](../direct-writes.md). `tests/bugs/process/direct-writes-are-off.py` holds the default; the tests above turn direct writes on.
+**Direct writes are deleted.** They were first turned off by default, which left the bug to whoever turned them on. Now no rank has a descriptor of a job's file (`tests/bugs/process/rank-has-no-descriptor-of-output.py`).
+Bulk output goes at the launcher's [0.4 to 0.7 GB/s](../direct-writes.md).
+
+**A takeover on a network file system needs the old computer off.** Each launcher notes whether any folder that the job may write is on a file system that is not known to be local.
+If so, and it has not left in good order, `attach` or `restart` on another computer runs the user's `--power-off` command first, or needs `--force`. A standby that has neither refuses as it starts.
+`tests/bugs/operations/standby-needs-power-off.py` shows that on a FUSE mount.
+
+**Attacked.** `restart` had only `--force`, which would have become a habit on every new fleet, and overrides all its other refusals. It now takes `--power-off` too.
+A `cancel` on the other computer took the lock, and so wiped out the old one's name; a `restart` then went ahead unasked. The name now stays among the records, and `cancel` gives it and exits with 1
+(`restart-needs-power-off.py`). A new job in the same directory is not held up, as after a killed `mpiexec`.

@@ -43,4 +43,12 @@ No byte was stale. Locks on a mapped file showed [M301](m301-lock-copies-mapping
 - **Fix.** It always does, and reads the watch before and after each request on such a file, so any other event is another process's (`files/src/service/mappings.rs`).
 - **Test.** `tests/bugs/process/mapping-misses-outside-write.py`.
 - **Cost.** An `inotify` instance for a job with shared mappings, and a read of it for each reply.
-- **Left.** A rank that only watches the memory sees nothing (`watched-mapping-stays-stale.py`). Nor does the watch see another computer's writes.
+- **As on NFS.** A rank that only watches the memory sees nothing, and the watch does not see another computer's writes. `watched-mapping-stays-stale.py` shows stock MPICH doing the same on two mounts, and so did real NFS 4.1.
+
+## A write between a child's two runs
+
+- **Found by** seed 1799880599 of the file oracle.
+- **How it showed.** Another program wrote a mapped file while a child waited for that, and the rank was killed. After the child's second run the mapping had the old bytes, with code 0.
+- **Cause.** A collection refreshes a mapping if its file has changed since the child's start. A replay took that for the second start, but was given the launcher's answers of the first.
+- **Fix.** It counts from the first start (`intercept/src/files/children/starts.rs`).
+- **Test.** `tests/bugs/process/mapping-stale-after-second-run.py`.

@@ -20,7 +20,7 @@
 
 **Fix.** The first use of each since the last snapshot leaves a determinant with its path, size and checksum (`rank/src/installed.rs`). A new process holds all that it is to replay against its machine
 before it says that it runs, and if one differs, the machine is passed over. That covers what is opened, what Python has opened before it joined, and what the loader has mapped after a `dlopen` or for a script.
-Bytecode counts as its source. `/etc`, `/var` and `/boot` are left out.
+Bytecode counts as its source. `/etc`, `/var` and `/boot` were left out at first.
 
 **Tests.** `module-differs-between-machines.py` and `library-differs-between-machines.py` in `tests/bugs/process`.
 
@@ -99,9 +99,20 @@ Bytecode has the time of its source on its own machine, so a replay would have c
 
 **Cost.** Two more system calls at each look, and a determinant for each name. The inode numbers in a listing (`d_ino`), and `statx`'s time of birth and mount, are not remembered; a corrected `statx` says that it lacks the last two.
 
+## Settings and caches
+
+**How it showed.** A rank read a table in `/var/cache` before and after a move, and got two, with code 0 (`table-in-var-differs-after-move.py`).
+
+**Rule.** Those folders are compared like any other. Only a list of names is exempt, on which no two machines agree: the loader's caches, the name services' files, and the machine's ids and mounts (`intercept/src/files/installed.rs`).
+
+**Wrong at first.** One lookup of a user through a module with a cache of its own then paused the job for good (`user-lookup-loses-job.py`). So another version of a file in `/var/cache` now passes a machine over only
+when the rank or a child next uses any name there. A replay that repeats a first use reads its own machine's, as if MPI had placed it there.
+
+**Cost.** A job that reads some other file of one machine's own, such as a site's `/etc/node.conf`, pauses and names it when that rank must move.
+
 ## Limits
 
-A file that a rank had not used before it moved is its new machine's. The run is then one that stock MPI gives with the rank placed there.
+A file that a rank had not used before it moved is its new machine's. The run is then one that stock MPI gives with the rank placed there (`stock-reads-each-machines-table.py`).
 Features beyond the level, which a hypervisor may hide on some machines of one model, are not compared.
 
 A new child is a new process on its rank's present machine. Its host name, `/proc`, `/etc` and inode numbers could be hidden only by virtualising that machine. The bytes that it reads are compared.

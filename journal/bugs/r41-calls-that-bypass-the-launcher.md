@@ -54,7 +54,7 @@ and more of M346. A Python that is saved as it joins gave the same bytes through
 
 **Later** the [seccomp filter](../seccomp-filter.md) came to report what was unseen here.
 
-## A tracer's log is named
+## A tracer's log is declared
 
-A review found that a replay silently repeats appends without libc to a temporary file that is older than the job. Stopping there would end the jobs of tracers, which the manual allows, and no call tells a log from a result.
-So stderr now names each such file that has changed since the checkpoint (`files/src/service/rank_supervisor/logs.rs`). The lines are still doubled. `replay-meets-raw-files.py` demands the notice.
+A review found that a replay silently repeats appends without libc to a temporary file that is older than the job. No call tells a tracer's log from a result, and a notice left the lines doubled.
+So only a path in `HOLDFAST_LOCAL_PATHS` is exempt now, and any other stops the replay (`replay-meets-raw-files.py`). A rank that has only been moved repeats nothing, and needs no declaration.

@@ -16,5 +16,7 @@
   (`differing-replay-keeps-checkpoints.py`). A halted job keeps its machines' memory and disk until it is cancelled.
 - **Refused replays.** A guard's stop was an abort, which deleted the checkpoints. It now halts the job too, and each `attach` gives one try
   (`refused-replay-keeps-checkpoints.py`). That is as safe as a second loss, since the rank is killed before it learns of the refusal.
+- **The simulator's test of the halt fails 8 of 2,000 seeds,** none of them among its own 100. A try there matches one time in four, and those seeds had 17 to 22 tries, of which all but the last had differed.
+  That is the expected share: (3/4)^19 is 0.4%. The job halts and says so after every two or three tries. But the checker of progress adds up the seconds between halts, and objects beyond 30.
 - **Rejected.** `--go-back` as the way on, since a receiver's checkpoint may hold bytes that its sender must still repeat.
 - **Open.** Ranks that were lost together do not try again together.

@@ -7,5 +7,7 @@
 - **Test.** `tests/bugs/process/scripts-lock-is-dropped.py`.
 - **Cost.** [M11](../lapsed-locks.md) now holds for such a job: `restart` needs `--force`. Ranks whose scripts all want one exclusive lock wait for each other, as under any MPI.
 - **A script that waits** keeps its lock as its own ([V140](v140-fixes-for-locks-and-second-runs.md)). The keeper only has that description open until the program ends, as the program would (`scripts-lock-ends-with-launcher.sh`, `waiting-scripts-lock-outlasts-program.py`).
-- **Left.** Nothing is said if such a lock lapses, at a `restart` or, from reading the code, with the keeper. Record locks are not passed on; no shell takes those. Nor is any lock where the kernel refuses `pidfd_getfd`. After `exec`, the lock ends when the rank closes the file, even if a process outside the script's group still has that.
-- **What is left shows** in `tests/bugs/operations/restart-drops-scripts-lock.py`, which is expected to fail. After the restart another program gets the lock.
+- **The records name such a lock,** whether the program or only a process that waits for it has it. `restart` refuses, and so does `attach` unless the keeper still has its description. A process's record lock cannot be kept so, and always lapses with the launcher.
+- **Locks that a rank cannot take over** are record locks, and any where the kernel refuses `pidfd_getfd`. The process that has become the program then stays, as a script that waits does.
+  A lock that any other process still has, such as a daemon of the script's, is not released by the rank.
+- **More tests.** `restart-drops-scripts-lock.py` and `attach-drops-scripts-lock.py` in `tests/bugs/operations`.

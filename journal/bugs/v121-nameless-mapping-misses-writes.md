@@ -6,4 +6,5 @@
 - **Fix.** Such a mapping is watched like any other. If it cannot be followed, as on a thread without MPI, the launcher watches the file by its descriptor, and stops the job at a write.
 - **Tests.** `nameless-mapping-misses-child.py`, `nameless-mapping-misses-outsider.py` and `threads-nameless-mapping-misses-writes.py` in `tests/bugs/process`.
 - **Cost.** That of [any watched mapping](m40-mapping-misses-writes.md), now also for a `tmpfile`.
-- **Left.** The write of a program outside the job, if the rank hears of it only from its child (`nameless-mapping-misses-relayed-write.py`). Asking the launcher there [was tried](v185-renamed-mapping-misses-child.md). From reading the code, `attach` may not renew the watch for a mapping that cannot be followed.
+- **An outside program's write,** of which the rank heard only from its child, was missed too (`nameless-mapping-misses-relayed-write.py`). Asking the launcher at every read of a pipe [bars a second run](v185-renamed-mapping-misses-child.md).
+  So a removed file is spared that only if, at the child's start, a lease has proved that no other process has it open. If the child passes the news on by shared memory, the mapping is [as stale as on NFS](m40-mapping-misses-writes.md).

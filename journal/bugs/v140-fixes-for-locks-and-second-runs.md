@@ -13,6 +13,6 @@
 | V144 | `restart` kept a child's store to a mapping of a lent file. | Nothing told the undo log. | The child's library reports the mapping as a `pwrite`. | `restart-keeps-childs-mapped-write.py` |
 | V145 | A second run set times again. | The undo log took those calls before the guard. | The guard comes first. | `second-run-sets-mode-again.py` |
 
-For a static child the filter picks V144's `mmap`, and for one without its environment the retry library reports it (`restart-keeps-bare-childs-mapped-write.py`). Each such call then waits for the supervisor.
+For a static child its [tracer](../tracer.md) reports V144's `mmap` (`restart-keeps-static-pie-childs-mapped-write.py`), and for one without its environment the retry library reports it (`restart-keeps-bare-childs-mapped-write.py`). Each such call then waits for the supervisor.
 
-**Left.** V144 for a child that is both static and position-independent, which the filter cannot tell by its address (`restart-keeps-static-pie-childs-mapped-write.py`). V140, V146 and V147 for a script that leaves something in the background and ends in `exec` (from reading the code).
+**Left.** V140, V146 and V147 for a script that leaves something in the background and ends in `exec` (from reading the code).

@@ -8,4 +8,8 @@
 - **Cost.** Such a call asks the machine of each owner, and so waits while any owner replays.
 - **Not taken.** Waiting at each write made 500 flushed lines take 3 to 6 s instead of 0.05 s. That, or waiting before each message, would also stop any job with a log while its launcher is away.
 - **Printed lines.** The launcher holds stdout and stderr until a round of flush barriers has brought all owners' earlier writes (`launcher/src/session/held_output.rs`). No rank waits. Rounds are a millisecond apart for each owner, and 2 s at most. The test is `printed-line-precedes-data.py`, where a reader found 4 bytes of 32 million.
-- **Left.** Lines are not held for an owner that is lost or replays, on a full disk or in a failing job, since the user would see nothing of the survivors. A line in a file that was already open may still come first (`line-precedes-data.py`). Holding those back alike does not work: each of two ranks' writes may announce the other's, and only a logical clock in every message could tell which.
+- **What the network file systems do too.** A line in a file that was already open may still come before writes that another rank has only flushed. So may a printed line while that rank is lost, and a child that is told by shared memory.
+  Stock MPICH does the same on two nodes, whose kernels keep writes until a close or a sync. `line-precedes-data.py` shows that on two mounts with a write-back cache, and that closed or synced writes come first under both.
+  Two mounts of Linux 6.1's NFS 4.1 in a virtual machine gave the same: the reader found 0 of 4,000,000 flushed bytes, and all closed or synced ones. Holdfast came short in 3 runs of 6.
+  Lustre and GPFS are stricter, and so is one node. The manual promises what NFS gives.
+- **Not taken.** Holding such lines back like printed ones does not work: each of two ranks' writes may announce the other's, and only a logical clock in every message could tell which.

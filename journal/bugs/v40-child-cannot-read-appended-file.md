@@ -14,4 +14,4 @@
 - **Tests.** The same, `second-run-reads-lent-file.py`, `bare-childs-write-is-refused.py` and `static-child-is-seen.py`.
 - **Cost.** A loss amid such a child may stop the job. So does a child that tries to read a pipe, even if its rank's file is write-only.
 - **Without an environment.** The small library that such a child keeps now reports the failure too (`retry/src/inherited.rs`), at the cost of a look at its descriptors as it starts. The test is `bare-childs-read-fails-unnoticed.py`.
-- **Left.** A static child gets that failure unnoticed (`static-childs-read-fails-unnoticed.py`). The filter would have to pick each of its reads, which a signal could then interrupt.
+- **A static child's** failure is reported by its [tracer](../tracer.md), so that stops the job too (`static-childs-read-fails-unnoticed.py`).

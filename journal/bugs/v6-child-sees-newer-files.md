@@ -16,7 +16,7 @@
 - **Cost.** An append of 40 bytes or more for each name that a child makes or removes, kept until the job ends. A loss amid a child that has listed a folder and then added to it, or has sought a name twice and then made it, may now stop the job.
 - **Not taken.** Judging unrecorded looks by their folder's time would stop any child that has sought a missing file in the job's directory. The agent cannot add a determinant, since the rank counts its journal's offsets. Telling the launcher would hold children up while there is none.
 - **Without that file.** It is not synced, so a power cut may keep the change and lose the look; and a machine may be unable to write it. So it now has an entry for each start, with the boot's id. A second run that finds none, or another boot's, is judged by the times of the folders that it could have changed, and so stops more often. A sync for each name would slow a child that makes many; it is made only on a shared file system, where no boot's id tells.
-- **Left.** A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times. The guess for Python's imports stays: the only rule found is to serve a listing from a record, which needs one before each listing.
+- **Limits.** A folder's times and count of links are not compared. A static child's first looks are not heard, so its second are judged by times.
 
 ## Listings that passed for something else
 
@@ -25,4 +25,10 @@
 - **Tests.** `childs-listing-passes-for-mkdir.py` and `childs-listing-passes-for-import.py`.
 - **Cost.** A loss stops the job amid a child of another name that enters folders so and adds to them.
 - **Not taken.** Picking `getdents64` would be exact for the first case, but a signal could then interrupt any `readdir`.
-- **Left.** That first listing. It may be the program's own, if that has searched for no module yet (`childs-first-listing-passes-for-import.py`). From reading the code, a module that has been removed, or a folder that has been added, also goes unnoticed.
+
+## Python says which listing is its own
+
+- **How it showed.** A first listing passed for `import` (`childs-first-listing-passes-for-import.py`), and a module that had been removed went unnoticed (`childs-import-misses-removed-module.py`).
+- **Fix.** The guess is gone. The library in the child asks the interpreter whose code lists the folder, and marks the open if that is `importlib` (`intercept/src/python.rs`). Such a listing is compared by the modules and packages in it, and any other by all of its names.
+- **Cost.** The supervisor looks into each folder below, until it finds a module there. A Python that has lost the library with its environment is compared by all names, and so stops more often.
+- **Wrong at first.** It asked only an interpreter that had finished starting, but `encodings` is sought in `PYTHONPATH` before that.

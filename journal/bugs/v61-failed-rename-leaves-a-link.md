@@ -12,4 +12,5 @@
 - **Fix.** A file that keeps another name gets no link. The next launcher gets it [from the keeper](v64-removed-file-is-split.md), or seeks its inode and time of birth in the job's directory.
 - **Test.** `tests/bugs/process/removed-name-still-counts-as-link.py`.
 - **Cost.** If the keeper is lost too, and the other name lies outside that directory, `attach` refuses as in [L656](l656-attach-misses-unlinked-file.md).
-- **Left.** A file system without times of birth still gets the link. So does a file whose last name a rank removes, so another process's `fstat` gives 1 for 0 (`last-name-still-counts-as-link.py`). Without that link, its bytes would not outlive a power cut.
+- **The last name.** A file that a lease shows to be open elsewhere gets no link either, and the keeper has it until the others have let go (`last-name-still-counts-as-link.py`).
+  Until then its bytes do not outlive a power cut, and `attach` refuses after one. The same holds for a file with another name where there are no times of birth.

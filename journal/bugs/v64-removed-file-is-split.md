@@ -8,5 +8,6 @@
 - **Test.** `tests/bugs/process/removed-file-is-split.py`. The oracle no longer avoids the case.
 - **Cost.** While another process has such a file open, or no lease can tell, `attach` refuses if the keeper is lost too. With `--archive`, a rank's write to it then cannot be undone, which stderr says.
 - **Not taken.** A link beforehand would show in every open file's count of links.
-- **Without leases.** None tells of a network file system, or of another user's file. Before it copies such a one, the launcher searches `/proc` for a descriptor of it, which costs a `readlink` for each that the user's processes have. The test is `removed-file-is-split-without-leases.py`, on a `ramfs`.
-- **Left.** That search misses other computers, other users, and a process that has only a mapping (`removed-file-is-split-from-mapping.py`). If a rank removes such a file outside the file system of the job's directory, and has had no child, it is copied all the same, or no Fortran scratch file would outlive the launcher's computer. So it is beside an undo log.
+- **Without leases.** None tells of a network file system, or of another user's file. A search of `/proc` was tried as the proof, and missed other computers, other users and mappings.
+  Such a file is now copied only if the rank has made it under a new name within the last second, has not used it, and that search finds nobody. So a Fortran scratch file still outlives the launcher's computer.
+  The tests are `removed-file-is-split-without-leases.py` and `removed-file-is-split-from-mapping.py`, on a `ramfs`.

@@ -5,7 +5,7 @@
 **Cause.** The fix of [X110](x110-children-in-home.md). Only a thread of the agent listened to the rank's seccomp filter.
 
 **Fix.** A process of its own takes the calls and passes them to that thread (`files/src/service/relay.rs`). Once the agent is gone it leaves them to the kernel, and so to
-the sandbox. Those of a child that runs again still fail then, since its guard cannot be asked.
+the sandbox. Those of a child that runs again still fail then, since its guard cannot be asked. So do the changes of one whose rank has died with the agent ([A201](a201-child-lives-beside-second-run.md)).
 
 **Test.** `tests/bugs/process/home-job-child-outlives-agent.py`.
 

@@ -1,4 +1,6 @@
-"""A cloud's metadata service, as its documentation describes it. It gives notice once a file named `notice` exists."""
+"""A cloud's metadata service, as its documentation describes it. It gives notice once a file named `notice` exists.
+
+The second argument is the kind: `rebalance` on AWS, or an event of Azure."""
 
 import json
 import os
@@ -7,7 +9,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 
 def scheduled(machine):
-    return {"EventId": machine, "EventType": "Preempt", "ResourceType": "VirtualMachine", "Resources": [machine]}
+    return {"EventId": machine, "EventType": sys.argv[2] if machine == "this-one" else "Preempt", "ResourceType": "VirtualMachine", "Resources": [machine]}
 
 
 class Service(BaseHTTPRequestHandler):
@@ -24,11 +26,14 @@ class Service(BaseHTTPRequestHandler):
     def do_GET(self):
         path, notice = self.path.split("?")[0], os.path.exists("notice")
         if path == "/latest/meta-data/spot/instance-action" and self.headers["X-aws-ec2-metadata-token"] == "a-token":
-            self.answer(200, '{"action": "terminate", "time": "2027-01-01T08:22:00Z"}') if notice else self.answer(404)
+            is_taken = notice and sys.argv[2] != "rebalance"
+            self.answer(200, '{"action": "terminate", "time": "2027-01-01T08:22:00Z"}') if is_taken else self.answer(404)
+        elif path == "/latest/meta-data/events/recommendations/rebalance" and self.headers["X-aws-ec2-metadata-token"] == "a-token":
+            self.answer(200, '{"noticeTime": "2027-01-01T08:17:00Z"}') if notice and sys.argv[2] == "rebalance" else self.answer(404)
         elif path == "/computeMetadata/v1/instance/preempted" and self.headers["Metadata-Flavor"] == "Google":
             self.answer(200, "TRUE" if notice else "FALSE")
         elif path == "/metadata/scheduledevents" and self.headers["Metadata"] == "true":
-            events = [scheduled("a-neighbour")] + [scheduled("this-one")] * notice
+            events = [scheduled("a-neighbour"), {**scheduled("this-one"), "EventType": "Freeze"}] + [scheduled("this-one")] * notice
             self.answer(200, json.dumps({"DocumentIncarnation": len(events), "Events": events}))
         elif path == "/metadata/instance/compute/name" and self.headers["Metadata"] == "true":
             self.answer(200, "this-one")

@@ -28,6 +28,7 @@ pub enum Kind {
         #[serde(default)]
         seconds: f64,
     },
+    CheckpointedInMemory,
     Archived {
         generation: u64,
     },
@@ -49,6 +50,8 @@ pub enum Kind {
         epoch: u64,
     },
     Moved(Incarnation),
+    DeferredReplay(Incarnation),
+    Unparked(Incarnation),
     Fenced {
         rank: u32,
         epoch: u64,
@@ -105,6 +108,7 @@ impl History {
             Kind::Started(incarnation) | Kind::Moved(incarnation) | Kind::Restored { incarnation, .. } => {
                 Some(incarnation)
             }
+            Kind::DeferredReplay(incarnation) | Kind::Unparked(incarnation) => Some(incarnation),
             _ => None,
         })
     }

@@ -86,6 +86,12 @@ impl Host {
         self.network.set_connected(self.port, connected);
     }
 
+    /// Limits its link, each way.
+    pub fn limit_link(&self, mbit_s: usize) {
+        self.script(&network::limit("eth0", mbit_s));
+        self.network.limit(self.port, mbit_s);
+    }
+
     /// From now on loses this percentage of the packets that arrive from `source`.
     pub fn drop_from(&self, source: Ipv4Addr, percent: u32) {
         let chance = if percent < 100 { format!("numgen random mod 100 < {percent}") } else { String::new() };

@@ -70,6 +70,14 @@ pub(crate) fn introductions() -> String {
     format!("ip -batch - <<END\n{}END", (0..500).map(address).map(entry).collect::<String>())
 }
 
+/// A script that limits what a device sends. Its queue has Linux's usual bands.
+pub(crate) fn limit(device: &str, mbit_s: usize) -> String {
+    format!(
+        "tc qdisc add dev {device} root handle 1: tbf rate {mbit_s}mbit burst 512k latency 50ms
+        tc qdisc add dev {device} parent 1:1 pfifo_fast"
+    )
+}
+
 /// The switch's end of a host's cable.
 #[derive(Clone, Copy)]
 pub(crate) struct Port(u32);
@@ -102,6 +110,11 @@ impl Network {
         let peer = format!("name eth0 mtu 1500 address {} netns {target}", hardware_address(address));
         script(self.enter(), &format!("ip link add name port{port} mtu 65000 up master switch type veth peer {peer}"));
         Port(port)
+    }
+
+    /// Limits what a port's host receives.
+    pub(crate) fn limit(&self, Port(port): Port, mbit_s: usize) {
+        script(self.enter(), &limit(&format!("port{port}"), mbit_s));
     }
 
     /// Connects or disconnects a port. The host's link stays up, so neither side is told.

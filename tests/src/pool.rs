@@ -139,6 +139,7 @@ impl Pool {
         let (hardware, disk) = (&self.hardware[name], self.data_dir(name));
         let host = Host::boot(&self.site.network, name, address_of(name), &hardware.cores);
         fs::create_dir_all(&disk).expect("the folder is ours");
+        self.site.link_mbit_s.into_iter().for_each(|rate| host.limit_link(rate));
         if let Some(size) = hardware.disk_size {
             host.script(&format!("mount -t tmpfs -o size={size},mode=700 disk '{}'", disk.display()));
         }
@@ -225,9 +226,8 @@ impl Pool {
         let mut command = self.site.command(host, "timeout");
         command.args(["30", &programs::shipped("holdfast"), "status", "--json", "--pool", &self.contacts()]);
         let output = command.output().expect("util-linux is installed");
-        output
-            .status
-            .success()
+        // Without a majority the code is 1, and the status says so too.
+        (!output.stdout.is_empty() && !String::from_utf8_lossy(&output.stderr).contains("has not caught up"))
             .then(|| serde_json::from_slice(&output.stdout).expect("status is as docs/events.md says"))
     }
 

@@ -1,6 +1,8 @@
 //! The programs under test, and stock MPICH as their oracle.
 
 use std::collections::HashMap;
+use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
@@ -49,5 +51,20 @@ pub fn oracle(ranks: usize, on: &[usize], command_line: &str) -> String {
     type Answer = Arc<OnceLock<String>>;
     static ANSWERS: LazyLock<Mutex<HashMap<(usize, String), Answer>>> = LazyLock::new(Mutex::default);
     let answer = ANSWERS.lock().unwrap().entry((ranks, command_line.to_owned())).or_default().clone();
-    answer.get_or_init(|| stock(ranks, on, command_line)).clone()
+    answer.get_or_init(|| shared_between_processes(ranks, on, command_line)).clone()
+}
+
+/// `tests/run.py` gives each test a process of its own, and names a folder that is empty when its run begins.
+fn shared_between_processes(ranks: usize, on: &[usize], command_line: &str) -> String {
+    let Some(folder) = std::env::var_os("ORACLE_ANSWERS") else { return stock(ranks, on, command_line) };
+    let mut hasher = DefaultHasher::new();
+    (ranks, command_line).hash(&mut hasher);
+    let path = Path::new(&folder).join(format!("{:016x}", hasher.finish()));
+    let turn = File::create(path.with_extension("lock")).expect("the folder is ours");
+    turn.lock().expect("it can be locked");
+    fs::read_to_string(&path).unwrap_or_else(|_| {
+        let (answer, draft) = (stock(ranks, on, command_line), path.with_extension("new"));
+        fs::write(&draft, &answer).and_then(|()| fs::rename(&draft, &path)).expect("the folder is ours");
+        answer
+    })
 }

@@ -25,6 +25,8 @@ pub struct Site {
     pub agent_environment: Vec<(OsString, OsString)>,
     /// A command that executes those agents.
     pub agent_wrapper: Vec<String>,
+    /// The rate of those agents' links, each way.
+    pub link_mbit_s: Option<usize>,
     /// Variables for the commands that [`Site::holdfast`] starts.
     pub desk_environment: BTreeMap<&'static str, String>,
     pub(crate) network: Arc<Network>,
@@ -50,6 +52,7 @@ impl Site {
             desk,
             agent_environment: Vec::new(),
             agent_wrapper: Vec::new(),
+            link_mbit_s: None,
             desk_environment: BTreeMap::new(),
             network,
             folder,

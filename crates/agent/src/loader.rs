@@ -39,7 +39,7 @@ impl Inspector for Loader {
         &self.folder
     }
 
-    fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
+    fn open(&self, path: &Path) -> io::Result<File> {
         // What has been found is checked, and then just that is opened.
         let found = File::from(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
         let link = format!("/proc/self/fd/{}", found.as_raw_fd());
@@ -50,7 +50,7 @@ impl Inspector for Loader {
         if !found.metadata()?.is_file() || real.starts_with("/proc") {
             return Err(io::Error::other("it is no ordinary file"));
         }
-        std::fs::read(link)
+        File::open(link)
     }
 
     fn run(&self, command: &[&OsStr], environment: &Environment) -> io::Result<(bool, Vec<u8>)> {

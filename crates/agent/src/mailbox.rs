@@ -15,7 +15,7 @@ use crate::log::Log;
 /// What the supervisor of a rank's processes wants. It waits until the sender is used or dropped.
 pub(crate) enum FromSupervisor {
     /// End the job, for this reason. The answer is false if the process cannot be killed yet.
-    Stop(String, Sender<bool>),
+    Stop(String, Option<holdfast_shm::ReplayStop>, Sender<bool>),
     /// Pass this on to the launcher. The answer is false if the process has been replaced.
     Tell(Vec<u8>, Sender<bool>),
 }

@@ -36,7 +36,8 @@ fn failed_wait(thread: &Path, deadline: Instant) -> Option<Sighting> {
     let (seen, descriptor) = Sighting::parse(&std::fs::read(thread.join("syscall")).ok()?)?;
     if let Forgotten::OfSocket(_) = Forgotten::of(seen.number.into())? {
         let file = std::fs::read_link(thread.join(format!("fd/{}", descriptor as i32))).ok()?;
-        file.as_os_str().as_bytes().starts_with(b"socket:").then_some(())?;
+        let name = file.as_os_str().as_bytes();
+        (name.starts_with(b"socket:") || name.starts_with(b"pipe:")).then_some(())?;
     }
     let caught = u64::from_str_radix(&field("SigCgt:")?, 16).ok()?;
     (field("State:")?.starts_with('T') && caught >> (STOP_SIGNAL - 1) & 1 != 0).then_some(seen)

@@ -1,5 +1,8 @@
 //! The frames of a data folder's history and records, which are the same in every format.
 
+/// The length and the checksum that precede each body.
+pub(crate) const HEADER: u64 = 12;
+
 /// The bodies of the writes up to the first that is torn or damaged.
 pub(crate) fn sound_writes(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {

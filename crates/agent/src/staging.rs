@@ -333,7 +333,7 @@ impl Stock {
 
 /// The restorer knows a program only by its build id, so it would run damaged code.
 fn remove_if_damaged(path: &Path, file: &StagedFile) -> bool {
-    let is_damaged = fs::read(path).is_ok_and(|contents| holdfast_platform::hash(&contents) != file.hash);
+    let is_damaged = holdfast_platform::hash_file(path).is_ok_and(|hash| hash != file.hash);
     if is_damaged {
         tracing::warn!("{} is damaged, and will be fetched again", path.display());
         let _ = fs::remove_file(path);

@@ -17,6 +17,8 @@ const WINDOW: Duration = Duration::from_micros(200);
 /// How long it dozes, whatever falls due meanwhile: a timer before the kernel's next tick costs 7 us to set, and as much
 /// to cancel.
 const DOZE: Duration = Duration::from_millis(5);
+/// The protocol asks for a turn at once while it waits for a log on disk. Spinning would starve the thread that reads it.
+const WHILE_LOADING: Duration = Duration::from_millis(1);
 const MOST_SKIPPED: u32 = 64;
 
 /// The event loop's wait.
@@ -62,6 +64,7 @@ impl WaitStrategy {
         let ranks_have_cores = host.ranks_have_cores();
         host.jobs.values().for_each(|job| job.set_spinning(ranks_have_cores));
         events.clear();
+        let due = if host.jobs.values().any(Job::is_loading) { due.max(Instant::now() + WHILE_LOADING) } else { due };
         if let Some(check) = self.coalescing.due() {
             let left = check.min(due).saturating_duration_since(Instant::now());
             self.was_roused = rest(host, Attention::Dozing, poll, events, left)?;

@@ -236,14 +236,15 @@ impl Sight {
         self.may_be_old = 2 * answered <= seats.addresses.len();
     }
 
-    /// Fails if what is known may come from an old disk.
-    pub fn ensure_caught_up(&self) -> Result<()> {
+    /// Fails unless a majority vouches for what is known, and says why it may be out of date.
+    pub fn ensure_current(&self) -> Result<()> {
         ensure!(
             !self.may_be_old,
             "this may be long out of date: the agent at {} has not caught up since it started, and most coordinators do not \
              answer; ask another agent, or wait for them",
             self.address
         );
+        ensure!(self.in_touch, "this may be stale, since no majority of the coordinators can be reached");
         Ok(())
     }
 

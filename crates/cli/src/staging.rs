@@ -1,10 +1,12 @@
 //! Gives the pool all that it needs to start and restore a job's ranks, whatever then happens to the user's own files.
 
+use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::channel;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use bytes::Bytes;
 use holdfast_agent::{Installation, Loader};
 use holdfast_platform::{Environment, Inspector};
 use holdfast_protocol::MachineId;
@@ -26,7 +28,7 @@ pub type Files = Vec<(StagedFile, Vec<u8>)>;
 
 /// Gives the description and the files to the coordinators' machines, from which the others fetch them.
 pub fn stage(program: &Program, files: Files, job: MachineId, pool: &Pool, contact: &Contact) -> Result<()> {
-    let files = Arc::new(files);
+    let files: Arc<[_]> = files.into_iter().map(|(file, contents)| (file, Bytes::from(contents))).collect();
     let (description, needs_files) = (encode(program), program.stage_also.is_some());
     let (addresses, (sender, results)) = (seats(pool), channel());
     for address in addresses.clone() {
@@ -95,7 +97,8 @@ pub fn gather(program: &Program, policy: &Policy, job: MachineId) -> Result<File
                 left_out.push(path.display().to_string());
                 continue;
             }
-            let contents = loader.read(&origin).with_context(unreadable)?;
+            let mut contents = Vec::new();
+            loader.open(&origin).and_then(|mut file| file.read_to_end(&mut contents)).with_context(unreadable)?;
             if let Some((_, known)) = namesake {
                 ensure!(*known == contents, "two files to stage are named {name}; rename one");
                 continue;
@@ -133,11 +136,11 @@ fn own_libraries(of: &Path, environment: Environment, loader: &Loader) -> Result
     Ok(libraries)
 }
 
-fn send(files: &Files, address: &str, secret: &[u8]) -> Result<()> {
+fn send(files: &[(StagedFile, Bytes)], address: &str, secret: &[u8]) -> Result<()> {
     for (file, contents) in files {
         for offset in (0..=contents.len()).step_by(PIECE) {
-            let piece = contents[offset..contents.len().min(offset + PIECE)].to_vec();
-            let put = Request::Staging(Staging::Put(file.clone(), offset as u64, piece.into()));
+            let piece = contents.slice(offset..contents.len().min(offset + PIECE));
+            let put = Request::Staging(Staging::Put(file.clone(), offset as u64, piece));
             // The last piece waits for the whole file to reach the disk.
             request(address, secret, &put, 10 * TIMEOUT)?;
         }

@@ -14,16 +14,21 @@ use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 
 use crate::job_folder::MAKES_WAY_AT_ONCE;
+use crate::signal_relay::PASSED_ON;
 
 const STOPPING: [c_int; 2] = [libc::SIGINT, libc::SIGTERM];
 /// Those that must not end a launcher between two sessions. The last is one only on a named pool.
-const HELD: [c_int; 4] = [libc::SIGUSR1, libc::SIGALRM, libc::SIGQUIT, libc::SIGHUP];
+const HELD: [c_int; PASSED_ON.len() + 1] = {
+    let mut all = [libc::SIGHUP; _];
+    all.split_at_mut(PASSED_ON.len()).0.copy_from_slice(&PASSED_ON);
+    all
+};
 /// A thread that takes no signal for so long, as on a mount that hangs, is left to the `exec`.
 const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The last that has come since the session began, or 0.
 static RECEIVED: LazyLock<Arc<AtomicUsize>> = LazyLock::new(Arc::default);
-/// Collects those until the session begins.
+/// Collects signals while no session heeds them.
 static HOLDER: Mutex<Option<SignalsInfo<WithRawSiginfo>>> = Mutex::new(None);
 
 /// For the start of a session. One may come too late to stop that, and must then prevent the next.
@@ -31,8 +36,13 @@ pub fn remember() -> io::Result<()> {
     for signal in STOPPING {
         signal_hook::flag::register_usize(signal, RECEIVED.clone(), signal as usize)?;
     }
-    change_actions(|action| action.sa_mask = set_of(&STOPPING));
+    change_actions(&[&STOPPING[..], &HELD].concat(), |action| action.sa_mask = set_of(&STOPPING));
     Ok(())
+}
+
+/// For the end of a session. [`exec`] passes on what they collect from then on.
+pub fn hold(signals: SignalsInfo<WithRawSiginfo>) {
+    *HOLDER.lock().expect("a panic aborts") = Some(signals);
 }
 
 pub fn are_held() -> bool {
@@ -42,6 +52,12 @@ pub fn are_held() -> bool {
 /// Those that have come since [`heed_blocked`]. None is held any more.
 pub fn take_held() -> Vec<libc::siginfo_t> {
     HOLDER.lock().expect("a panic aborts").take().map(|mut it| it.pending().collect()).unwrap_or_default()
+}
+
+/// To the process, since a `SIGABRT` to one thread is taken for the launcher's own.
+pub fn send_again(details: &libc::siginfo_t) {
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::kill(libc::getpid(), details.si_signo) };
 }
 
 /// The launcher's, if one has come.
@@ -66,15 +82,21 @@ pub fn heed_blocked() -> io::Result<()> {
 /// A blocked signal stays pending across an `exec`, unless another thread takes it first. So those end beforehand.
 pub fn exec(command: &mut Command, owns_pool: bool) -> io::Error {
     mask(libc::SIG_BLOCK, &HELD[..HELD.len() - usize::from(owns_pool)]);
-    let prepare = || {
+    let mut holder = HOLDER.lock().expect("a panic aborts").take();
+    let prepare = move || {
         mask(libc::SIG_BLOCK, &STOPPING);
-        change_actions(|action| (action.sa_sigaction, action.sa_flags) = (end as *const () as usize, libc::SA_SIGINFO));
+        change_actions(&STOPPING, |action| {
+            (action.sa_sigaction, action.sa_flags) = (end as *const () as usize, libc::SA_SIGINFO)
+        });
         let began = Instant::now();
         while signal_other_threads()? && began.elapsed() < PATIENCE {
             std::thread::sleep(Duration::from_millis(1));
         }
         if let Some(code) = exit_code() {
             signal_hook::low_level::exit(code);
+        }
+        for details in holder.iter_mut().flat_map(SignalsInfo::pending).filter(crate::heeding::is_for_ranks) {
+            send_again(&details);
         }
         Ok(())
     };
@@ -91,7 +113,7 @@ extern "C" fn end(signal: c_int, details: &libc::siginfo_t, _: *mut c_void) {
     }
 }
 
-/// False if there is none. One that is in the handler of either signal finishes that first, since it gets neither meanwhile.
+/// False if there is none. One that is in one of the session's handlers finishes that first, since those block this signal.
 fn signal_other_threads() -> io::Result<bool> {
     let folder = rustix::fs::open(c"/proc/self/task", OFlags::CLOEXEC, Mode::empty())?;
     let (mut room, mut is_any, own) = ([MaybeUninit::uninit(); 1024], false, std::process::id());
@@ -108,8 +130,8 @@ fn signal_other_threads() -> io::Result<bool> {
     Ok(is_any)
 }
 
-fn change_actions(change: impl Fn(&mut libc::sigaction)) {
-    for signal in STOPPING {
+fn change_actions(signals: &[c_int], change: impl Fn(&mut libc::sigaction)) {
+    for &signal in signals {
         // SAFETY: an action consists of integers, and the only new handler is `end`, which only makes system calls.
         unsafe {
             let mut action = std::mem::zeroed();

@@ -10,18 +10,21 @@
 //! it shares the file, and *settles* its writes with a round trip before it next sends a message.
 #![deny(unsafe_code)]
 
+mod boot;
 pub mod client;
-mod direct;
 pub mod inherited;
 pub mod preview;
+pub mod removed_folder;
 mod service;
 pub mod taken_input;
 pub mod wire;
 
-pub use direct::boot_id;
+pub use boot::boot_id;
 pub use holdfast_sandbox::{Access, Policy};
 pub use service::{
-    Action, COMMANDS_FOLDER, CommandHooks, Commit, Copies, Doubt, DryRun, FileService, FileSystems, KEEPER_ARGUMENT,
-    MOUNTS_FILE, Plan, RELAY_ARGUMENT, RankSupervisor, SupervisedRank, UNDO_PREFIX, UndoLog, WATCHER_ARGUMENT,
-    end_recorded_commands, keep_locks, may_pass, relay_calls, release_kept_locks, sync_file, sync_path, watch_appends,
+    Action, COMMANDS_FOLDER, ChildOutputs, CommandHooks, Commit, Copies, Delivery, Doubt, DryRun, Fence, FileService,
+    FileSystems, FirstExec, KEEPER_ARGUMENT, LARGE_WRITE, LAST_WRITES_FILE, LastWrites, MOUNTS_FILE, Plan,
+    RELAY_ARGUMENT, REPORTER_ARGUMENT, RankSupervisor, SupervisedRank, TRACER_ARGUMENT, UNDO_PREFIX, UndoLog,
+    WATCHER_ARGUMENT, begin_writeback, end_recorded_commands, is_on_local_disk, keep_locks, may_pass, relay_calls,
+    release_kept_locks, report_position, sync_file, sync_path, trace_calls, undo_folder, watch_appends,
 };

@@ -3,9 +3,13 @@
 use std::os::fd::BorrowedFd;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::io::{ioctl_fionread, retry_on_intr};
+use rustix::io::{Errno, ioctl_fionread, retry_on_intr};
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, tee};
 
+/// What a read fails with if another process has taken bytes of a pipe that the rank has too.
+pub const READ_TWICE: Errno = Errno::STALE;
+/// What a pipe holds by default. Its writer keeps that much room besides the bytes that the rank has.
+pub const ROOM: usize = 1 << 16;
 /// What any user may have a pipe hold.
 const PIPE_MAX: usize = 1 << 20;
 /// A pipe that nobody closes, such as that of `ssh`, delays the first child by this.

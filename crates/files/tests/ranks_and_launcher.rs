@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 use std::os::unix::ffi::OsStrExt;
 use std::rc::Rc;
 
-use holdfast_files::client::{Client, Direct, Link};
-use holdfast_files::wire::{Answer, Grant, Handle, Request};
+use holdfast_files::client::{Client, Link};
+use holdfast_files::wire::{Answer, Handle, Request};
 use holdfast_files::{Access, Action, FileService, Policy};
 use proptest::prelude::*;
 use rustix::fs::OFlags;
@@ -54,6 +54,10 @@ impl Link for LazyLink {
         self.1.borrow_mut().unfed[self.0].extend_from_slice(bytes);
     }
 
+    fn diverge(&mut self) -> ! {
+        panic!("a reply answers another request")
+    }
+
     fn receive(&mut self, into: &mut [u8]) {
         let mut launcher = self.1.borrow_mut();
         launcher.deliver(self.0);
@@ -66,18 +70,6 @@ impl Link for LazyLink {
     fn heard(&self) -> u64 {
         self.1.borrow().heard[self.0]
     }
-
-    fn events(&self) -> Option<u64> {
-        None
-    }
-
-    fn claim_next_grant(&mut self) {}
-
-    fn write_directly(&mut self, _: &Grant, _: u64, _: &[u8]) -> Direct {
-        Direct::Declined
-    }
-
-    fn end_grant(&mut self) {}
 }
 
 struct Job {

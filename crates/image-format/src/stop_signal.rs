@@ -11,6 +11,8 @@ use crate::syscall;
 pub const STOP_SIGNAL: i32 = 33;
 /// In place of a [`Request::entry`]: no snapshot is under way.
 pub const AFTER_PAUSE: u32 = u32::MAX;
+/// Likewise: the agent has waited long for a snapshot, which the thread may take where it is.
+pub const OVERDUE: u32 = u32::MAX - 1;
 const SYS_IO_PGETEVENTS: i64 = 333;
 
 /// What a thread was doing just before it was sent a signal.
@@ -39,6 +41,11 @@ impl Sighting {
             *word = u64::from_str_radix(fields.next()?.strip_prefix("0x")?, 16).ok()? as i64;
         }
         Some((Sighting::new(number, words), words[0]))
+    }
+
+    /// Whether a thread with these `words` is known to have been in no call. It may just have returned from a handler.
+    pub fn is_outside_calls(self, words: [i64; 8]) -> bool {
+        self == Sighting::new(-1, words)
     }
 
     /// Its number, if it is the call with these `words`.
@@ -98,9 +105,16 @@ pub struct Request {
     unused: [u64; 12],
 }
 
+impl Request {
+    /// For a `signal` that belongs to no snapshot.
+    pub fn new(signal: i32, seen: Sighting) -> Request {
+        Request { signal, code: libc::SI_QUEUE, seen, ..Request::default() }
+    }
+}
+
 /// Sends the signal to a thread of that process.
 pub fn send(process: i32, thread: i32, seen: Sighting, entry: u32, round: u32) -> Result<(), Errno> {
-    let request = Request { signal: STOP_SIGNAL, code: libc::SI_QUEUE, seen, entry, round, ..Request::default() };
+    let request = Request { entry, round, ..Request::new(STOP_SIGNAL, seen) };
     // SAFETY: the kernel reads one `siginfo_t`.
     unsafe { syscall!(libc::SYS_rt_tgsigqueueinfo, process, thread, STOP_SIGNAL, &raw const request) }.map(drop)
 }

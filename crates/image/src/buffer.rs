@@ -4,7 +4,7 @@
 //! a plain copy. New pages are written with `pwrite`, which spares the kernel zeroing them first, and turns a full
 //! machine into an error and not a `SIGBUS`.
 
-use std::arch::x86_64::{__m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
+use std::arch::x86_64::{__cpuid, __m128i, _mm_loadu_si128, _mm_sfence, _mm_stream_si128};
 use std::os::fd::BorrowedFd;
 use std::sync::Mutex;
 
@@ -36,6 +36,8 @@ pub fn forget_mappings() {
 pub struct Buffer<'a> {
     pub file: BorrowedFd<'a>,
     window: Window,
+    /// Asked anew for each image, since a rank moves between processors.
+    is_amd: bool,
 }
 
 impl<'a> Buffer<'a> {
@@ -67,7 +69,7 @@ impl<'a> Buffer<'a> {
             }
             window.mapped = size;
         }
-        Ok(Buffer { file, window: *window })
+        Ok(Buffer { file, window: *window, is_amd: __cpuid(0).ebx.to_le_bytes() == *b"Auth" })
     }
 
     pub fn write(&mut self, offset: u64, bytes: &[u8]) -> Result<(), Failure> {
@@ -79,6 +81,7 @@ impl<'a> Buffer<'a> {
     /// The `length` bytes at `address` must be readable.
     pub unsafe fn copy(&mut self, offset: u64, address: u64, length: u64) -> Result<(), Failure> {
         let mut done = self.window.mapped.saturating_sub(offset).min(length);
+        let stream = if self.is_amd { stream::<1> } else { stream::<4> };
         // SAFETY: the destination is mapped, and is not the source since no window is ever saved.
         unsafe { stream(self.window.address + offset, address, done) };
         while done < length {
@@ -91,18 +94,18 @@ impl<'a> Buffer<'a> {
     }
 }
 
-/// Copies past the caches, which stay the program's, and need not first read what is overwritten. The processor
-/// prefetches within a page only, so four are copied at once.
+/// Copies past the caches, which stay the program's, and need not first read what is overwritten. It copies so many
+/// `PAGES` at once: Intel's processors prefetch within a page only, while AMD's are fastest with one (journal/restores-at-link-rate.md).
 ///
 /// # Safety
 /// As for `memcpy`.
-unsafe fn stream(to: u64, from: u64, length: u64) {
-    const GROUP: u64 = 4 * PAGE;
-    let streamed = if to.is_multiple_of(64) { length / GROUP * GROUP } else { 0 };
-    for group in 0..streamed / GROUP {
+unsafe fn stream<const PAGES: u64>(to: u64, from: u64, length: u64) {
+    let group_bytes = PAGES * PAGE;
+    let streamed = if to.is_multiple_of(64) { length / group_bytes * group_bytes } else { 0 };
+    for group in 0..streamed / group_bytes {
         for line in 0..PAGE / 64 {
-            for page in 0..4 {
-                let at = group * GROUP + page * PAGE + line * 64;
+            for page in 0..PAGES {
+                let at = group * group_bytes + page * PAGE + line * 64;
                 let (to, from) = ((to + at) as *mut __m128i, (from + at) as *const __m128i);
                 // SAFETY: the line is within both, and aligned where it is stored.
                 (0..4).for_each(|part| unsafe { _mm_stream_si128(to.add(part), _mm_loadu_si128(from.add(part))) });

@@ -69,6 +69,11 @@ pub fn replace_stream(old: &Stat, new: &Stat) {
     STREAMS.iter().filter(|stream| stream.is(old)).for_each(|stream| stream.set(Some(*new)));
 }
 
+/// The restorer will have no standard input to give. So a snapshot saves the present one as any other descriptor, or fails.
+pub fn disown_input() {
+    STREAMS[0].set(None);
+}
+
 pub fn is_in_first_folder() -> bool {
     crate::marked::stat(c".").is_ok_and(|status| FOLDER.is(&status))
 }

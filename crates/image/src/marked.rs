@@ -35,6 +35,18 @@ pub fn stat(path: impl Arg) -> Result<Stat> {
     status(libc::SYS_stat, path)
 }
 
+/// Likewise, but a network file system asks its server first.
+pub fn stat_anew(path: impl Arg) -> Result<Stat> {
+    let (mut status, flags) = (MaybeUninit::<rustix::fs::Statx>::uninit(), libc::AT_STATX_FORCE_SYNC);
+    path.into_with_c_str(|path| {
+        // SAFETY: the kernel only fills that structure.
+        unsafe {
+            call!(libc::SYS_statx, libc::AT_FDCWD, path.as_ptr(), flags, libc::STATX_BASIC_STATS, status.as_mut_ptr())
+        }?;
+        stat(path)
+    })
+}
+
 /// Does not follow one.
 pub fn lstat(path: impl Arg) -> Result<Stat> {
     status(libc::SYS_lstat, path)

@@ -76,6 +76,10 @@ impl NumberedPath {
         NumberedPath::new(format_args!("/proc/self/task/{tid}/{file}"))
     }
 
+    pub fn of_process(pid: i32, file: &str) -> NumberedPath {
+        NumberedPath::new(format_args!("/proc/{pid}/{file}"))
+    }
+
     pub fn get(&self) -> &CStr {
         CStr::from_bytes_until_nul(&self.0).expect("the buffer is longer than any path")
     }

@@ -1,27 +1,10 @@
 //! Has a rank's child wait for room on a disk, as the launcher does for the rank's own writes.
 
-use holdfast_rank::retrying::awaits_room;
+use holdfast_rank::retrying::{awaits_room, may_lack_room, written};
 use libc::{c_int, c_long};
 use rustix::io::{Errno, Result};
 
 use crate::kernel::{self, Arguments};
-
-fn is_write(number: c_long) -> bool {
-    matches!(number, libc::SYS_write | libc::SYS_writev | libc::SYS_pwrite64 | libc::SYS_pwritev | libc::SYS_pwritev2)
-}
-
-/// Which argument is the descriptor that the call writes to.
-fn written(number: c_long) -> Option<usize> {
-    let is_first = is_write(number) || number == libc::SYS_sendfile;
-    if number == libc::SYS_copy_file_range { Some(2) } else { is_first.then_some(0) }
-}
-
-fn may_lack_room(number: c_long) -> bool {
-    use libc::*;
-    written(number).is_some()
-        || [SYS_open, SYS_openat, SYS_creat, SYS_mkdir, SYS_mkdirat, SYS_link, SYS_linkat].contains(&number)
-        || [SYS_symlink, SYS_symlinkat, SYS_rename, SYS_renameat, SYS_renameat2].contains(&number)
-}
 
 /// A disk that fills up first takes a part of a write, which few programs expect.
 ///

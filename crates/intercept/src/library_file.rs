@@ -2,8 +2,8 @@
 //!
 //! The crates for this pick code by processor, which a checkpoint would carry to another, or read whole symbol tables.
 
+use holdfast_rank::marked::pread;
 use rustix::fs::{Mode, OFlags};
-use rustix::io::pread;
 use std::ffi::{CStr, OsStr};
 use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
@@ -53,22 +53,24 @@ impl LibraryFile {
 
 /// Its tags and values, and where in the file its strings are.
 fn dynamic_section(file: &OwnedFd) -> Option<(Vec<[u64; 2]>, u64)> {
-    let header = words::<8>(file, 0).filter(|header| header[0].to_le_bytes().starts_with(b"\x7fELF\x02"))?;
-    // Each has its type, offset, address, physical address and size.
-    let segments =
-        Vec::from_iter((0..header[7] & 0xffff).map_while(|at| words::<5>(file, header[4].wrapping_add(at * 56))));
+    let header = records::<8>(file, 0, 1).pop().filter(|header| header[0].to_le_bytes().starts_with(b"\x7fELF\x02"))?;
+    // Each begins with its type, offset, address, physical address and size.
+    let segments = records::<7>(file, header[4], header[7] & 0xffff);
     let dynamic = segments.iter().find(|it| it[0] as u32 == libc::PT_DYNAMIC)?;
-    let entries = (0..dynamic[4] / 16).map_while(|at| words::<2>(file, dynamic[1].wrapping_add(at * 16)));
+    let entries = records::<2>(file, dynamic[1], dynamic[4] / 16).into_iter();
     let entries = Vec::from_iter(entries.take_while(|entry| entry[0] != 0));
     let address = value_of(&entries, DT_STRTAB)?;
     let holder = segments.iter().find(|it| it[0] as u32 == libc::PT_LOAD && address.wrapping_sub(it[2]) < it[4])?;
     Some((entries, address.wrapping_sub(holder[2]).wrapping_add(holder[1])))
 }
 
-fn words<const COUNT: usize>(file: &OwnedFd, offset: u64) -> Option<[u64; COUNT]> {
-    let mut words = [[0; 8]; COUNT];
-    pread(file, words.as_flattened_mut(), offset).ok().filter(|read| *read == 8 * COUNT)?;
-    Some(words.map(u64::from_le_bytes))
+/// Up to `count` of them, as far as the file has any.
+fn records<const WORDS: usize>(file: &OwnedFd, offset: u64, count: u64) -> Vec<[u64; WORDS]> {
+    /// A damaged file must not ask for all memory.
+    const COUNT_MAX: u64 = 1 << 16;
+    let mut records = vec![[[0; 8]; WORDS]; count.min(COUNT_MAX) as usize];
+    let length = pread(file, records.as_flattened_mut().as_flattened_mut(), offset).unwrap_or(0);
+    records[..length / (8 * WORDS)].iter().map(|it| it.map(u64::from_le_bytes)).collect()
 }
 
 fn text(file: &OwnedFd, offset: u64) -> Option<PathBuf> {

@@ -7,10 +7,10 @@ use holdfast_rank::marked;
 use libc::Elf64_Phdr;
 use rustix::fs::{Mode, OFlags};
 use std::collections::BTreeMap;
-use std::ffi::{CStr, c_char};
+use std::ffi::CStr;
 use std::sync::{Mutex, OnceLock};
 
-use crate::loaded::{_r_debug, any_object};
+use crate::loaded::{_r_debug, LinkMap, any_object};
 
 const PAGE: usize = 4096;
 /// No device has this bit.
@@ -20,15 +20,6 @@ const MAP_WORDS: usize = 136;
 
 type FileId = [u64; 2];
 type Paths = BTreeMap<FileId, Vec<u8>>;
-
-/// The public start of that structure.
-#[repr(C)]
-struct LinkMap {
-    base: u64,
-    name: *const c_char,
-    _dynamic: usize,
-    next: *mut LinkMap,
-}
 
 /// Where in it the id lies, in words.
 static ID_AT: OnceLock<usize> = OnceLock::new();

@@ -7,18 +7,12 @@ use holdfast_rank::retrying;
 use std::ffi::{CStr, CString, OsStr, c_char};
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 
+use crate::files::joining::constructors;
 use crate::loaded::{DT_NEEDED, DT_SONAME};
 use crate::{kernel, loaded, other_interfaces, replaced};
 
 /// While a process starts again, what `LD_PRELOAD` is to be afterwards. A program's tools are not its children's.
 const FOR_CHILDREN: &str = "HOLDFAST_PRELOAD";
-
-/// Before the constructors of a replaced MPI can run.
-pub(crate) fn put_replacements_first(arguments: *const *const c_char) {
-    if !replaced::replacements().is_empty() && std::env::var_os(FOR_CHILDREN).is_none() {
-        put_wrappers_first(arguments);
-    }
-}
 
 /// Returns only if none needs to come first. Then nothing of the process may have used its environment yet.
 pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
@@ -32,7 +26,8 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
     }
     let mut preloaded = std::env::var_os("LD_PRELOAD").unwrap_or_default().into_vec();
     // `LD_PRELOAD=tool` drops this library from the list. In Fortran or Python it is then loaded after libc, and hides nothing.
-    let is_behind_libc = !preloaded.is_empty() && !loaded::libc_comes_later() && is_needed_by_preloaded(&preloaded);
+    // After a `dlopen` the program has begun, and must not begin again.
+    let is_behind_libc = !preloaded.is_empty() && !loaded::libc_comes_later() && constructors::are_running();
     if is_behind_libc {
         preloaded.extend([b":", loaded::own_path()].concat());
     }
@@ -54,17 +49,6 @@ pub(crate) fn put_wrappers_first(arguments: *const *const c_char) {
         std::process::exit(1);
     }
     start_again(arguments, &[("LD_PRELOAD", &list), (FOR_CHILDREN, &for_children)]);
-}
-
-/// False after a `dlopen`, when the program has begun, and must not begin again.
-fn is_needed_by_preloaded(preloaded: &[u8]) -> bool {
-    preloaded.split(|byte| b": ".contains(byte)).filter(|it| !it.is_empty()).flat_map(CString::new).any(|name| {
-        // SAFETY: the names are C strings, and nothing is loaded.
-        unsafe {
-            let library = libc::dlopen(name.as_ptr(), libc::RTLD_LAZY | libc::RTLD_NOLOAD);
-            !library.is_null() && !libc::dlsym(library, c"PMPI_Init".as_ptr()).is_null()
-        }
-    })
 }
 
 /// As [`loaded::needs_any`], but without the objects that only `LD_PRELOAD` has brought, as it does to all of a script's commands.
@@ -177,7 +161,9 @@ pub(crate) unsafe fn exec([program, words, environment, ..]: kernel::Arguments) 
     // SAFETY: the caller says so.
     unsafe {
         let exec = |environment: retrying::Strings| {
-            kernel::retry(libc::SYS_execve, [program, words, environment as _, 0, 0, 0])
+            retrying::exec_consenting(|offer| {
+                kernel::retry(libc::SYS_execve, [program, words, environment as _, offer, 0, 0])
+            })
         };
         let variables = || retrying::strings(environment as _);
         let keeps = |own: &[u8]| {

@@ -8,6 +8,9 @@ use std::os::unix::ffi::OsStrExt;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use holdfast_files::wire::supervisor::FOR_IMPORT;
+
+use crate::kernel::{interpose, returned};
 use crate::{loaded, python_time};
 
 struct Interpreter {
@@ -111,6 +114,33 @@ pub(crate) fn command_being_started() -> Vec<u8> {
     }
     (python.restore_lock)(lock);
     command
+}
+
+/// Whether a listing that this `caller` asks for is a search for modules.
+fn is_importing(caller: usize) -> bool {
+    // Any other caller may have a lock for which the holder of the global one waits.
+    let is_asking = |python: &&Interpreter| python.code.contains(&caller) && (python.own_state)() != 0;
+    let Some(python) = INTERPRETER.get().filter(is_asking) else { return false };
+    let lock = (python.ensure_lock)();
+    let globals = (python.globals)();
+    // Only the module that finds modules on disk defines this, and it lists folders for nothing else.
+    let is_finder = globals != 0 && (python.find_item)(globals, c"_NamespacePath".as_ptr()) != 0;
+    (python.restore_lock)(lock);
+    is_finder
+}
+
+interpose! {
+    // A child that runs again must find the same names in a folder. For `import`, only those of modules count.
+    fn opendir(name: *const c_char) -> *mut libc::DIR = |real| {
+        if crate::from_program() || !is_importing(holdfast_rank::stack::return_address()) {
+            return real(name);
+        }
+        let flags = libc::O_DIRECTORY | libc::O_NONBLOCK | libc::O_CLOEXEC;
+        match returned(crate::system_calls::dispatch(libc::SYS_open, [name as usize, flags as usize, FOR_IMPORT, 0, 0, 0])) {
+            ..0 => std::ptr::null_mut(),
+            folder => libc::fdopendir(folder as c_int),
+        }
+    };
 }
 
 pub(crate) fn is_found() -> bool {

@@ -8,9 +8,8 @@ use rustix::rand::GetRandomFlags;
 use std::cell::Cell;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use crate::Kind;
-use crate::files::joining::constructors::passes_through;
 use crate::kernel::interpose;
+use crate::{Kind, from_program};
 
 /// The launcher draws it. Unlike the time of the launch it is in no list of jobs, and not in the cluster log.
 pub(crate) fn jobs_key() -> [u8; 32] {
@@ -67,7 +66,7 @@ fn word() -> u32 {
 
 interpose! {
     fn getrandom(into: *mut c_void, length: usize, flags: c_uint) -> isize = |real| {
-        if passes_through() {
+        if !from_program() {
             return real(into, length, flags);
         }
         fill_raw(into, length);
@@ -75,20 +74,20 @@ interpose! {
     };
 
     fn getentropy(into: *mut c_void, length: usize) -> c_int = |real| {
-        if passes_through() || length > 256 {
+        if !from_program() || length > 256 {
             return real(into, length);
         }
         fill_raw(into, length);
         0
     };
 
-    fn arc4random() -> u32 = |real| if passes_through() { real() } else { word() };
+    fn arc4random() -> u32 = |real| if !from_program() { real() } else { word() };
 
     fn arc4random_buf(into: *mut c_void, length: usize) -> () =
-        |real| if passes_through() { real(into, length) } else { fill_raw(into, length) };
+        |real| if !from_program() { real(into, length) } else { fill_raw(into, length) };
 
     fn arc4random_uniform(bound: u32) -> u32 = |real| {
-        if passes_through() || bound < 2 {
+        if !from_program() || bound < 2 {
             return real(bound);
         }
         // The lowest few values would make the small results likelier.

@@ -54,7 +54,7 @@ fn or_null(result: rustix::io::Result<usize>) -> rustix::io::Result<usize> {
 }
 
 /// libc's names, and what each becomes. Names of one function, such as `open` and `open64`, are listed once.
-type Table = Vec<(&'static [&'static CStr], Replacement)>;
+pub(crate) type Table = Vec<(&'static [&'static CStr], Replacement)>;
 
 /// The calls on an open file.
 #[rustfmt::skip]
@@ -283,7 +283,7 @@ pub(crate) fn install_for_writes() {
     }
 }
 
-fn redirect(table: &Table) -> Result<(), String> {
+pub(crate) fn redirect(table: &Table) -> Result<(), String> {
     // Before glibc 2.34, libpthread had copies of some.
     for file in [&b"libc.so.6"[..], b"libpthread.so.0"].into_iter().filter_map(crate::loaded::path_of) {
         // SAFETY: this finds a library that is loaded, and runs nothing.

@@ -77,16 +77,15 @@ fn folders_of(caller: usize) -> Vec<PathBuf> {
 
 /// The next library to open before `name`, with its flags, if `name` would bring in a replaced one.
 pub(crate) fn to_open_before(name: &[u8], caller: usize) -> Option<(PathBuf, libc::c_int)> {
-    let mut seen = BTreeSet::<PathBuf>::new();
-    loaded::each_soname(|_, soname| _ = seen.insert(OsStr::from_bytes(soname).into()));
-    let callers = folders_of(caller);
+    let (mut seen, callers) = (BTreeSet::new(), folders_of(caller));
     let mut pending = vec![(LibraryFile::find(Path::new(OsStr::from_bytes(name)), &callers)?, Vec::new())];
     while let Some((library, inherited)) = pending.pop() {
         let inherited = [&library.rpath[..], &inherited].concat();
         let folders = [&inherited[..], &callers, &library.runpath].concat();
         for needed in &library.needed {
             let replaced = known(needed.as_os_str().as_bytes()).inspect(|it| other_interfaces::make_way_for(it.0));
-            let found = seen.insert(needed.clone()).then(|| LibraryFile::find(needed, &folders)).flatten();
+            let is_new = seen.insert(needed.clone()) && !loaded::has_name(needed.as_os_str().as_bytes());
+            let found = is_new.then(|| LibraryFile::find(needed, &folders)).flatten();
             let Some(found) = found.filter(|it| !is_ours(it.path.as_os_str().as_bytes())) else { continue };
             let Some((soname, compilers)) = replaced else {
                 pending.push((found, inherited.clone()));

@@ -140,6 +140,7 @@ pub(crate) unsafe fn note_rights(message: *const msghdr, result: isize) -> isize
 
 interpose! {
     fn sem_unlink(name: *const c_char) -> c_int = |real| {
+        crate::objects::before_name("sem.", name, holdfast_files::wire::objects::Act::Remove, 0);
         before_removing_semaphore(name);
         real(name)
     };

@@ -61,6 +61,12 @@ fn until_handled(mut wait: impl FnMut() -> c_int) -> (c_int, i64) {
         let mut error = EINTR;
         while error == EINTR && !Sleep::is_interrupted() {
             error = wait();
+            if error == EINTR && !Sleep::is_interrupted() {
+                aside!(c_int, {
+                    Sleep::resume();
+                    0
+                });
+            }
         }
         (error, aside!(i64, Sleep::end().map_or(-1, |slept| slept as i64)))
     }

@@ -10,6 +10,7 @@ use std::os::fd::BorrowedFd;
 
 use crate::clocks::{SECOND, from_timespec, real_time_of_day as now, to_timespec};
 use crate::kernel::{Arguments, hidden, interpose};
+use crate::network;
 use crate::sharing::note_rights;
 
 type Poll = unsafe extern "C" fn(*mut libc::pollfd, libc::nfds_t, c_int) -> c_int;
@@ -57,6 +58,9 @@ pub(crate) fn whole(
     mut transfer: impl FnMut(usize, c_int) -> isize,
 ) -> isize {
     let is_receive = way == Timeout::Recv;
+    if !is_receive {
+        network::before_send(socket);
+    }
     if flags & (MSG_DONTWAIT | MSG_OOB) != 0 || is_receive && flags & MSG_WAITALL == 0 {
         return transfer(0, flags);
     }
@@ -100,6 +104,7 @@ fn peek_at_all(socket: c_int, length: usize, mut peek: impl FnMut(usize) -> isiz
 /// As for that.
 pub(crate) unsafe fn send_file([to, from, position, length, ..]: Arguments) -> rustix::io::Result<usize> {
     let (socket, began, mut done) = (to as c_int, now(), 0);
+    network::before_send(socket);
     let would_wait = || blocking_type(socket).is_some() && becomes_ready(Timeout::Send, socket, began);
     loop {
         let rest = [to, from, position, length - done, 0, 0];
@@ -233,6 +238,7 @@ unsafe fn receive_batch(
 
 interpose! {
     fn sendto(socket: c_int, bytes: *const c_void, length: usize, flags: c_int, to: usize, size: u32) -> isize = |real| {
+        network::before_send_to(socket, to as _, size);
         whole(Timeout::Send, socket, length, flags, |at, flags| real(socket, bytes.byte_add(at), length - at, flags, to, size))
     };
 
@@ -249,14 +255,21 @@ interpose! {
             false => recvfrom(socket, bytes, length, flags, from, size),
         };
 
-    fn sendmsg(socket: c_int, message: *mut msghdr, flags: c_int) -> isize =
-        |real| note_rights(message, whole_message(Timeout::Send, socket, message, flags, |it, flags| real(socket, it, flags)));
+    fn sendmsg(socket: c_int, message: *mut msghdr, flags: c_int) -> isize = |real| {
+        message.as_ref().inspect(|it| network::before_send_to(socket, it.msg_name.cast(), it.msg_namelen));
+        note_rights(message, whole_message(Timeout::Send, socket, message, flags, |it, flags| real(socket, it, flags)))
+    };
 
     fn recvmsg(socket: c_int, message: *mut msghdr, flags: c_int) -> isize =
         |real| note_rights(message, whole_message(Timeout::Recv, socket, message, flags, |it, flags| real(socket, it, flags)));
 
     fn sendmmsg(socket: c_int, messages: *mut libc::mmsghdr, count: u32, flags: c_int) -> c_int = |real| {
         if flags & MSG_DONTWAIT != 0 || messages.is_null() || blocking_type(socket).is_none() {
+            network::before_send(socket);
+            for at in (0..count.min(libc::UIO_MAXIOV as u32) as usize).take_while(|_| !messages.is_null()) {
+                let header = (*messages.add(at)).msg_hdr;
+                network::before_send_to(socket, header.msg_name.cast(), header.msg_namelen);
+            }
             return note_all_rights(messages, real(socket, messages, count, flags));
         }
         send_batch(socket, messages, count, flags)

@@ -1,7 +1,7 @@
 //! The MPI program's process, when a script starts it at the launcher. None of the program runs in it: it says how it
 //! was started, serves the script's pipes to the rank, and ends as the rank does.
 
-pub(crate) mod pipes;
+mod pipes;
 
 use holdfast_files::wire::script::{self, Cue, Greeting, Inherited, Invocation, Origin, SOCKET_VARIABLE, Transfer};
 use holdfast_files::wire::{FileId, frame};
@@ -14,7 +14,7 @@ use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
-use std::os::unix::net::{SocketAddr, UnixDatagram, UnixStream};
+use std::os::unix::net::{SocketAddr, UnixStream};
 use std::sync::OnceLock;
 
 use crate::files::joining::first_input;
@@ -49,22 +49,21 @@ pub(crate) fn watch_inputs(is_likely: bool) {
 pub(crate) fn stand_in(late: Option<Vec<Vec<u8>>>) {
     let Some((address, greeting)) = GREETING.get() else { return };
     script_tools::refuse_watchers();
+    let mut greeting = Greeting { late: late.is_some(), ..greeting.clone() };
+    if greeting.late {
+        let taken = first_input::take_back(&greeting.descriptors).unwrap_or_else(|problem| {
+            eprintln!("holdfast: {}", late_refusal(&problem));
+            // SAFETY: it has no preconditions.
+            unsafe { libc::_exit(1) }
+        });
+        greeting.read_ahead = taken.into_iter().map(|(number, bytes)| (number, bytes.into())).collect();
+    }
     let Ok(launcher) = UnixStream::connect_addr(address) else { return };
     if !rustix::net::sockopt::socket_peercred(&launcher).is_ok_and(|peer| peer.uid == process::geteuid()) {
         return;
     }
     // SAFETY: ignoring a signal has no preconditions.
     unsafe { libc::signal(libc::SIGPIPE, libc::SIG_IGN) };
-    let mut greeting = Greeting { late: late.is_some(), ..greeting.clone() };
-    if greeting.late {
-        let Some(taken) = first_input::take_back(&greeting.descriptors) else {
-            let problem = format!("It has read over {} MiB of a pipe by then", first_input::KEPT_MAX >> 20);
-            eprintln!("holdfast: {}", late_refusal(&problem));
-            // SAFETY: it has no preconditions.
-            unsafe { libc::_exit(1) }
-        };
-        greeting.read_ahead = taken.into_iter().map(|(number, bytes)| (number, bytes.into())).collect();
-    }
     complete(&mut greeting.descriptors);
     greeting.invocation.environment.retain(|variable| !variable.starts_with(holdfast_rank::retrying::ADDED));
     greeting.invocation.environment.iter_mut().for_each(|variable| remove_retrying_library(variable));
@@ -113,7 +112,7 @@ fn serve(mut launcher: &UnixStream, mut greeting: Greeting) -> io::Result<i32> {
     let (mut placed, mut pipes) = (std::collections::BTreeSet::new(), pipes::Pipes::default());
     loop {
         let transfer: Transfer = match script::receive(launcher)? {
-            Cue::Read { descriptor } => pipes.read(descriptor),
+            Cue::Read { descriptor, wanted } => pipes.read(descriptor, wanted as usize),
             Cue::Write { descriptor, bytes } => write_all(borrowed(descriptor)?, &bytes).map(|()| Vec::new()),
             Cue::Seek { descriptor, offset, is_relative } => {
                 placed.extend(greeting.descriptors.iter().filter(|it| it.number == descriptor).map(|it| it.first));
@@ -131,8 +130,8 @@ fn serve(mut launcher: &UnixStream, mut greeting: Greeting) -> io::Result<i32> {
                 continue;
             }
             Cue::Exit { code } => {
-                // The script shares these positions, and must write on after what the rank wrote.
-                let is_placed = |it: &Inherited| is_update(&it.origin) && placed.contains(&it.first);
+                // A rank that has crashed has not said where it stands, and the script must write on after what it wrote.
+                let is_placed = |it: &Inherited| placed.contains(&it.first);
                 for it in greeting.descriptors.iter().filter(|it| is_written_file(&it.origin) && !is_placed(it)) {
                     holdfast_rank::marked::seek(borrowed(it.number)?, SeekFrom::End(0)).ok();
                 }
@@ -152,7 +151,7 @@ extern "C" fn pass_on(signal: libc::c_int) {
     SIGNALS.get().map(|pipe| rustix::io::write(pipe, &[signal as u8]));
 }
 
-/// Sends the launcher a pipe with the numbers of the signals that come, and the socket of [`kills_of`].
+/// Sends the launcher a pipe with the numbers of the signals that come.
 /// Only these signals can a replay get where the first run did.
 fn pass_signals_on(launcher: &UnixStream, invocation: &mut Invocation) -> io::Result<()> {
     let (reader, writer) = rustix::pipe::pipe_with(rustix::pipe::PipeFlags::CLOEXEC)?;
@@ -164,8 +163,7 @@ fn pass_signals_on(launcher: &UnixStream, invocation: &mut Invocation) -> io::Re
             invocation.environment.push([IGNORED, &[signal as u8]].concat().into());
         }
     }
-    let kills = UnixDatagram::bind_addr(&kills_of(process::getpid().as_raw_pid())?)?;
-    [reader.as_fd(), kills.as_fd()].into_iter().try_for_each(|descriptor| send(launcher, descriptor))
+    send(launcher, reader.as_fd())
 }
 
 fn send(launcher: &UnixStream, descriptor: BorrowedFd) -> io::Result<()> {
@@ -173,23 +171,6 @@ fn send(launcher: &UnixStream, descriptor: BorrowedFd) -> io::Result<()> {
     let mut rights = SendAncillaryBuffer::new(&mut space);
     rights.push(SendAncillaryMessage::ScmRights(&descriptors));
     Ok(rustix::net::sendmsg(launcher, &[io::IoSlice::new(&[0])], &mut rights, SendFlags::empty()).map(drop)?)
-}
-
-/// Where the launcher learns that the script kills this `process`, if that is its stand-in. It uses no heap, for a handler's sake.
-fn kills_of(process: i32) -> io::Result<SocketAddr> {
-    let script = GREETING.get().and_then(|(address, _)| address.as_abstract_name()).unwrap_or_default();
-    let mut name = io::Cursor::new([0; 64]);
-    name.write_all(script).and_then(|()| write!(name, "-{}", process.unsigned_abs()))?;
-    SocketAddr::from_abstract_name(&name.get_ref()[..name.position() as usize])
-}
-
-/// Runs in a script's process before it sends a `signal` to a `process`, or to the group that it leads.
-pub(crate) fn before_kill(process: i32, signal: i32) {
-    if signal == libc::SIGKILL
-        && let (Ok(socket), Ok(address)) = (UnixDatagram::unbound(), kills_of(process))
-    {
-        socket.set_nonblocking(true).and_then(|()| socket.send_to_addr(&[0], &address)).ok();
-    }
 }
 
 /// The launcher has added it for the script alone.
@@ -202,10 +183,6 @@ fn remove_retrying_library(variable: &mut Vec<u8>) {
 
 fn is_written_file(origin: &Origin) -> bool {
     matches!(origin, Origin::File { flags, .. } if *flags as i32 & libc::O_ACCMODE != libc::O_RDONLY)
-}
-
-fn is_update(origin: &Origin) -> bool {
-    matches!(origin, Origin::File { flags, .. } if *flags as i32 == libc::O_RDWR)
 }
 
 fn greeting() -> io::Result<Greeting> {

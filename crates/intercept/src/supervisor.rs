@@ -1,12 +1,12 @@
 //! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
 
-use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, REPEATED_LOGS, RESTORED, START, VERIFY};
+use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, RESTORED, START, VERIFY};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
 use rustix::time::{ClockId, clock_gettime};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -29,6 +29,11 @@ fn this_process() -> c_int {
     rustix::process::getpid().as_raw_pid()
 }
 
+/// The kernel's id of the rank, also in a child that it has forked.
+pub(crate) fn ranks_process() -> c_int {
+    RANK.load(Relaxed)
+}
+
 /// What lets this call pass the filter, or else zero. The supervisor must hear of any change or signal of a child's.
 #[inline]
 pub(crate) fn mark_for(number: c_long) -> usize {
@@ -46,6 +51,13 @@ pub(crate) fn request(request: u32, value: u64) -> Result<usize> {
     rustix::io::retry_on_intr(|| unsafe {
         kernel::call(libc::SYS_seccomp, [request as usize, value as usize, 0, 0, 0, 0])
     })
+}
+
+/// For a request whose argument is more than a number.
+pub(crate) fn request_with(kind: u32, frame: &[u8]) -> Result<usize> {
+    let file = rustix::fs::memfd_create(c"request", MemfdFlags::CLOEXEC)?;
+    rustix::io::retry_on_intr(|| rustix::io::write(&file, frame))?;
+    request(kind, file.as_raw_fd() as u64)
 }
 
 /// Asks for the entries of one of the supervisor's lists, until it has no more. Other threads get them too until `take` returns.
@@ -68,11 +80,14 @@ pub(crate) fn after_attach() {
     request(VERIFY, 0).ok();
     RANK.store(this_process(), Relaxed);
     HAS_REPLAYED.store(holdfast_rank::may_be_repeating(), Relaxed);
+    crate::objects::after_attach(HAS_REPLAYED.load(Relaxed));
     watch_inputs(HAS_REPLAYED.load(Relaxed));
 }
 
 pub(crate) fn before_snapshot() {
     before_output();
+    crate::unrecorded::before_snapshot();
+    crate::objects::before_snapshot();
     after_children();
     crate::files::installed::note_supervised();
     for (time, clock) in CAPTURED.iter().zip([ClockId::RealtimeCoarse, ClockId::Realtime]) {
@@ -82,6 +97,7 @@ pub(crate) fn before_snapshot() {
 
 pub(crate) fn after_snapshot(restored: bool) {
     if restored {
+        crate::objects::after_restore();
         RANK.store(this_process(), Relaxed);
         let is_moved = holdfast_rank::is_moved();
         if !HAS_REPLAYED.fetch_or(!is_moved, Relaxed) && is_moved {
@@ -108,10 +124,7 @@ pub(crate) fn before_output() {
         match holdfast_rank::has_raw_inputs() {
             Some(true) => _ = request(VERIFY, 0),
             Some(false) => {}
-            None => {
-                watch_inputs(false);
-                name_repeated_logs();
-            }
+            None => watch_inputs(false),
         }
     }
 }
@@ -121,19 +134,6 @@ pub(crate) fn before_output() {
 pub(crate) fn finding(key: u64, is_made: bool, counts: impl FnOnce() -> bool) -> bool {
     let live = || (is_made && counts()).then(Vec::new);
     (is_made || HAS_REPLAYED.load(Relaxed)) && holdfast_rank::keyed_outcome(key, live).is_some()
-}
-
-pub(crate) fn name_repeated_logs() {
-    if HAS_REPLAYED.load(Relaxed) {
-        take_entries(REPEATED_LOGS, |paths| {
-            for path in paths.into_iter().map(String::from_utf8_lossy) {
-                crate::files::children::say(&format!(
-                    "holdfast: a restored rank has appended to {path} by a system call without libc, so that file may have some \
-                     lines twice. If it is a result, and not a tracer's log, write it through libc\n"
-                ));
-            }
-        });
-    }
 }
 
 /// Whether the supervisor may have seen the children do what no transcript has, such as signal the rank.

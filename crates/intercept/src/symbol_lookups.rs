@@ -109,7 +109,7 @@ static BEFORE_DLMOPEN: EntryPoint = holdfast_rank::entry_point!(|namespace: libc
     if namespace != libc::LM_ID_BASE {
         crate::files::report(|| {
             "loaded a library by dlmopen, which gives it a libc of its own. Holdfast does not protect its files, commands or \
-             clocks, and a replay repeats what it writes. Load it by dlopen, with RTLD_DEEPBIND to keep its names apart"
+             clocks, and the job stops if a replay would repeat what it writes. Load it by dlopen, with RTLD_DEEPBIND to keep its names apart"
                 .into()
         });
     }

@@ -29,7 +29,8 @@ const RESERVE: u64 = 256 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Entry {
-    Doubt(Doubt),
+    /// With the checksums of the requests that have come.
+    Doubts(Vec<Doubt>, Vec<(Stream, Checksum)>),
     /// What has changed since the last. Settles all earlier doubts, but for those that it names.
     Commit {
         trimmed: Vec<(Stream, Offset)>,
@@ -78,19 +79,19 @@ struct Book {
 
 impl Book {
     fn append(&mut self, entry: &Entry) -> io::Result<()> {
-        self.has_doubts |= matches!(entry, Entry::Doubt(_));
+        self.has_doubts |= matches!(entry, Entry::Doubts(..));
         self.unwritten.push_back(to_stored(entry));
         self.flush()
     }
 
     /// If this launcher and the rank were both lost, nothing else could tell whether a replay asks for the same change.
-    fn before_change(&mut self, doubt: Option<Doubt>) -> io::Result<()> {
-        if !self.checksums.is_empty() {
-            let checksums = std::mem::take(&mut self.checksums);
-            self.append(&Entry::ReliedOn(self.relied_on, checksums))?;
+    fn before_change(&mut self, doubts: Vec<Doubt>) -> io::Result<()> {
+        let checksums = std::mem::take(&mut self.checksums);
+        match doubts[..] {
+            [] if checksums.is_empty() => self.flush(),
+            [] => self.append(&Entry::ReliedOn(self.relied_on, checksums)),
+            _ => self.append(&Entry::Doubts(doubts, checksums)),
         }
-        self.flush()?;
-        doubt.map_or(Ok(()), |doubt| self.append(&Entry::Doubt(doubt)))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -151,6 +152,7 @@ impl Diary {
         let folder = path.with_file_name("");
         tapes.store.file =
             Some(records::open(&folder.join("replies"), File::options().read(true).write(true).create(true))?);
+        tapes.store.syncs = syncs;
         let file = records::open_synced(&path, File::options().write(true).create(true), syncs)?;
         // That would also give up the space that is kept.
         if file.metadata()?.len() > sound_length {
@@ -186,7 +188,7 @@ impl Diary {
         }
         let book = Rc::new(RefCell::new(book));
         let witness = book.clone();
-        files.set_witness(folder, syncs, move |doubt| witness.borrow_mut().before_change(doubt));
+        files.set_witness(folder, syncs, move |doubts| witness.borrow_mut().before_change(doubts));
         let summed = checksums.keys().map(|stream| (*stream, 0)).chain(tapes.all_published()).collect();
         Ok(Diary { book, summed, rewrite_at: 0, replies: Vec::new(), served })
     }

@@ -24,7 +24,7 @@ pub(crate) struct Exits {
 }
 
 /// Whether all ranks have exited after `MPI_Finalize`, with whatever codes.
-pub fn has_run_to_its_end(Ending { code, reason }: &Ending) -> bool {
+pub fn has_run_to_its_end(Ending { code, reason, .. }: &Ending) -> bool {
     *code == 0 || reason.as_ref().is_some_and(|reason| reason.ends_with(&exited_with(*code)))
 }
 
@@ -52,7 +52,7 @@ impl Exits {
                 self.failed = Some((rank, code));
             }
             if abort.is_some() {
-                self.aborted.get_or_insert((Ending { code, reason: abort }, now + LAST_WORDS));
+                self.aborted.get_or_insert((Ending::new(code, abort), now + LAST_WORDS));
             }
         }
     }
@@ -77,8 +77,8 @@ impl Exits {
         match self.aborted.as_ref().or(self.crashed.as_ref()) {
             Some((ending, due)) => (all || now >= *due).then(|| ending.clone()),
             None => all.then(|| match self.failed {
-                Some((rank, code)) => Ending { code, reason: Some(format!("rank {rank} {}", exited_with(code))) },
-                None => Ending { code: 0, reason: None },
+                Some((rank, code)) => Ending::new(code, Some(format!("rank {rank} {}", exited_with(code)))),
+                None => Ending::new(0, None),
             }),
         }
     }
@@ -101,10 +101,7 @@ mod tests {
         assert_eq!(exits.ending(2, true, now), None);
         exits.settle(|_, _| 300, now);
         assert_eq!(exits.ending(2, false, now), None);
-        assert_eq!(
-            exits.ending(2, true, now),
-            Some(Ending { code: 3, reason: Some("rank 1 exited with code 3".into()) })
-        );
+        assert_eq!(exits.ending(2, true, now), Some(Ending::new(3, Some("rank 1 exited with code 3".into()))));
     }
 
     #[test]

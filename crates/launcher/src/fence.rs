@@ -16,6 +16,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use rustix::fs::{Mode, OFlags};
+use rustix::process::{Pid, getpid, getppid};
 
 use crate::{lease, records};
 
@@ -33,6 +34,7 @@ pub struct Marker {
     file: File,
     /// Each launcher adds a byte.
     size: u64,
+    process: Pid,
 }
 
 static OWN: OnceLock<Marker> = OnceLock::new();
@@ -48,7 +50,7 @@ impl Marker {
         let file = records::open(&folder.join(&name), File::options().write(true).create(last.is_none()))?;
         let size = file.metadata()?.len() + 1;
         file.set_len(size)?;
-        Ok(Marker { folder: File::open(folder)?, name: CString::new(name)?, file, size })
+        Ok(Marker { folder: File::open(folder)?, name: CString::new(name)?, file, size, process: getpid() })
     }
 
     /// From now on each [`Guard`] of this process looks for it.
@@ -59,10 +61,25 @@ impl Marker {
     }
 }
 
+/// Runs `work` under a [`Guard`], in a process that shares the launcher's memory. It may have been frozen since its start.
+pub(crate) fn run_guarded(work: &mut dyn FnMut()) {
+    let _guard = Guard::enter();
+    look();
+    work();
+}
+
 fn look() {
     exit_if_replaced();
-    if let Err((text, code)) = lease::wait(exit_if_replaced) {
+    if let Err((text, code)) = lease::wait(exit_if_waiting_in_vain) {
         exit(text, code.unwrap_or(TAKEN_OVER));
+    }
+}
+
+/// Nobody renews the lease for a process of [`run_guarded`] whose launcher is gone, and a successor waits for that process.
+fn exit_if_waiting_in_vain() {
+    exit_if_replaced();
+    if OWN.get().is_some_and(|it| getpid() != it.process && getppid() != Some(it.process)) {
+        exit("", TAKEN_OVER);
     }
 }
 
@@ -73,7 +90,7 @@ fn exit(text: &str, code: i32) -> ! {
 }
 
 fn exit_if_replaced() {
-    let Some(Marker { folder, name, file, size }) = OWN.get() else { return };
+    let Some(Marker { folder, name, file, size, .. }) = OWN.get() else { return };
     // Unlike `stat`, an `open` is not answered from a cache of a network file system's.
     let missing = rustix::fs::openat(folder, name.as_c_str(), OFlags::CLOEXEC, Mode::empty()).err();
     // A user who has cleaned out the job's directory has not asked for another launcher.

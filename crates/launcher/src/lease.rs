@@ -9,15 +9,15 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
 
-use holdfast_files::client::LEASE;
 use holdfast_protocol::cluster::Pool;
 use holdfast_protocol::{ClusterHistory, HistoryRelation, JobId, Launcher, MachineId, Millis, View, adrift_after};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::mailbox::Remote;
 
-/// A rank's [`LEASE`] is a second longer.
 const TERM: Millis = 3_000;
+/// For a write that has begun as the lease ends.
+const MARGIN: Millis = 1_000;
 const ANSWER_TIME: Duration = Duration::from_secs(2);
 const ASK_EVERY: Duration = Duration::from_millis(100);
 const LOOK_EVERY: Duration = Duration::from_millis(10);
@@ -36,10 +36,10 @@ static QUESTIONS: AtomicU64 = AtomicU64::new(0);
 static REFUSAL: OnceLock<Farewell> = OnceLock::new();
 thread_local!(static IS_WRITING: AtomicBool = const { AtomicBool::new(false) });
 
-/// So long after a job's end, all leases of its launcher and its ranks are over. One that is cut off from the pool is renewed
+/// So long after a job's end, the lease of its launcher is over. One that is cut off from the pool is renewed
 /// until the last news is too old.
 pub fn leases_last(pool: &Pool) -> Duration {
-    Duration::from_millis(adrift_after(pool)) + LEASE
+    Duration::from_millis(adrift_after(pool) + TERM + MARGIN)
 }
 
 /// Counts a suspended computer's sleep.
@@ -95,11 +95,6 @@ impl Lease {
             let addresses = machines.filter_map(|id| Some(pool.members.spec(*id)?.address.clone())).collect();
             *known = Known { job: Some(id), view: pool.view, addresses };
         }
-    }
-
-    /// Whether it lapsed so long ago that the user may have given the files of the job, which has ended, to another.
-    pub fn is_long_over(&self) -> bool {
-        now() + TERM > LAPSES_AT.load(SeqCst) + LEASE.as_millis() as Millis
     }
 }
 

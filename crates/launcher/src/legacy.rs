@@ -5,7 +5,7 @@ use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use holdfast_files::{Doubt, FileService, Policy};
+use holdfast_files::{Doubt, FileService};
 use holdfast_protocol::cluster::JobSpec;
 use holdfast_protocol::io::host::Tapes;
 use holdfast_protocol::types::checksum::{Checksum, Checksums};
@@ -44,10 +44,8 @@ pub struct Legacy {
     pub named_archives: Option<Vec<holdfast_wire::Place>>,
     /// The user has started this launcher by `holdfast run`, and it has restarted the job by itself.
     pub continues_run: bool,
-    /// That of a set, since the Unix epoch.
-    pub time: std::time::Duration,
-    /// Those that the ranks had got after the set, and are to get again.
-    pub signals: Vec<i32>,
+    /// The stamps of the signals that the last job has had, by signal and rank.
+    pub signals: BTreeMap<(i32, Option<u32>), u64>,
     /// Standard input is the job's, even if it is empty.
     pub vouches_for_input: bool,
     sound_length: u64,
@@ -64,7 +62,10 @@ impl Legacy {
         let mut legacy = Legacy { is_forced: force, vouches_for_input: force, ..Legacy::default() };
         while let Some(body) = frames::read(&file, &mut legacy.sound_length).map_err(unreadable)? {
             match holdfast_format::from_stored(&body).map_err(|cause| unreadable(cause.into()))? {
-                Entry::Doubt(doubt) => legacy.doubts.push(doubt),
+                Entry::Doubts(doubts, checksums) => {
+                    legacy.add_checksums(checksums);
+                    legacy.doubts.extend(doubts);
+                }
                 Entry::ReliedOn(reliance, checksums) => {
                     legacy.add_checksums(checksums);
                     legacy.relied_on = std::cmp::max_by_key(legacy.relied_on, reliance, |it| it.below)
@@ -122,16 +123,11 @@ impl Legacy {
         files.restore(&self.files, &self.doubts).map_err(TakeoverError::Files)
     }
 
-    /// Fences what the ranks of a job that has ended without a launcher were writing directly. Returns what has failed.
-    pub fn fence_grants(self, policy: Policy) -> Vec<String> {
-        FileService::new(policy, || {}).fence_abandoned_grants(&self.files).unwrap_or_else(|failure| vec![failure])
-    }
-
     /// Reads the launcher's checkpoint of an archived set. Its stamps were the old job's, and mean nothing to a new one.
     pub fn of_set(folder: &UndoFolder, set: u64) -> io::Result<Legacy> {
-        let Checkpoint { cut, replies, files, checksums, time } = Checkpoint::read(folder, set)?;
+        let Checkpoint { cut, replies, files, checksums } = Checkpoint::read(folder, set)?;
         // A restart checks the files before it rolls them back.
-        let mut legacy = Legacy { files: vec![files], is_forced: true, time, ..Legacy::default() };
+        let mut legacy = Legacy { files: vec![files], is_forced: true, ..Legacy::default() };
         // Only the values: epochs begin again, so a new process could pass for the one that has written those bytes.
         legacy.add_checksums(crate::diary::list(&checksums));
         replies.iter().for_each(|stretch| legacy.tapes.restore(stretch));

@@ -3,7 +3,9 @@
 //! It is no shell script, because a shell's own variables would replace exported ones of the same name.
 
 mod config_file;
+mod mca;
 mod options;
+mod ranks;
 
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
@@ -22,7 +24,9 @@ Runs PROGRAM with `holdfast run`: on the pool that HOLDFAST_POOL or `holdfast us
 Several programs of one job have `:` between them, or a line each in FILE. -genv sets a variable for all.
 HOLDFAST_RUN_OPTIONS holds more options for it, such as \"--checkpoint-every 5s\".
 --timeout SECONDS, or MPIEXEC_TIMEOUT, cancels the job after that long.
-MPICH's and Open MPI's options that place or bind ranks, or tune their networks, are accepted and ignored.";
+SIGTERM ends the job too. One that has an --archive is archived first, if that takes under 20 s.
+Without -n, it starts as many ranks as MPICH's or Open MPI's mpiexec would, or says that it cannot tell.
+Their options that place or bind ranks, or tune their networks, have no other effect.";
 
 fn main() -> ExitCode {
     start().map(|()| ExitCode::SUCCESS).unwrap_or_else(|refusal| {
@@ -34,7 +38,9 @@ fn main() -> ExitCode {
 fn start() -> Result<()> {
     let path = holdfast()?;
     let mut holdfast = Command::new(&path);
-    match options::parse(std::env::args_os().skip(1).collect(), &|name| std::env::var(name).ok())? {
+    let variables = std::env::vars_os().filter(|(_, value)| !value.is_empty());
+    let environment = variables.map(|(name, value)| (name.to_string_lossy().into(), value.to_string_lossy().into()));
+    match options::parse(std::env::args_os().skip(1).collect(), &environment.collect())? {
         Asked::Help => {
             println!("{USAGE}");
             return Ok(());
@@ -43,7 +49,7 @@ fn start() -> Result<()> {
         Asked::Job(job) => {
             // SAFETY: it has no preconditions. The alarm outlives the `exec`, and the launcher cancels the job at it.
             job.seconds.map(|seconds| unsafe { libc::alarm(seconds) });
-            holdfast.arg("run").args(job.options).args(job.programs).envs(job.variables)
+            holdfast.args(["run", "--on-sigterm=stop"]).args(job.options).args(job.programs).envs(job.variables)
         }
     };
     Err(holdfast.exec()).with_context(|| format!("cannot run {}", path.display()))

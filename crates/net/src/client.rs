@@ -39,7 +39,8 @@ pub enum AskError {
 pub fn ask(address: &str, secret: &[u8], request: &[u8], timeout: Duration) -> Result<Vec<u8>, AskError> {
     assert!(request.len() <= FRAME_MAX, "a request of {} bytes is too large", request.len());
     let deadline = Instant::now() + timeout;
-    let channel = connect(address, &Key::new(secret), Kind::Request, deadline, direct)?;
+    let channel =
+        connect(&look_up(address).map_err(AskError::Unreachable)?, &Key::new(secret), Kind::Request, deadline, direct)?;
     exchange(Timed { channel, deadline }, request).map_err(AskError::NoReply)
 }
 
@@ -58,14 +59,14 @@ fn exchange(mut stream: Timed, request: &[u8]) -> io::Result<Vec<u8>> {
 
 /// Connects by way of `reach`, and shakes hands. The caller sets the stream's timeouts afterwards.
 pub(crate) fn connect(
-    address: &str,
+    candidates: &[SocketAddr],
     key: &Key,
     kind: Kind,
     deadline: Instant,
     reach: impl Fn(SocketAddr, Instant) -> io::Result<TcpStream>,
 ) -> Result<Channel<TcpStream>, AskError> {
     use AskError::Unreachable;
-    let stream = dial(address, deadline, reach).map_err(Unreachable)?;
+    let stream = dial(candidates, deadline, reach).map_err(Unreachable)?;
     let (channel, greetings, _) = shake_hands(stream, key, Note::bare(kind), deadline)?;
     let mut timed = Timed { channel, deadline };
     if kind != Kind::PlainBulk {
@@ -77,13 +78,13 @@ pub(crate) fn connect(
     Ok(timed.channel)
 }
 
-/// Exchanges greetings, says `hello`, and gives the kind of the welcome.
+/// Exchanges greetings, says `hello`, and gives the welcome.
 pub(crate) fn shake_hands(
     stream: TcpStream,
     key: &Key,
     hello: Note,
     deadline: Instant,
-) -> Result<(Channel<TcpStream>, Greetings, Kind), AskError> {
+) -> Result<(Channel<TcpStream>, Greetings, Note), AskError> {
     use AskError::Unreachable;
     stream.set_nodelay(true).map_err(Unreachable)?;
     let mut timed = Timed { channel: Channel::plain(stream), deadline };
@@ -101,7 +102,11 @@ pub(crate) fn shake_hands(
     let mut welcome = [0; NOTE_LEN];
     timed.read_exact(&mut welcome).map_err(Unreachable)?;
     let welcome = key.open(&greetings, Author::Acceptor, &welcome).ok_or(AskError::WrongSecret)?;
-    Ok((timed.channel, greetings, welcome.kind))
+    Ok((timed.channel, greetings, welcome))
+}
+
+pub(crate) fn look_up(address: &str) -> io::Result<Vec<SocketAddr>> {
+    address.to_socket_addrs().map(Vec::from_iter)
 }
 
 pub(crate) fn direct(target: SocketAddr, deadline: Instant) -> io::Result<TcpStream> {
@@ -109,11 +114,10 @@ pub(crate) fn direct(target: SocketAddr, deadline: Instant) -> io::Result<TcpStr
 }
 
 pub(crate) fn dial(
-    address: &str,
+    candidates: &[SocketAddr],
     deadline: Instant,
     reach: impl Fn(SocketAddr, Instant) -> io::Result<TcpStream>,
 ) -> io::Result<TcpStream> {
-    let candidates: Vec<_> = address.to_socket_addrs()?.collect();
     let mut failure = io::Error::new(ErrorKind::NotFound, "the name has no address");
     for (index, candidate) in candidates.iter().enumerate() {
         let share = time_left(deadline)? / (candidates.len() - index) as u32;

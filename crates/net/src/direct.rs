@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use rustix::net::sockopt::set_tcp_user_timeout;
 
-use crate::client::{AskError, dial, shake_hands, time_left};
+use crate::client::{AskError, dial, look_up, shake_hands, time_left};
 use crate::handshake::{Key, Kind, Note};
 use crate::links::pacing;
 use crate::tcp_info::TcpInfo;
@@ -17,7 +17,7 @@ const SILENCE_MAX_MILLIS: u32 = 1_000;
 /// Connects to the agent at `address`, which sees [`LinkEvent::Direct`](crate::LinkEvent::Direct) with this `id`.
 pub fn dial_direct(address: &str, secret: &[u8], id: u64, timeout: Duration) -> Result<TcpStream, AskError> {
     let deadline = Instant::now() + timeout;
-    let stream = dial(address, deadline, unpaced).map_err(AskError::Unreachable)?;
+    let stream = look_up(address).and_then(|found| dial(&found, deadline, unpaced)).map_err(AskError::Unreachable)?;
     let (channel, ..) = shake_hands(stream, &Key::new(secret), Note { to: id, ..Note::bare(Kind::Direct) }, deadline)?;
     prepare(channel.stream).map_err(AskError::Unreachable)
 }

@@ -6,12 +6,17 @@ use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Condvar, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 
 use crate::syncs::counted;
 use crate::worker::{self, lock};
+
+/// How long the thread waits for more. A rank's file call waits for several syncs in a row, and a new thread for each would
+/// cost as much as a fast disk does.
+const LINGER: Duration = Duration::from_millis(20);
 
 /// The answer to [`DiskWriter::sync`].
 #[derive(Debug)]
@@ -38,7 +43,7 @@ pub struct Hold {
     _sender: Sender<()>,
 }
 
-/// Carries out writes in the order of the calls, on a thread that exists while there are any.
+/// Carries out writes in the order of the calls, on a thread that ends soon after the last.
 ///
 /// Files are named relative to the folder, and are readable by their owner alone. Missing folders are made.
 pub struct DiskWriter {
@@ -48,6 +53,7 @@ pub struct DiskWriter {
 
 struct Shared {
     queue: Mutex<Queue>,
+    submitted: Condvar,
     desk: Mutex<Desk>,
     report: Box<dyn Fn(Synced) + Send + Sync>,
 }
@@ -61,7 +67,12 @@ struct Queue {
 impl DiskWriter {
     /// `report` is called on the worker thread, once for each [`Self::sync`] and in their order.
     pub fn new(folder: impl Into<PathBuf>, report: impl Fn(Synced) + Send + Sync + 'static) -> Self {
-        let shared = Shared { queue: Mutex::default(), desk: Mutex::default(), report: Box::new(report) };
+        let shared = Shared {
+            queue: Mutex::default(),
+            submitted: Condvar::new(),
+            desk: Mutex::default(),
+            report: Box::new(report),
+        };
         Self { folder: Path::new(".").join(folder.into()), shared: Arc::new(shared) }
     }
 
@@ -97,8 +108,11 @@ impl DiskWriter {
     fn submit(&self, task: Task) {
         let mut queue = lock(&self.shared.queue);
         queue.tasks.push(task);
-        if !std::mem::replace(&mut queue.working, true) {
-            drop(queue);
+        let is_working = std::mem::replace(&mut queue.working, true);
+        drop(queue);
+        if is_working {
+            self.shared.submitted.notify_one();
+        } else {
             let shared = self.shared.clone();
             worker::spawn(c"scribe", move || shared.work());
         }
@@ -108,7 +122,8 @@ impl DiskWriter {
 impl Shared {
     fn work(&self) {
         loop {
-            let mut queue = lock(&self.queue);
+            let waited = self.submitted.wait_timeout_while(lock(&self.queue), LINGER, |queue| queue.tasks.is_empty());
+            let (mut queue, _) = waited.expect("a worker thread panicked");
             let tasks = std::mem::take(&mut queue.tasks);
             if tasks.is_empty() {
                 queue.working = false;

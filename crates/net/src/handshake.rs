@@ -74,6 +74,10 @@ pub(crate) enum Kind {
     RelayedLink,
     /// For two ranks. The hello's `to` names their invitation.
     Direct,
+    /// Asks for the address of a peer whose name has the hash in `to`. The welcome is a [`Note::relay`] with that target.
+    Resolve,
+    /// Says only that the hello's sender lives, and gets no welcome.
+    Heartbeat,
 }
 
 /// Where one end of a link stands, so that a new connection resumes where the last one broke.
@@ -184,10 +188,18 @@ impl Key {
         let (mut body, signature) = sealed.split_at(BODY_LEN);
         self.signature(greetings, author, body).verify_slice(signature).ok()?;
         let code = body.get_u8();
-        let hellos =
-            [Kind::Link, Kind::RelayedLink, Kind::Request, Kind::Bulk, Kind::PlainBulk, Kind::Relay, Kind::Direct];
+        let hellos = [
+            Kind::Link,
+            Kind::RelayedLink,
+            Kind::Request,
+            Kind::Bulk,
+            Kind::PlainBulk,
+            Kind::Relay,
+            Kind::Direct,
+            Kind::Resolve,
+        ];
         let welcomes = [Kind::Accepted, Kind::Elsewhere, Kind::Superseded];
-        let kind = hellos.into_iter().chain(welcomes).find(|kind| *kind as u8 == code)?;
+        let kind = hellos.into_iter().chain([Kind::Heartbeat]).chain(welcomes).find(|kind| *kind as u8 == code)?;
         let [from, to, serial, session, peer_session, received, retained] = std::array::from_fn(|_| body.get_u64_le());
         Some(Note { kind, from, to, position: Position { serial, session, peer_session, received, retained } })
     }

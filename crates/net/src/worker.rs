@@ -1,11 +1,13 @@
 //! Threads for blocking work. Each exists only as long as its work does.
 
 use std::ffi::CStr;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::thread::{self, Builder};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// About a ninth of a rank's weight: under 1% of a core beside 16 busy ranks. At 19 it would be 0.1%, or a 3 ms turn
 /// every 3 s, which is all the patience that a puller has (journal/bulk-transfer.md).
@@ -48,16 +50,16 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("a worker thread panicked")
 }
 
-/// Calls `step` until it returns false or fails: on idle time until `polite_until`, then at the caller's priority.
+/// Calls `step` until it returns false or fails: on idle time while it `is_polite`, then at the caller's priority.
 ///
 /// A thread without privileges can never regain its priority, so the polite part runs on one of its own. That also
 /// keeps the caller's locks and callbacks away from a thread that may wait long for the processor.
 pub(crate) fn repeat<E: Send>(
-    polite_until: Instant,
+    is_polite: impl Fn() -> bool + Sync,
     mut step: impl FnMut() -> Result<bool, E> + Send,
 ) -> Result<(), E> {
     let mut more = Ok(true);
-    if Instant::now() < polite_until {
+    if is_polite() {
         let (thread, stepped, lifted) = (AtomicI32::new(0), AtomicBool::new(false), AtomicBool::new(false));
         // Only who could raise its own priority can lift a thread out of the idle class again.
         let can_lift = rustix::process::getpriority_process(None).is_ok_and(|niceness| niceness < 0);
@@ -75,7 +77,7 @@ pub(crate) fn repeat<E: Send>(
                 } else {
                     let _ = rustix::process::nice(POLITE_NICENESS);
                 }
-                while matches!(more, Ok(true)) && Instant::now() < polite_until {
+                while matches!(more, Ok(true)) && is_polite() {
                     more = step();
                     stepped.store(true, Relaxed);
                     if lifted.swap(false, Relaxed) {
@@ -99,6 +101,19 @@ pub(crate) fn repeat<E: Send>(
         more = step();
     }
     Ok(())
+}
+
+/// For how long this thread has run so far, and for how long it has been ready to, in milliseconds.
+pub fn scheduling_times() -> Option<[u64; 2]> {
+    thread_local! {
+        /// A writer asks twice for each request, and opening this took a seventh of an own copy's processor time.
+        static FILE: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+    }
+    let mut line = [0; 64];
+    let length = FILE.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
+    let figures = str::from_utf8(&line[..length]).ok()?;
+    let mut times = figures.split(' ').map(|nanoseconds| Some(nanoseconds.parse::<u64>().ok()? / 1_000_000));
+    Some([times.next()??, times.next()??])
 }
 
 fn set_class(thread: i32, class: i32) {

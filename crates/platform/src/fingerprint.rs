@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::io;
+use std::fs::File;
+use std::hash::Hasher;
+use std::io::{self, Read};
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
@@ -16,13 +18,15 @@ const LOADER: &str = "/lib64/ld-linux-x86-64.so.2";
 /// Libraries that ask the processor itself what it is, and heed no variable.
 const SELF_CHOOSING_LIBRARIES: [&str; 4] = ["libmkl", "libfftw3", "libblis", "libmvec"];
 const MATMUL: &[u8] = b"\0_gfortran_matmul_";
+/// Files are read in pieces of this size. Fresh memory for a whole library costs many times the reading.
+const PIECE: usize = 128 << 10;
 
 /// The means to look at a program, which is not to be trusted: even listing its libraries may run its code.
 pub trait Inspector {
     /// Where commands run.
     fn folder(&self) -> &Path;
-    /// The contents of a file.
-    fn read(&self, path: &Path) -> io::Result<Vec<u8>>;
+    /// Opens a file to be read.
+    fn open(&self, path: &Path) -> io::Result<File>;
     /// Whether a command succeeds, and its stdout.
     fn run(&self, command: &[&OsStr], environment: &Environment) -> io::Result<(bool, Vec<u8>)>;
 }
@@ -42,13 +46,13 @@ impl Fingerprint {
     /// Reads `program` and all that the loader would load for it in `environment`. The program is not run.
     pub fn take(program: &Path, environment: &Environment, inspector: &dyn Inspector) -> Result<Fingerprint, Unfit> {
         let mut fingerprint = Fingerprint::default();
-        let mut contents = fingerprint.add(program, inspector)?;
+        let mut start = fingerprint.add(program, inspector)?;
         let mut executable = program.to_owned();
-        if let Some(interpreter) = interpreter(&contents, environment) {
-            contents = fingerprint.add(&interpreter, inspector)?;
+        if let Some(interpreter) = interpreter(&start, environment) {
+            start = fingerprint.add(&interpreter, inspector)?;
             executable = interpreter;
         }
-        if contents.starts_with(b"\x7fELF") {
+        if start.starts_with(b"\x7fELF") {
             for library in libraries(&executable, environment, inspector)? {
                 fingerprint.add(&library, inspector)?;
             }
@@ -61,16 +65,18 @@ impl Fingerprint {
         self.files.get(name).copied()
     }
 
+    /// Gives the file's first bytes.
     fn add(&mut self, path: &Path, inspector: &dyn Inspector) -> Result<Vec<u8>, Unfit> {
-        let contents = inspector.read(path).map_err(|cause| Unfit::Unreadable { path: path.into(), cause })?;
+        let scan = inspector.open(path).and_then(Scan::of);
+        let scan = scan.map_err(|cause| Unfit::Unreadable { path: path.into(), cause })?;
         let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
         if SELF_CHOOSING_LIBRARIES.iter().any(|library| name.starts_with(library)) {
             self.self_choosing.get_or_insert_with(|| name.clone());
-        } else if !name.starts_with("libgfortran") && memchr::memmem::find(&contents, MATMUL).is_some() {
+        } else if !name.starts_with("libgfortran") && scan.has_matmul {
             self.self_choosing.get_or_insert_with(|| "gfortran's MATMUL".into());
         }
-        self.files.insert(name, hash(&contents));
-        Ok(contents)
+        self.files.insert(name, scan.hash);
+        Ok(scan.start)
     }
 
     /// The names of the files that are not the same in both.
@@ -80,9 +86,37 @@ impl Fingerprint {
     }
 }
 
+/// What one pass over a file finds.
+struct Scan {
+    start: Vec<u8>,
+    /// The [`hash`] of all of it.
+    hash: u64,
+    has_matmul: bool,
+}
+
+impl Scan {
+    fn of(mut file: impl Read) -> io::Result<Scan> {
+        let (mut hasher, mut start, mut has_matmul) = (twox_hash::XxHash3_64::new(), None, false);
+        let mut window = Vec::with_capacity(MATMUL.len() + PIECE);
+        while let length @ 1.. = file.by_ref().take(PIECE as u64).read_to_end(&mut window)? {
+            hasher.write(&window[window.len() - length..]);
+            has_matmul |= memchr::memmem::find(&window, MATMUL).is_some();
+            start.get_or_insert_with(|| window.clone());
+            // The name may lie across two pieces.
+            window.drain(..window.len().saturating_sub(MATMUL.len()));
+        }
+        Ok(Scan { start: start.unwrap_or_default(), hash: hasher.finish(), has_matmul })
+    }
+}
+
 /// Tells one file's contents from another's.
 pub fn hash(contents: &[u8]) -> u64 {
     twox_hash::XxHash3_64::oneshot(contents)
+}
+
+/// The [`hash`] of a file's contents, which it never holds all at once.
+pub fn hash_file(path: &Path) -> io::Result<u64> {
+    Ok(Scan::of(File::open(path)?)?.hash)
 }
 
 /// The program that a script's first line names, looking through `env`.
@@ -126,4 +160,21 @@ pub fn libraries(
         }
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_read_in_pieces_has_the_hash_and_the_names_of_the_whole() {
+        for length in [0, 1, 200, 5_000, PIECE - 5, PIECE, 3 * PIECE + 7] {
+            let plain = Vec::from_iter((1..=251).cycle().take(length));
+            for (contents, has_matmul) in [([&plain, MATMUL, &plain].concat(), true), (plain, false)] {
+                let scan = Scan::of(&contents[..]).unwrap();
+                assert_eq!((scan.hash, scan.has_matmul), (hash(&contents), has_matmul), "{length}");
+                assert_eq!(scan.start, contents[..contents.len().min(PIECE)]);
+            }
+        }
+    }
 }

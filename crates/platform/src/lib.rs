@@ -7,12 +7,14 @@
 
 mod environment;
 mod fingerprint;
+mod memory;
 mod needs;
 mod processor;
 mod unfit;
 
 pub use environment::Environment;
-pub use fingerprint::{Fingerprint, Inspector, hash, libraries};
+pub use fingerprint::{Fingerprint, Inspector, hash, hash_file, libraries};
+pub use memory::memory_limit;
 pub use needs::Needs;
 pub use processor::{Kind, Level, Model, Processor, Vendor};
 pub use unfit::Unfit;

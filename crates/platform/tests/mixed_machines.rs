@@ -20,8 +20,8 @@ impl Inspector for Unconfined {
         Path::new(".")
     }
 
-    fn read(&self, path: &Path) -> io::Result<Vec<u8>> {
-        fs::read(path)
+    fn open(&self, path: &Path) -> io::Result<fs::File> {
+        fs::File::open(path)
     }
 
     fn run(&self, command: &[&OsStr], environment: &Environment) -> io::Result<(bool, Vec<u8>)> {

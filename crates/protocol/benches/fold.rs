@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use holdfast_format::to_stored;
 use holdfast_protocol::cluster::{Job, JobLogEntry, JobSpec, LogEntry, MachineSpec, Place, Pool, ReplicaReport};
 use holdfast_protocol::{DiskId, JobId, MachineId};
 
@@ -65,9 +66,14 @@ impl Timed {
     }
 }
 
+fn peak_memory() -> String {
+    let status = std::fs::read_to_string("/proc/self/status").expect("/proc is mounted");
+    status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim().into()
+}
+
 fn main() {
     println!("Median microseconds for a decree, in {LOSSES} losses");
-    for (machines, slots) in [(250, 16), (1_000, 4), (1_000, 16), (1_000, 64), (2_000, 8), (2_000, 16)] {
+    for (machines, slots) in [(250, 16), (1_000, 4), (1_000, 16), (1_000, 64), (2_000, 8), (2_000, 16), (10_000, 26)] {
         let mut timed = Timed::default();
         (1..=machines + SPARES).for_each(|number| timed.join("join, no job", number, slots));
         timed.apply("launch", LogEntry::Submit(JobSpec { size: machines as u32 * slots, ..JobSpec::default() }.into()));
@@ -94,5 +100,6 @@ fn main() {
             format!("{kind} {}", times[times.len() / 2].as_micros())
         });
         println!("{machines} machines of {slots} ranks: {}", medians.collect::<Vec<_>>().join("; "));
+        println!("    {} kB stored; peak memory so far {}", to_stored(&timed.pool).len() / 1_000, peak_memory());
     }
 }

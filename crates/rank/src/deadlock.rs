@@ -159,10 +159,5 @@ fn other_threads(turns: &[&AtomicU32]) -> Vec<State> {
     others.map(|thread| state(thread, turns).unwrap_or(State::Other)).collect()
 }
 
-pub(crate) fn explanation() -> String {
-    format!(
-        "rank {} is not deterministic: on replay, its threads cannot make their MPI calls in the order in which they \
-         first did. Hold no lock across an MPI call, and do not let timing decide which thread makes which call",
-        crate::attach().rank
-    )
-}
+pub(crate) const DIFFERENCE: &str = "its threads cannot make their MPI calls in the order in which they first did. Hold no \
+    lock across an MPI call, and do not let timing decide which thread makes which call";

@@ -40,14 +40,22 @@ pub fn demand_checkpoint() {
     demands().inspect(|demands| demands.add());
 }
 
-/// Lets the rank go on without the checkpoint that has been demanded so far.
-pub fn withdraw_demands() {
-    demands().inspect(|demands| demands.meet(demands.count()));
+/// Makes the rank's next checkpoint a saved one, without waiting for it. So no deferred replay comes past what the caller does.
+pub fn demand_save() {
+    demands().inspect(|demands| demands.add_without_wait());
 }
 
-/// Changes with each demand, be it the rank's or its agent's.
+/// Lets the rank go on without the checkpoint that has been demanded so far. Its next must still be a saved one.
+pub fn withdraw_demands() {
+    if let Some(demands) = demands().filter(|demands| demands.need_save()) {
+        demands.meet(demands.count());
+        demands.add_without_wait();
+    }
+}
+
+/// Changes with each demand for a checkpoint, be it the rank's or its agent's.
 pub fn checkpoint_demands() -> u32 {
-    demands().map_or(0, Demands::count)
+    demands().map_or(0, Demands::last_urgent)
 }
 
 /// Waits until a checkpoint is saved that is later than every demand. It gives up after a minute, or if the snapshot fails.

@@ -90,6 +90,7 @@ pub fn keep_descriptors_on_exec() {
 
 impl Runtime {
     fn bequeath(&self, has_recorded: bool, caller_state: Vec<u8>) -> Vec<u8> {
+        self.link.process_slot().interruptions.bar();
         let replay = if has_recorded { self.link.ticket.replay } else { self.link.replay_start };
         let exec_state = ExecState {
             // Otherwise the next process counts its place in the journal from the start, and needs what this one has set aside.

@@ -53,6 +53,7 @@ impl Link {
         if is_new && last != 0 {
             return Err("this rank has already run an MPI program; start each with its own `holdfast run`".into());
         }
+        link.process_slot().traces_abort.store(crate::signals::traces_abort(), SeqCst);
         // Under a wrapper script this process is not the agent's child, and would outlive a killed agent.
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);

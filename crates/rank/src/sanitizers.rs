@@ -10,12 +10,27 @@ extern "C" fn __asan_default_options() -> *const c_char {
     c"verify_asan_link_order=0".as_ptr()
 }
 
+/// The function that starts a sanitizer, if the process has it.
+macro_rules! weak {
+    ($name:literal) => {{
+        let address: usize;
+        // SAFETY: it reads an entry that the loader has filled in with that function's address, or with 0.
+        unsafe {
+            std::arch::asm!(concat!(".weak ", $name), concat!("mov {}, [rip + ", $name, "@GOTPCREL]"), out(reg) address);
+            std::mem::transmute::<usize, Option<extern "C" fn()>>(address)
+        }
+    }};
+}
+
 /// ThreadSanitizer's shadow memory lies where our stacks and the restorer would, so such a rank has no second stacks and no checkpoints.
 pub fn has_thread_sanitizer() -> bool {
-    let address: usize;
-    // SAFETY: it reads an entry that the loader has filled in.
-    unsafe { std::arch::asm!(".weak __tsan_init", "mov {}, [rip + __tsan_init@GOTPCREL]", out(reg) address) };
-    address != 0
+    weak!("__tsan_init").is_some()
+}
+
+/// Starts the process's sanitizer, as its `.preinit_array` would. That must come before libc's functions are used, and may be repeated.
+pub fn start() {
+    let all = [weak!("__asan_init"), weak!("__tsan_init"), weak!("__lsan_init"), weak!("__msan_init")];
+    all.into_iter().flatten().for_each(|start| start());
 }
 
 /// Starts the program again if it has ThreadSanitizer, which needs the kernel's usual layout. It calls nothing that a sanitizer replaces.

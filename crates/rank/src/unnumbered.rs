@@ -27,6 +27,7 @@ use holdfast_shm::{Cursor, OutcomeHeader};
 use rustix::time::ClockId;
 
 use crate::link::seconds;
+use crate::readings::Value;
 use crate::runtime::Runtime;
 use crate::{counter, turns};
 
@@ -42,9 +43,6 @@ const GIVEN_MAX: usize = 4096;
 const MPI_THREAD: u64 = 1;
 /// The name of the thread that a process begins with.
 pub(crate) const FIRST_THREAD: u64 = 0;
-
-/// An `i64`, or a positive `f64`, whose bits are in the same order.
-type Value = [u8; 8];
 
 /// One of the caller's clocks.
 #[derive(Clone, Copy)]
@@ -121,7 +119,6 @@ struct Reader {
     sites: BTreeMap<Site, Run>,
     /// Of the other clocks.
     latest: Latest,
-    made: u64,
 }
 
 /// The readings at one site since the last message.
@@ -277,11 +274,6 @@ impl Runtime {
         act(self, holdfast_image::thread_name(), MESSAGES.get(), reader)
     }
 
-    /// How many such readings the caller has made.
-    pub fn unnumbered_readings(&mut self) -> u64 {
-        if holdfast_image::has_started_threads() { self.with_own_reader(|_, _, _, reader| reader.made) } else { 0 }
-    }
-
     /// The least of these values that a `wanted` thread may yet be given by the clock of `key`.
     fn first_due(&mut self, key: Key, values: Range<i64>, wanted: impl Fn(u64) -> bool) -> Option<(i64, Key)> {
         let is_replay = self.has_more_to_replay() || self.may_be_repeating();
@@ -342,7 +334,6 @@ impl Runtime {
             // A repetition was behind the other threads in the first run too.
             let value = value.max(if run.was_repeated { floor } else { floor.max(shown) }).to_le_bytes();
             run.made += 1;
-            reader.made += 1;
             let latest = if clock.is_shared { &mut runtime.unnumbered.latest } else { &mut reader.latest };
             latest.insert((clock.kind, clock.number), (value, now));
             if clock.is_shared {

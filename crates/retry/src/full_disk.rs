@@ -4,7 +4,7 @@ use core::ffi::{CStr, c_int, c_void};
 
 use holdfast_image_format::retrying::{self, is_on_disk};
 
-use crate::{Arguments, defer_signals, repeat};
+use crate::{Arguments, defer_signals, last_error, repeat};
 
 const CANCEL_ASYNCHRONOUS: c_int = 1;
 
@@ -14,8 +14,7 @@ unsafe extern "C" {
 
 /// Whether the call that has just failed is to be made again, for which this has paused. It wrote to this `file`, or made a name.
 pub(crate) fn awaits_room(file: Option<c_int>) -> bool {
-    // SAFETY: every thread has an `errno`.
-    matches!(unsafe { *libc::__errno_location() }, libc::ENOSPC | libc::EDQUOT) && retrying::awaits_room(file)
+    matches!(last_error(), libc::ENOSPC | libc::EDQUOT) && retrying::awaits_room(file)
 }
 
 /// For a call that writes to the descriptor in its argument number `AT`.

@@ -6,10 +6,10 @@
 use core::ffi::{CStr, c_char, c_long};
 use core::sync::atomic::{AtomicPtr, Ordering::Relaxed};
 
-use holdfast_image_format::retrying::{ADDED, Strings, preloaded, strings, with_library};
+use holdfast_image_format::retrying::{ADDED, Strings, exec_consenting, preloaded, strings, with_library};
 
 use crate::redirect::{Wrapper, redirect};
-use crate::{is_interrupted, repeat, retry, retry_open};
+use crate::{is_interrupted, repeat, retry_exec, retry_open};
 
 static OWN_PATH: AtomicPtr<c_char> = AtomicPtr::new(core::ptr::null_mut());
 
@@ -38,14 +38,23 @@ const WRAPPERS: [(&CStr, Wrapper); 15] = {
 /// As for the system call.
 unsafe extern "C" fn wrapper<const NUMBER: c_long>(a: usize, b: usize, c: usize, d: usize, e: usize) -> usize {
     // SAFETY: the caller says so.
-    let (call, arguments) =
-        (|c: usize| unsafe { libc::syscall(NUMBER, a, b, c, d, e, 0usize) as usize }, [a, b, c, d, e, 0]);
+    let call = || unsafe { libc::syscall(NUMBER, a, b, c, d, e, 0usize) as usize };
     match NUMBER {
-        libc::SYS_open => retry_open(|| call(c), arguments),
+        libc::SYS_open => retry_open(call, [a, b, c, d, e, 0]),
         // SAFETY: the caller says so.
-        libc::SYS_execve => unsafe { keeping_library(a, c as _, |it| retry(|| call(it as usize), arguments)) },
-        _ => repeat(|| call(c), |result| result == usize::MAX && is_interrupted()),
+        libc::SYS_execve => unsafe { keeping_library(a, c as _, |environment| exec(a, b, environment)) },
+        _ => repeat(call, |result| result == usize::MAX && is_interrupted()),
     }
+}
+
+/// # Safety
+/// As for `execve`.
+unsafe fn exec(program: usize, words: usize, environment: Strings) -> usize {
+    // SAFETY: the caller says so.
+    let call =
+        |offer: usize| unsafe { libc::syscall(libc::SYS_execve, program, words, environment, offer, 0usize, 0usize) };
+    let attempt = |offer| Some(retry_exec(|| call(offer) as usize, [0; 6])).filter(|it| *it != usize::MAX).ok_or(());
+    exec_consenting(attempt).unwrap_or(usize::MAX)
 }
 
 /// # Safety
@@ -67,7 +76,9 @@ pub(crate) fn on_load() {
         added.inspect(|&at| list.add(at).copy_from(list.add(at + 1), strings(list.cast()).count() - at));
         if libc::dladdr(on_load as _, &raw mut own) != 0 {
             OWN_PATH.store(own.dli_fname.cast_mut(), Relaxed);
-            let wanted = WRAPPERS.into_iter().filter(|(name, _)| added.is_some() || *name == c"execve");
+            let wanted = WRAPPERS
+                .into_iter()
+                .filter(|(name, _)| added.is_some() || [c"execve", c"kill", c"lseek"].contains(name));
             wanted.for_each(|(name, wrapper)| redirect(c"libc.so.6", name, wrapper));
             added.inspect(|_| crate::inherited::on_load());
         }

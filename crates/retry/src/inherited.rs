@@ -2,7 +2,7 @@
 
 use core::ffi::{c_int, c_long};
 
-use holdfast_image_format::supervision::{F_GETSIG, PIPE_FOR_FILE, REPEATED_LOAN};
+use holdfast_image_format::supervision::{F_GETSIG, PIPE_FOR_FILE, REPEATED_LOAN, may_store_to_loan};
 
 use crate::full_disk::cancellable;
 use crate::redirect::{Wrapper, redirect};
@@ -76,8 +76,10 @@ fn noting_refusal(result: c_long, error: c_int, file: c_int) -> c_long {
 /// # Safety
 /// As for the system call.
 unsafe extern "C" fn map(at: usize, length: usize, access: c_int, flags: c_int, file: c_int, offset: usize) -> c_long {
-    let stores = flags & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED && access & libc::PROT_WRITE != 0;
-    (stores && loan_mark(file) != 0).then(|| report(libc::SYS_pwrite64, file));
+    let is_shared = flags & (libc::MAP_SHARED | libc::MAP_ANONYMOUS) == libc::MAP_SHARED;
+    if is_shared && may_store_to_loan(loan_mark(file), access) {
+        report(libc::SYS_pwrite64, file);
+    }
     let [access, flags, descriptor] = [access, flags, file].map(c_long::from);
     // SAFETY: the caller says so.
     let start = unsafe { libc::syscall(libc::SYS_mmap, at, length, access, flags, descriptor, offset) };

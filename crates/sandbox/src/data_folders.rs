@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use crate::defaults::LOCAL_POOL_PREFIX;
 use crate::private_files::{is_closed, unless_unreadable};
+use crate::proc_links::NumberedFolder;
 
 /// The name of an empty file in each data folder.
 pub const DATA_MARK: &str = ".holdfast-data";
@@ -27,14 +28,16 @@ pub fn is_local_pools(folder: &Path) -> bool {
 /// Those of the agents that run on this computer. Another user's are closed by their mode, except to root.
 pub fn data_folders_in_use() -> io::Result<Vec<PathBuf>> {
     let mut found = Vec::new();
-    for process in unless_unreadable(Path::new("/proc").read_dir())?.into_iter().flatten().flatten() {
-        let is_ours = |program: PathBuf| program.file_name().is_some_and(|it| it.as_bytes().starts_with(b"holdfast"));
-        if !process.path().join("exe").read_link().is_ok_and(is_ours) {
-            continue;
+    let Some(processes) = unless_unreadable(NumberedFolder::open("/proc"))? else { return Ok(found) };
+    let is_ours = |program: PathBuf| program.file_name().is_some_and(|it| it.as_bytes().starts_with(b"holdfast"));
+    for id in processes.numbers(usize::MAX)? {
+        if processes.read_link(&format!("{id}/exe")).is_ok_and(is_ours)
+            && let Some(descriptors) = unless_unreadable(NumberedFolder::open(&format!("/proc/{id}/fd")))?
+        {
+            let numbers = unless_unreadable(descriptors.numbers(DESCRIPTORS_SEARCHED))?.into_iter().flatten();
+            let mut files = numbers.flat_map(|number| descriptors.read_link(&number.to_string()));
+            found.extend(files.find(|file| file.ends_with(DATA_MARK)).and_then(|mark| Some(mark.parent()?.to_owned())));
         }
-        let descriptors = unless_unreadable(process.path().join("fd").read_dir())?.into_iter().flatten().flatten();
-        let mut files = descriptors.take(DESCRIPTORS_SEARCHED).flat_map(|descriptor| descriptor.path().read_link());
-        found.extend(files.find(|file| file.ends_with(DATA_MARK)).and_then(|mark| Some(mark.parent()?.to_owned())));
     }
     Ok(found)
 }

@@ -9,7 +9,7 @@ use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::fs::{self, AtFlags, Mode, OFlags, RawDir, Stat};
 use rustix::io::{Errno, Result};
@@ -21,6 +21,7 @@ use crate::defaults::{LOCAL_POOL_PREFIX, folder_of_jobs};
 use crate::mounts::{cover_folder, text, unless_gone};
 use crate::policy::{OWN_PREFIX, RECORD_LINKS, resolved};
 use crate::private_files::unless_unreadable;
+use crate::proc_links::NumberedFolder;
 use crate::subprocess::{in_subprocess, last_error};
 
 /// The source of a sandbox's covers, by which it is found. Those of one folder of jobs have the same.
@@ -44,11 +45,16 @@ fn cover_everywhere(folder: &Path) -> io::Result<()> {
     // Covers are made read-only when all mounts are in place.
     let is_sealed = |line: &str| line.contains(&cover) && line.split(' ').nth(5).is_some_and(|it| it.starts_with("ro"));
     let (mut seen, mut outcome) = (BTreeSet::new(), Ok(()));
-    seen.extend(fs::stat("/proc/self/ns/mnt").map(|it| it.st_ino));
-    for process in Path::new("/proc").read_dir()? {
-        let process = process?.path();
+    let processes = NumberedFolder::open("/proc")?;
+    seen.extend(processes.read_link("self/ns/mnt"));
+    for process in processes.numbers(usize::MAX)? {
+        // Most processes share a few namespaces, and reading the link costs less than opening it.
+        if unless_unreadable(processes.read_link(&format!("{process}/ns/mnt")))?.is_none_or(|it| seen.contains(&it)) {
+            continue;
+        }
+        let process = PathBuf::from(format!("/proc/{process}"));
         let Some(namespace) = unless_unreadable(std::fs::File::open(process.join("ns/mnt")))? else { continue };
-        let id = fs::fstat(&namespace)?.st_ino;
+        let id = PathBuf::from(format!("mnt:[{}]", fs::fstat(&namespace)?.st_ino));
         if !seen.contains(&id)
             && let Some(mounts) = unless_unreadable(std::fs::read(process.join("mountinfo")))?
             && seen.insert(id)

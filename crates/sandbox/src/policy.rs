@@ -71,6 +71,8 @@ pub struct Policy {
     pub system_v: Option<SystemV>,
     /// It may run where the kernel has no means to confine it.
     pub(crate) allows_unconfined: bool,
+    /// It may run what cannot be supervised or traced.
+    pub allows_unsupervised: bool,
     /// The library that has a supervised command retry the calls that signals interrupt.
     pub retry_library: Option<PathBuf>,
 }
@@ -98,6 +100,7 @@ impl Policy {
             own_folders: OwnFolders::default(),
             system_v: None,
             allows_unconfined: false,
+            allows_unsupervised: false,
             retry_library: None,
         }
     }
@@ -247,8 +250,8 @@ impl Policy {
     }
 
     /// The hidden names and the data folders that are there now. A rule of its own decides for a data folder that has one.
-    fn own_paths(&self) -> io::Result<BTreeSet<PathBuf>> {
-        let mut seen = data_folders_in_use()?;
+    fn own_paths(&self, data_folders: Vec<PathBuf>) -> io::Result<BTreeSet<PathBuf>> {
+        let mut seen = data_folders;
         for folder in BTreeSet::from_iter(self.hidden_names.iter().map(|(folder, _)| folder)) {
             let may_be_own = |entry: &DirEntry| {
                 let path = entry.path();
@@ -267,7 +270,12 @@ impl Policy {
 
     /// The rules for what exists now, all that is private included, and for the writable folders that lead to them.
     pub(crate) fn existing_rules(&self) -> io::Result<BTreeMap<PathBuf, Access>> {
-        let (mut covered, private, files) = (self.own_paths()?, self.private_paths()?, &self.private_files);
+        self.rules_with(data_folders_in_use()?)
+    }
+
+    /// The same, if the running agents have these `data_folders`.
+    pub(crate) fn rules_with(&self, data_folders: Vec<PathBuf>) -> io::Result<BTreeMap<PathBuf, Access>> {
+        let (mut covered, private, files) = (self.own_paths(data_folders)?, self.private_paths()?, &self.private_files);
         // The search may have been made for another of the job's policies.
         let is_unwanted = |it: &&PathBuf| !files.is_granted(it) && !files.is_in_use(it) && it.is_dir();
         covered.extend(private.iter().filter(is_unwanted).cloned());

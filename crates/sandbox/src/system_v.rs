@@ -78,6 +78,40 @@ pub enum Ruling {
     Refused(String),
 }
 
+/// Which object a call is about. A number stands for its kind.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SystemVTarget {
+    /// None, since it only lists them.
+    Listing,
+    /// A new one without a key.
+    Private(usize),
+    /// That of this id.
+    Id(usize, i32),
+    /// That of a key, or whichever a 32-bit program means.
+    Any,
+}
+
+impl SystemVTarget {
+    /// None unless [`SystemV::filter`] picks the `call`.
+    pub fn of(call: &seccomp_data) -> Option<SystemVTarget> {
+        SystemV::picks(call).then_some(())?;
+        let Some(index) = kind_of(call) else { return Some(SystemVTarget::Any) };
+        let (kind, first) = (&KINDS[index], call.args[0] as i32);
+        Some(match c_long::from(call.nr) {
+            number if number == kind.control.0 && kind.listing.contains(&(call.args[kind.control.1] as i32)) => {
+                SystemVTarget::Listing
+            }
+            number if number != kind.get.0 => SystemVTarget::Id(index, first),
+            _ if first == libc::IPC_PRIVATE => SystemVTarget::Private(index),
+            _ => SystemVTarget::Any,
+        })
+    }
+}
+
+fn kind_of(call: &seccomp_data) -> Option<usize> {
+    KINDS.iter().position(|kind| call.arch != I386 && kind.calls().any(|it| it == call.nr.into()))
+}
+
 /// The objects that a job has made under one agent, or at its launcher. Clones share them.
 #[derive(Clone, Debug, Default)]
 pub struct SystemV(Arc<Mutex<BTreeSet<(usize, i32)>>>);
@@ -104,19 +138,17 @@ impl SystemV {
 
     /// None unless it is such a call.
     pub fn judge(&self, call: &seccomp_data) -> Option<Ruling> {
-        SystemV::picks(call).then_some(())?;
+        if SystemVTarget::of(call)? == SystemVTarget::Listing {
+            return Some(Ruling::Allowed(None));
+        }
         let refuse = |what: String| {
             Some(Ruling::Refused(format!("uses System V {what}; to allow that, run it with `--allow-ipc`")))
         };
-        let is_called = |kind: &Kind| call.arch != I386 && kind.calls().any(|it| it == call.nr.into());
-        let Some(index) = KINDS.iter().position(is_called) else {
+        let Some(index) = kind_of(call) else {
             return refuse("objects from a 32-bit program".into());
         };
         let (kind, mut own) = (&KINDS[index], self.0.lock().expect("a panic aborts"));
         let (id, result) = match c_long::from(call.nr) {
-            number if number == kind.control.0 && kind.listing.contains(&(call.args[kind.control.1] as i32)) => {
-                return Some(Ruling::Allowed(None));
-            }
             number if number == kind.get.0 => match make_or_find(kind, call.args) {
                 Ok((id, is_new)) => {
                     if is_new {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use crate::arena::Arena;
+use crate::arena::{Arena, Pressure};
 use crate::tape::Cursor;
 
 /// Set in the word that says how far the rank has read, so that no read succeeds after the agent has closed.
@@ -74,31 +74,68 @@ impl SharedConnection {
 
     /// For the rank, before it shows these bytes in its log.
     pub fn note_sent(&mut self, arena: &Arena, range: &Range<Offset>) {
-        self.sent.post(arena, range);
+        append(arena, &mut self.sent, [range.start, range.end]);
     }
 
     /// For the rank, when it first reads from a record.
     pub fn note_digest(&mut self, arena: &Arena, digest: &Digest) {
-        self.digests.post(arena, digest);
+        append(arena, &mut self.digests, [digest.start, digest.length.into(), digest.checksum]);
     }
 
     /// For the agent.
     pub fn take_sent(&mut self, arena: &Arena) -> Vec<Range<Offset>> {
-        let mut ranges: Vec<Range<Offset>> = take_all(arena, &mut self.sent);
+        let mut ranges = take_all(arena, &mut self.sent, |[start, end]| start..end);
         ranges.retain(|range| arena.require(range.start <= arena.checked_offset(range.end)));
         ranges
     }
 
     /// For the agent.
     pub fn take_digests(&mut self, arena: &Arena) -> Vec<Digest> {
-        let digests: Vec<Digest> = take_all(arena, &mut self.digests);
-        digests.into_iter().map(|digest| Digest { start: arena.checked_offset(digest.start), ..digest }).collect()
+        let digest = |[start, length, checksum]: [u64; 3]| Digest {
+            start: arena.checked_offset(start),
+            length: length as u32,
+            checksum,
+        };
+        take_all(arena, &mut self.digests, digest)
     }
 }
 
-fn take_all<T: serde::de::DeserializeOwned>(arena: &Arena, head: &mut Cursor) -> Vec<T> {
-    let (mut cursor, end) = (*head, head.tape.end(arena));
-    let taken = std::iter::from_fn(|| if cursor.offset < end { cursor.collect(arena) } else { None }).collect();
-    head.trim(arena, end);
+/// Entries are plain words, since the agent reads thousands at a go on a core that a rank is missing (journal/whole-programs.md).
+fn append<const N: usize>(arena: &Arena, tail: &mut Cursor, entry: [u64; N]) {
+    tail.write(arena, entry.map(u64::to_le_bytes).as_flattened(), Pressure::Spill);
+    tail.publish_unannounced(arena, [&[], &[]]);
+}
+
+fn take_all<const N: usize, T>(arena: &Arena, head: &mut Cursor, decode: impl Fn([u64; N]) -> T) -> Vec<T> {
+    let (length, size) = (head.available(arena) as usize, size_of::<[u64; N]>());
+    if !arena.require(length.is_multiple_of(size)) {
+        return Vec::new();
+    }
+    let (mut cursor, mut taken, mut piece) = (*head, Vec::new(), [[[0; 8]; N]; 64]);
+    for start in (0..length / size).step_by(piece.len()).take_while(|_| !arena.is_corrupt()) {
+        let count = piece.len().min(length / size - start);
+        cursor.read(arena, piece[..count].as_flattened_mut().as_flattened_mut());
+        taken.extend(piece[..count].iter().map(|entry| decode(entry.map(u64::from_le_bytes))));
+    }
+    head.trim(arena, cursor.offset);
     taken
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tape::tests::arena_of;
+
+    #[test]
+    fn the_agent_takes_each_entry_once() {
+        let arena = arena_of(1 << 20);
+        let [mut ranks, mut agents] = [SharedConnection::new(&arena, 0); 2];
+        for count in [0, 1, 64, 2_000, 65] {
+            let digests = Vec::from_iter((0..count).map(|at| Digest { start: at, length: 8, checksum: !at }));
+            let ranges = Vec::from_iter((0..count).map(|at| at..at + count));
+            digests.iter().for_each(|digest| ranks.note_digest(&arena, digest));
+            ranges.iter().for_each(|range| ranks.note_sent(&arena, range));
+            assert_eq!((agents.take_digests(&arena), agents.take_sent(&arena)), (digests, ranges));
+        }
+    }
 }

@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 #[repr(C, align(64))]
 pub struct Demands {
     made: AtomicU32,
+    /// The number of the last one that the rank waits for.
+    urgent: AtomicU32,
     met: AtomicU32,
     is_awaited: AtomicBool,
 }
@@ -14,7 +16,17 @@ pub struct Demands {
 impl Demands {
     /// Makes the rank take a checkpoint before it next publishes anything. Any thread of the rank or its agent may call this.
     pub fn add(&self) {
+        self.urgent.fetch_max(self.made.fetch_add(1, SeqCst) + 1, SeqCst);
+    }
+
+    /// The rank goes on, but its next checkpoint must be a saved one, and not one in memory.
+    pub fn add_without_wait(&self) {
         self.made.fetch_add(1, SeqCst);
+    }
+
+    /// Changes with each [`Self::add`].
+    pub fn last_urgent(&self) -> u32 {
+        self.urgent.load(SeqCst)
     }
 
     /// How many there have been.
@@ -27,10 +39,15 @@ impl Demands {
         self.met.store(count, SeqCst);
     }
 
-    /// Whether any is later than the last saved checkpoint.
+    /// Whether any that the rank waits for is later than the last saved checkpoint.
     #[inline]
     pub fn are_unmet(&self) -> bool {
-        self.made.load(SeqCst) != self.met.load(SeqCst)
+        self.urgent.load(SeqCst) > self.met.load(SeqCst)
+    }
+
+    /// Whether any at all is.
+    pub fn need_save(&self) -> bool {
+        self.made.load(SeqCst) > self.met.load(SeqCst)
     }
 
     /// Says whether the rank stands still until they are met.
@@ -45,6 +62,7 @@ impl Demands {
 
     pub(crate) fn reset(&self) {
         self.made.store(0, SeqCst);
+        self.urgent.store(0, SeqCst);
         self.meet(0);
         self.set_awaited(false);
     }

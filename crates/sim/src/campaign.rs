@@ -1,7 +1,7 @@
 //! Running one scenario, or many seeds on several threads.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::{self, AssertUnwindSafe};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -42,6 +42,9 @@ pub struct Campaign {
     pub failures: BTreeMap<u64, Violation>,
     /// In how many seeds each mark was reached.
     pub marks: BTreeMap<&'static str, u64>,
+    /// The seeds in which a job has halted or taken survivors back, and those in which one has failed, however rightly.
+    pub halted: BTreeSet<u64>,
+    pub lost: BTreeSet<u64>,
     pub simulated: u64,
     pub events: u64,
 }
@@ -54,6 +57,8 @@ pub fn run_seeds(seeds: Range<u64>, threads: usize, scenario: impl Fn(u64) -> Sc
             let outcome = run(&scenario(seed), false);
             let mut campaign = campaign.lock().expect("panics are caught");
             campaign.failures.extend(outcome.violation.map(|violation| (seed, violation)));
+            campaign.halted.extend(outcome.has_halted.then_some(seed));
+            campaign.lost.extend(outcome.endings.iter().any(|ending| ending.code != 0).then_some(seed));
             outcome.marks.into_keys().for_each(|mark| *campaign.marks.entry(mark).or_default() += 1);
             campaign.simulated += outcome.duration;
             campaign.events += outcome.events;

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug S11.
+# Needs idle cores, since 15,000 steps on eleven machines must end within a limit.
 """A rank's machine is cut off for 5 s, unharmed, while both of its holders are destroyed. The job must go on.
 
 Its live process is then the rank's only state. `cut-host-is-last-copy.py control` makes no cut. As root, with iproute2.
@@ -49,7 +50,8 @@ def trial(folder, cuts):
             code = job.wait(100)
         except subprocess.TimeoutExpired:
             state = json.loads(pool.ask("status", "--json").stdout)["jobs"][0]
-            print(f"100 s after rank {rank}'s machine {host} came back unharmed: {state['state']}, {state['reason']}")
+            print(f"100 s after rank {rank}'s machine {host} came back unharmed: {state['state']}, {state['reason']}; it has printed "
+                  f"{stdout.stat().st_size} of {len(expected)} bytes, the last {time.time() - stdout.stat().st_mtime:.0f} s ago")
             return 1
         same = stdout.read_bytes() == expected
         print(f"the job ended with code {code} and {'the same' if same else 'OTHER'} bytes")

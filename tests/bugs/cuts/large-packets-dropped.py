@@ -39,7 +39,7 @@ def trial(folder, style):
         printed = stdout.stat().st_size
         time.sleep(45)
         reply = pool.ask("status", "--json")
-        state = json.loads(reply.stdout)["jobs"][0]["state"] if reply.returncode == 0 else "nothing"
+        state = json.loads(reply.stdout)["jobs"][0]["state"] if reply.stdout and "has not caught up" not in reply.stderr else "nothing"
         went_on = stdout.stat().st_size > printed
         print(f"a minute after {victim} lost large packets, the job {'goes on' if went_on else 'stands still'} and says {state}")
         return 0 if went_on or state == "paused" else 1

@@ -28,7 +28,7 @@ class Pool:
         token = self.folder / "token"
         token.write_text(secrets.token_hex(32))
         token.chmod(0o600)
-        self.env = {**os.environ, "HOLDFAST_TOKEN_FILE": str(token)}
+        self.env = {**os.environ, "HOLDFAST_TOKEN_FILE": str(token), "HOLDFAST_OVERSUBSCRIBE": "1"}
 
     def __enter__(self):
         try:
@@ -101,7 +101,7 @@ class Pool:
 
     def machines(self):
         reply = self.ask("status", "--json")
-        return json.loads(reply.stdout)["machines"] if reply.returncode == 0 else []
+        return json.loads(reply.stdout)["machines"] if reply.stdout and "has not caught up" not in reply.stderr else []
 
     @staticmethod
     def pids(space):

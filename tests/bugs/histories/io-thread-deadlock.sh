@@ -1,5 +1,6 @@
 #!/bin/bash
 # Bug M9.
+# Needs idle cores, since each write waits for the launcher, and a run has 120 s.
 # Under MPI_THREAD_MULTIPLE one thread writes a file while another sends, or writes by MPI-IO. No fault is needed.
 # A run counts as hung if its files have not grown for 10 s.
 here=$(dirname "$(readlink -f "$0")")

@@ -1,5 +1,6 @@
 #!/bin/bash
 # Bug M9.
+# Needs idle cores, since each of its 3,000 reads waits for the launcher, and a run has 50 s.
 # One thread reads an input file while the main thread exchanges messages, and makes no file call. One rank is killed.
 here=$(dirname "$(readlink -f "$0")")
 holdfast=$(readlink -f "${HOLDFAST:-dist/bin/holdfast}")

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 # Bug R5.
 """A machine is paused while its rank writes a file in bulk. The rank is replaced, and the user cancels the job and runs it
-again with another setting. That run ends well. Then the machine wakes. The finished file must not change.
-
-With --control the ranks write through the launcher."""
+again with another setting. That run ends well. Then the machine wakes. The finished file must not change."""
 
 import os
 import signal
@@ -17,8 +15,6 @@ from harness import Job, NotLanded, Pool, until
 
 
 def main(folder):
-    if "--control" in sys.argv:
-        os.environ["HOLDFAST_DIRECT_WRITES"] = "off"
     pool, home = Pool(folder, 5, "--slots 1 --cores 1"), folder / "job1"
     home.mkdir()
     (home / "setting").write_text("A 6\n")

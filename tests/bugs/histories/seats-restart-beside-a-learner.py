@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 # Bug S841.
+# Needs idle cores, since its cut must come before a learner has caught up.
 """A seat drains. While its successor is still a learner, it and two more restart with their own disks. The pool must resume by itself."""
+
+import glob
 
 import harness
 from harness import NotLanded, Pool, say, until
@@ -14,7 +17,7 @@ def main(folder):
     founder = min(seats, key=lambda seat: next(line for line in (folder / f"m{seat.number}.log").open() if "serving=true" in line))
     restarted = [seat for seat in seats if seat is not founder][:3]
     restarted[0].agent.terminate()
-    if not until(lambda: any(successor.disk.rglob("*.wal")), 30, 0.001):
+    if not until(lambda: glob.glob("**/*.wal", root_dir=successor.disk, recursive=True), 30, 0.001):
         raise NotLanded("the successor got no log")
     pool.power_off(*restarted)
     if not until(lambda: pool.status(founder).get("majority") is False, 30, 0.2):

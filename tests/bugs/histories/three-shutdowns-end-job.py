@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug S1.
+# Needs idle cores, since its faults must land within a short time.
 """The machine of a rank that only receives is shut down as init or a batch system does it: SIGTERM to all its processes,
 and SIGKILL two seconds later. That happens four times, with every rank saved three times in between.
 

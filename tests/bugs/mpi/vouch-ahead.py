@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug R2.
+# Needs idle cores, since ten losses must land within 90 s.
 """One machine is destroyed, once, under two ranks that talk within it. Their journals were cut at different moments, and
 the job is stopped as not deterministic. It is a race, so up to twenty machines are destroyed, one after each recovery."""
 import random

@@ -4,7 +4,7 @@
 import sys
 
 sys.dont_write_bytecode = True
-from rig import main, need, sh
+from rig import main, need, sh, size
 
 
 def scenario(pool):
@@ -18,7 +18,7 @@ def scenario(pool):
     need("the agent to exit", lambda: pool.agents[host].poll() is not None, 110)
 
     def has_image(name):
-        return any(it.stat().st_size > 1 << 20 for it in (pool.folder / name).glob("parcels/1-0-*") if not it.suffix)
+        return any(size(it) > 1 << 20 for it in (pool.folder / name).glob("parcels/1-0-*") if not it.suffix)
 
     copies = sum(has_image(name) for name in pool.alive if name != host)
     return copies == 3, f"when the agent exited, {copies} other machines had the checkpoint"

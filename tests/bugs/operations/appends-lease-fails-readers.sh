@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug A143. Expected to fail.
+# Bug A143.
 exec "$(dirname "$0")/watchers-lease-fails-readers.py" append

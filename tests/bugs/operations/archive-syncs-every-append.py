@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug A44. Expected to fail.
+# Needs idle cores, since it asserts a time.
 """A rank appends to two files in turn, every 10 ms. Fewer than half of the appends may cost the launcher a sync.
 With --control the job has no archive."""
 import subprocess

@@ -18,6 +18,19 @@ static void model(char **argv) {
         if (!rank) fprintf(log, "step %d\n", step), fflush(log), usleep(1000), more = step % 500 || access("end", F_OK);
 }
 '''
+# Most kills fall between two calls.
+REFUSALS_MAX = 5
+
+
+def accepted(desk, pool, job):
+    """After a kill amid the very call that appends, nothing shows whose bytes those are. That alone may take --force."""
+    need("the launcher", lambda: job.events("accepted") or job.code() is not None)
+    if job.code() == 1 and "was writing" in job.said() and "results.log" in job.said():
+        if sum("was writing" in it.said() and it.code() == 1 for it in desk.launchers) > REFUSALS_MAX:
+            return job
+        note(job.said())
+        return accepted(desk, pool, desk.start("attach", "--force", pool))
+    return job
 
 
 def scenario(desk):
@@ -25,7 +38,7 @@ def scenario(desk):
     log.touch()
     job = desk.start("run", pool, "-n", 2, desk.build("model", SOURCE))
     for turn in range(20):
-        need("the launcher", lambda job=job: job.events("accepted") or job.code() is not None)
+        job = accepted(desk, pool, job)
         lost = [line for line in theirs if line not in log.read_text()]
         if lost or job.code() is not None or time.time() > BEGAN + 120:
             break
@@ -39,6 +52,7 @@ def scenario(desk):
             file.flush()
             os.fsync(file.fileno())
         job = desk.start("attach", pool)
+    job = accepted(desk, pool, job)
     (desk.work / "end").touch()
     if job.wait() is None or not theirs:
         raise Missed(f"the job gave {job.code()}: {job.said()}")

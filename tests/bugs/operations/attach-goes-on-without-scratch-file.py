@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug A107. Expected to fail.
+# Bug A107.
 """A closed scratch file is removed while the job has no launcher. `attach` must not end with 0 and another sum (P1)."""
 import signal
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug A1. Expected to fail.
+# Bug A1.
 """The launcher is killed just as it has made a name, which another program then removes. `attach` must not make it again."""
 import signal
 import subprocess

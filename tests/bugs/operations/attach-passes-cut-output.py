@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug A192. Expected to fail.
+# Bug A192.
 """`logs` and `attach` give 0 only for the whole output. The spool of an ended job, which nobody has been shown, is emptied."""
 from desk import PRELUDE, main, need
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug V120. Expected to fail.
+# Bug V120.
 """A rank sets a flag in a file, another program resets it, and the launcher is killed at once. `attach` must not set it again. It is a race."""
 import os
 import signal

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug A101. Expected to fail.
+# Bug A101.
 """A launcher gets SIGUSR1 between the end of its failed job and the automatic restart. The restarted ranks must get that.
 
 strace slows the launcher down there. With --control the signal comes before the loss."""

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug A140. Expected to fail.
+# Bug A140.
 """A rank that takes SIGUSR1 without a handler must get it again after an automatic restart."""
 import signal
 

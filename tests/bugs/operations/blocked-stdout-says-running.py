@@ -7,7 +7,7 @@ import sys
 import time
 
 sys.dont_write_bytecode = True
-from rig import OFTEN, main, need
+from rig import OFTEN, main, need, size
 
 
 def scenario(pool):
@@ -19,7 +19,7 @@ def scenario(pool):
     limits = ["--output-budget", "4M", "--log-budget", "8M", "--log-disk", "8M"]
     large = pool.run(2, 10**7, 1000, "pad=6000", options=[*OFTEN, *limits], stdout=pipe)
     time.sleep(40)
-    kept = max(sum(file.stat().st_size for file in (pool.folder / name).glob("parcels/*")) for name in pool.alive) >> 20
+    kept = max(sum(size(file) for file in (pool.folder / name).glob("parcels/*")) for name in pool.alive) >> 20
     ended = not any(os.path.exists(f"/proc/{pid}") for _, pid in small.places().values())
     first, second = pool.job(1), pool.job(2)
     holds = not (ended and first[0] == "running") and kept < 48

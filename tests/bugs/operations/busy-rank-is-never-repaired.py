@@ -5,7 +5,7 @@ job outlives that machine too."""
 import sys
 
 sys.dont_write_bytecode = True
-from rig import OFTEN, expected, main, need, within
+from rig import OFTEN, expected, main, need, size, within
 
 RANKS, STEPS = 3, 400
 
@@ -24,7 +24,7 @@ def scenario(pool):
             fault(holder)
 
     def has_image(name):
-        return any(it.stat().st_size > 1 << 16 for it in (pool.folder / name).glob("parcels/1-0-*") if not it.suffix)
+        return any(size(it) > 1 << 16 for it in (pool.folder / name).glob("parcels/1-0-*") if not it.suffix)
 
     if not within(35, lambda: sum(has_image(name) for name in pool.alive if name != host) >= 2):
         return False, "35 s after its holders were lost, rank 0 lacks its copies"

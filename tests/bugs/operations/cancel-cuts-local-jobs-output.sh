@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug A200. Expected to fail.
+# Bug A200.
 exec "$(dirname "$0")/cancel-cuts-next-jobs-output.py" local

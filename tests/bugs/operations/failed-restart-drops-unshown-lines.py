@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug A100. Expected to fail.
+# Bug A100.
 """A restart cannot print the old job's unshown lines, and then fails. The next must print them (P45)."""
 import os
 import subprocess

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug A184. Expected to fail.
+# Bug A184.
 exec "$(dirname "$0")/one-bad-block-voids-undo-log.py" --shortened

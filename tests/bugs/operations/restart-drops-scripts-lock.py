@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V100. Expected to fail.
+# Bug V100.
 """A script takes a lock, and waits for its program. `restart` must take that lock again, or name it.
 With --control the script executes the program."""
 import subprocess

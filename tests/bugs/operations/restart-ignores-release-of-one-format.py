@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 # Bug O11.
-"""A job of another build with the same format is restarted. That must ask for `--release` before any file changes, and heed it."""
+"""A job of another build with the same format is restarted from an archive that has lost its copy of that build.
+That must ask for `--release` before any file changes, and heed it."""
 import shutil
 
 from desk import HOLDFAST, PRELUDE, main
@@ -21,6 +22,7 @@ def scenario(desk):
     job.until_printed("written")
     job.stop()
     (desk.work / "end").touch()
+    (archive / "release.tar.lz4").unlink()
     refused = desk.start("restart", archive)
     if refused.wait() != 1 or "--release" not in refused.said() or not (desk.work / "result").exists():
         return False, f"without --release, code {refused.code()}: {refused.said()}"

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug A102. Expected to fail.
+# Bug A102.
 exec "$(dirname "$0")/restart-keeps-commands-times.py" xattr

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug A191. Expected to fail.
+# Bug A191.
 exec "$(dirname "$0")/restart-keeps-update-with-old-time.py" --touch

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug A103. Expected to fail.
+# Bug A103.
 exec "$(dirname "$0")/restart-loses-unnamed-output.py" elsewhere

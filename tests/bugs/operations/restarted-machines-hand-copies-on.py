@@ -5,7 +5,7 @@ Two of those are destroyed. The last must hand its copies to a newcomer, and tha
 import sys
 
 sys.dont_write_bytecode = True
-from rig import OFTEN, Missed, expected, main, need, within
+from rig import OFTEN, Missed, expected, main, need, size, within
 
 STEPS = 600
 
@@ -24,7 +24,7 @@ def scenario(pool):
         raise Missed("there are not two copysets, one with three seats")
 
     def gets_copies(name):
-        images = lambda rank: [it for it in (pool.folder / name).glob(f"parcels/1-{rank}-*") if it.stat().st_size > 1 << 16]
+        images = lambda rank: [it for it in (pool.folder / name).glob(f"parcels/1-{rank}-*") if size(it) > 1 << 16]
         return within(60, lambda: all(map(images, ranks)))
 
     for name in off:

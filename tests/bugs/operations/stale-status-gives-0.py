@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug T101. Expected to fail.
+# Bug T101.
 """Without a majority, `status` and `jobs` may be out of date, so they must exit with 1 (P120)."""
 import sys
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug H801. Expected to fail.
+# Needs idle cores, since it asserts a time.
 """A holder stops receiving full-sized packets, and the ranks fill their logs. The job must not stand still for 10 s without
 saying `paused`. It needs `nft`, which is used only inside that machine's namespace."""
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug O102. Expected to fail.
+# Bug O102.
 """An agent of an earlier release was killed when it had deleted an ended job's files, and its history still lacked that end.
 Such a folder is made here from a live one. This release must take it."""
 import shutil

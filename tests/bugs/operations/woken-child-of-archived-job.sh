@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug A109. Expected to fail.
+# Bug A109.
 exec "$(dirname "$0")/woken-child-overwrites-next-job.py" archive

@@ -11,7 +11,7 @@ def test(lab):
     lab.start_pool(3, slots=1, disks=False)
     launcher = lab.run("-n", "1", program, 5000000, "data")
     pc.wait_for("the writes", lambda: data.exists() and data.stat().st_size > 0)
-    tracer = subprocess.Popen(["strace", "-f", "-o", trace, "-P", data, "-e", "trace=pwrite64", "-e", "inject=pwrite64:error=ENOSPC",
+    tracer = subprocess.Popen(["strace", "-f", "-o", trace, "-P", data, "-e", "trace=pwrite64,write", "-e", "inject=pwrite64,write:error=ENOSPC",
                                "-p", str(launcher.process.pid)], stderr=subprocess.DEVNULL)
     try:
         pc.wait_for("a write that finds no room", lambda: b"INJECTED" in pc.read(trace))

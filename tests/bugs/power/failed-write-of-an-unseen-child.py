@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug A13. Expected to fail.
+# Bug A13.
 """The job must hear of a failed write of the child that is the first to use a disk, also if that opens it by a 32-bit call."""
 import powercut as pc
 from thin_disk import fail_write

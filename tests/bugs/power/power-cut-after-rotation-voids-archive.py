@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug A15.
+# Needs idle cores, since the first set and the cut must both come within a job of 8 s.
 """A job compresses its history file after a set is archived. Then the launcher's computer loses power. `restart` must finish it.
 
 With --control the disk is synced just before the cut."""

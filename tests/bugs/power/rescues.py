@@ -8,10 +8,12 @@ The arguments are seeds. A seed decides the calls and the faults, but not their 
 """
 import os
 import random
+import re
 import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import powercut as pc
 
@@ -96,6 +98,8 @@ class Case:
         prepare(lab.job)
         self.stranger = Stranger(lab.job, self.dice, shares)
         self.causes = ["/log"] * shares + ["was running", "not all that"] * bool(helpers) + ["another program may"] * bool(helpers and self.loses_power)
+        # The stranger's deliveries change the job's folder, in which a power cut can leave a new name in doubt.
+        self.causes += ["was making"] * self.loses_power
 
     def expected(self, program):
         prepare(folder := self.lab.folder / "undisturbed")
@@ -133,6 +137,11 @@ class Case:
                 raise AssertionError(f"a refusal has no cause, or has changed files: {words}")
         raise AssertionError(f"not even --force goes on: {words}")
 
+    def has_named_strangers_lines(self, launcher):
+        """Whether the job has ended with 1 for a copy that does have lines of the other program's."""
+        named = re.search(r"Put any such lines back from (\S+)\. All else is complete", launcher.stderr())
+        return launcher.wait(0) == 1 and named and b"theirs" in Path(named[1]).read_bytes()
+
     def run(self, program):
         lab, expected = self.lab, self.expected(program)
         every = self.dice.choice(["300ms", "600s"])
@@ -156,7 +165,7 @@ class Case:
                 self.stranger.act()
             launcher = self.rescue()
         self.stranger.beside(launcher, 120)
-        if launcher.wait(0) != 0:
+        if launcher.wait(0) != 0 and not self.has_named_strangers_lines(launcher):
             raise AssertionError(f"code {launcher.wait(0)}: {launcher.stderr()}")
         everything = b"".join(contents(lab.job, hidden=True).values())
         if lost := [it for it in self.stranger.written if it not in everything]:

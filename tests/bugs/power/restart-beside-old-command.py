@@ -29,7 +29,8 @@ def restart(lab, name, program, command):
     (records,), again = lab.job.glob(".holdfast-*/commands"), lab.launch("restart", archive, pool=False)
     pc.wait_for("the old job's end", lambda: not records.exists() or again.process.poll() is not None, every=0.002)
     (lab.job / "raise").touch()
-    return again.wait(60)
+    code = again.wait(60)
+    return "finished without its old lines" if code == 1 and f"took out of {lab.job / 'log'}," in again.stderr() else code
 
 
 def test(lab):
@@ -39,7 +40,7 @@ def test(lab):
     appends = (restart(lab, "appends", program, APPENDS), pc.read(lab.job / "log").decode().split())
     raises = (restart(lab, "raises", program, RAISES), pc.read(lab.job / "count").count(b"raised"))
     # If the old command has got to the count, the restart must refuse.
-    holds = appends == (0, ["first", "new"]) and raises in ((0, 1), (1, 1), (1, 0))
+    holds = appends == ("finished without its old lines", ["first", "new"]) and raises in ((0, 1), (1, 1), (1, 0))
     return holds, f"the code and the lines are {appends}, and the code and the count {raises}"
 
 

@@ -1,9 +1,7 @@
 #!/usr/bin/env -S python3 -B
 # Bug R5.
-"""A machine stands still in a bulk write and is given up. The job is cancelled before the replay has come to that write, so the
-file is never fenced. The user runs another job, which ends well. The old process wakes, and writes into that job's output.
-
-CONTROL=1 sets HOLDFAST_DIRECT_WRITES=off."""
+"""A machine stands still in a bulk write and is given up. The job is cancelled before the replay has come to that write.
+The user runs another job, which ends well. The old process wakes, and must not write into that job's output."""
 import os
 import signal
 import powercut as pc
@@ -11,9 +9,8 @@ import powercut as pc
 
 def test(lab):
     program, data = lab.compile("bulk.c"), lab.job / "data"
-    env = {"HOLDFAST_DIRECT_WRITES": "off"} if os.environ.get("CONTROL") else {}
     lab.start_pool(4, slots=1, disks=False, beside=True)
-    first = lab.run("--checkpoint-every", "1s", "--min-machines", "4", "-n", "3", program, "a", "100", "new", env=env)
+    first = lab.run("--checkpoint-every", "1s", "--min-machines", "4", "-n", "3", program, "a", "100", "new")
     lab.wait_event("saved", rank=2)
     machine = lab.machine(lab.events("started", rank=2)[0]["machine"])
     (lab.job / "go").touch()
@@ -22,7 +19,7 @@ def test(lab):
     lab.wait_event("lost")
     lab.wait_event("paused")
     lab.ask("cancel", "1")
-    if first.wait(30) != 143 or lab.run("-n", "3", program, "b", "100", "new", env=env).wait(60) != 0:
+    if first.wait(30) != 143 or lab.run("-n", "3", program, "b", "100", "new").wait(60) != 0:
         raise pc.CannotRun("the jobs did not end as planned")
     if pc.read(data) != b"b" * (100 << 20):
         raise pc.CannotRun("the second job's output was wrong from the start")

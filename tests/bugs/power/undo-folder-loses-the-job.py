@@ -22,6 +22,8 @@ def test(lab):
     pc.wait_for("the restart", lambda: len(lab.events("archived")) > sets or second.wait(0) is not None)
     if second.wait(0) is not None:
         return False, f"restart exited with {second.wait(0)}: {second.last_words()}"
+    # While the job repeats old lines, the launcher notes those in the folder, and rightly leaves if it cannot.
+    pc.wait_for("a new line", second.stdout)
     shutil.move(folder, lab.folder / "removed")
     sets, is_told = len(lab.events("archived")), lambda: "a restart needs" in second.stderr()
     # One set may have been under way.

@@ -19,8 +19,7 @@ def test(folder):
     if stock(fresh(folder, "stock"), "-n", RANKS, program, RECORDS, 0) and short(folder / "stock"):
         raise CannotRun("stock MPICH left short files too")
     for attempt in range(3):
-        # As on any pool whose machines are not the launcher's computer.
-        job = Job(fresh(folder, f"run{attempt}"), "-n", RANKS, "--machines", 4, program, RECORDS, 0, env={"HOLDFAST_DIRECT_WRITES": "off"})
+        job = Job(fresh(folder, f"run{attempt}"), "-n", RANKS, "--machines", 4, program, RECORDS, 0)
         if job.wait() is None or "all restart files are written" not in job.stdout:
             raise CannotRun(f"the job did not come to its abort: {job.stderr[-300:]}")
         if sizes := short(job.cwd):

@@ -17,7 +17,7 @@ def test(folder):
     (hold := fresh(folder, "run") / "hold").touch()
     program, pool = build(folder, "polls_around_hold.c"), Pool(folder, machines=3, slots=1)
     job = Job(hold.parent, "-n", 1, program, pool=pool, stdin=pipe_with(b"abc"))
-    job.until("it holds", lambda: "holding" in job.stdout)
+    job.until("it holds", lambda: "holding\n" in job.stdout)
     job.process.terminate(), job.wait(), hold.unlink()
     try:
         done = subprocess.run([HOLDFAST, "attach", "--pool", pool.addresses(), "1"], cwd=job.cwd, env=pool.env, stdin=pipe_with(b"abc"),

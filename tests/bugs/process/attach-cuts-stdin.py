@@ -11,7 +11,7 @@ SIZE = 5 << 20
 def run(folder, name, program, pool, later_input):
     (hold := fresh(folder, name) / "hold").touch()
     job = Job(hold.parent, "-n", 1, program, "input", pool=pool, stdin=open(folder / "input"))
-    job.until("it holds", lambda: "holding" in job.stdout)
+    job.until("it holds", lambda: "holding\n" in job.stdout)
     job.process.terminate()
     job.wait()
     hold.unlink()

@@ -15,7 +15,7 @@ def test(folder):
     writer = subprocess.Popen(["cat", folder / "input"], stdout=subprocess.PIPE)
     cleanups.append(lambda: (writer.kill(), writer.wait()))
     job = Job(hold.parent, "-n", 1, program, "input", pool=pool, stdin=writer.stdout)
-    job.until("it holds", lambda: "holding" in job.stdout)
+    job.until("it holds", lambda: "holding\n" in job.stdout)
     job.process.terminate(), job.wait(), hold.unlink()
     command, inputs = [HOLDFAST, "attach", "--pool", pool.addresses(), "1"], [{"stdin": subprocess.DEVNULL}, {"input": INPUT[1:]}, {"input": INPUT}]
     done = [subprocess.run(command, cwd=job.cwd, env=pool.env, capture_output=True, timeout=60, **it) for it in inputs]

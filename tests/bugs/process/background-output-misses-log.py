@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E42. Expected to fail.
+# Bug E42.
 """What a command has left running must print to its rank's redirected stdout."""
 import sys
 

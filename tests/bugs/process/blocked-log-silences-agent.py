@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug T12.
+# Needs idle cores, since it fails if a healthy machine is given up.
 """An agent whose log takes nothing for a while, as on a busy disk, must stay in the pool and lose no line."""
 import contextlib
 import os

@@ -1,4 +1,4 @@
-/* Writes 64 MiB to `data` in one run, and lists the kernel's descriptors, which include that file's during direct writes. */
+/* Writes 64 MiB to `data` in one run, and lists the kernel's descriptors. */
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdio.h>

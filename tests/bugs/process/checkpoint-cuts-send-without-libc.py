@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I70. Expected to fail.
+# Bug I70.
 """A try at a checkpoint must not end a send after a part, although the program makes it by its own instruction."""
 from harness import HERE, Job, build, fresh, main
 

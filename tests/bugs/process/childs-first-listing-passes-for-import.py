@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V6. Expected to fail.
+# Bug V6.
 """The listing of a Python child that has yet to search for a module must be compared too."""
 import os
 import sys

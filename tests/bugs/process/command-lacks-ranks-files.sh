@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug E44. Expected to fail.
+# Bug E44.
 exec "$(dirname "$0")/command-lacks-ranks-descriptors.py" file

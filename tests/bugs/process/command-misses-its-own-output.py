@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V102. Expected to fail.
+# Bug V102.
 """A command must find what it has printed in the file that is its rank's stdout."""
 from harness import Job, build, fresh, main
 

@@ -1,15 +1,22 @@
 #!/usr/bin/env -S python3 -B
 # Bug I123.
-"""A clock that a linked library's constructor reads must replay."""
+"""The clocks and random bytes that a linked library's constructor reads must replay."""
 from subprocess import run
 
 from harness import HERE, build, main
 from unrecorded import replays
 
-LIBRARY = b"""#include <time.h>
+LIBRARY = b"""#include <fcntl.h>
+#include <time.h>
+#include <unistd.h>
+#include <x86intrin.h>
 struct timespec began;
-__attribute__((constructor)) static void begin(void) { clock_gettime(CLOCK_REALTIME, &began); }
-long seed(void) { return began.tv_nsec; }
+long others;
+__attribute__((constructor)) static void begin(void) {
+    clock_gettime(CLOCK_REALTIME, &began);
+    if (read(open("/dev/urandom", O_RDONLY), &others, sizeof others) > 0) others ^= clock() ^ __rdtsc();
+}
+long seed(void) { return began.tv_nsec ^ others; }
 """
 PROGRAM = r"""#include "steps.h"
 long seed(void);

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I207. Expected to fail.
+# Bug I207.
 """A library's constructor opens a scratch file named by `getpid()`, on machines with their own disks and process ids. No fault."""
 import sys
 from subprocess import run
@@ -10,23 +10,24 @@ CONTROL = "--control" in sys.argv
 LIBRARY = rb"""#include <stdio.h>
 #include <unistd.h>
 FILE *scratch;
-int id;
 __attribute__((constructor)) static void begin(void) {
     char name[32];
     if (CONTROL) access("settings", F_OK);
-    sprintf(name, "scratch.%d", id = getpid()), scratch = fopen(name, "w+");
+    sprintf(name, "scratch.%d", getpid()), scratch = fopen(name, "w+");
 }
 """
 PROGRAM = r"""#include "steps.h"
+#include <sys/syscall.h>
 extern FILE *scratch;
-extern int id;
 int main(void) {
     int own, back = -1;
     MPI_Init(0, 0), MPI_Comm_rank(MPI_COMM_WORLD, &own);
     if (pwrite(fileno(scratch), &own, sizeof own, 0) < 0) return 1;
     MPI_Barrier(MPI_COMM_WORLD);
     if (pread(fileno(scratch), &back, sizeof back, 0) < 0) return 1;
-    printf("%d %s\n", id, back == own ? "own" : "another's");
+    long kernels;
+    __asm__ volatile("syscall" : "=a"(kernels) : "a"(SYS_getpid) : "rcx", "r11");
+    printf("%ld %s\n", kernels, back == own ? "own" : "another's");
     return MPI_Finalize();
 }
 """
@@ -42,9 +43,9 @@ def test(folder):
         job = Job(cwd, "-n", 20, program, pool=pool)
         code, ids, wrong = job.wait(20), job.stdout.split()[::2], job.stdout.count("another's")
         if CONTROL or code != 0 or len(set(ids)) < 20:
-            return (code, wrong) == (0, 0), f"code {code}, {len(set(ids))} ids, and {wrong} of 20 ranks read another's data"
+            return (code, wrong) == (0, 0), f"code {code}, {len(set(ids))} of the kernels' ids, and {wrong} of 20 ranks read another's data"
         pool.close()
-    raise CannotRun("no two ranks had the same id")
+    raise CannotRun("no two ranks had the same id from their kernels")
 
 
 main(test)

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I202. Expected to fail.
+# Bug I202.
 """A library's constructor keeps `getpid()`, to know a child of `fork` by, and looks for its settings. The rank is killed."""
 import sys
 from subprocess import run

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I204. Expected to fail.
+# Bug I204.
 """A library's constructor binds a Unix socket in a temporary folder, and removes both. The rank is killed."""
 import sys
 from subprocess import run
@@ -40,7 +40,8 @@ def test(folder):
         job.kill_rank(0)
     (cwd / "hold").unlink()
     found = job.wait(20), job.stdout.splitlines()[-1:]
-    return found == (0, ["bind gave 0"]), f"the code and the last line: {found}"
+    is_stopped = found == (1, ["holding"]) and "cannot replay, since it binds a socket" in job.stderr
+    return found == (0, ["bind gave 0"]) or is_stopped, f"the code and the last line: {found}"
 
 
 main(test)

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I203. Expected to fail.
+# Bug I203.
 """A library's constructor sets `umask(077)` and makes a file. No fault is injected."""
 import sys
 from subprocess import run

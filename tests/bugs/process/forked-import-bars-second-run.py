@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V202. Expected to fail.
+# Bug V202.
 """A Python child whose first import comes after `fork` must run again, although its folder has gained a file.
 
 With --control it imports before the fork."""

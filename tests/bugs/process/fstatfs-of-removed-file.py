@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I201. Expected to fail.
+# Bug I201.
 """A library's constructor calls `fstatfs` on a removed file, as tcmalloc's does. No fault is injected."""
 import sys
 from subprocess import run

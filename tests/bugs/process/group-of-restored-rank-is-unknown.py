@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I206. Expected to fail.
+# Bug I206.
 """A restored rank names its process group, as `getpgrp` has just given it, to `posix_spawn`, a child and `F_SETOWN`."""
 import sys
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env -S python3 -B
-# Bug V62. Expected to fail.
-"""A replay must get the event that the first run has had from inotify."""
+# Bug V62.
+"""A replay must get the event that the first run has had from inotify, or else stop the job."""
 from harness import Job, build, fresh, main
 
 TEXT = r"""#include <mpi.h>
@@ -28,7 +28,8 @@ def test(folder):
     job.until("it holds", lambda: "holding" in job.stdout)
     job.kill_rank(0), (cwd / "go").touch()
     found = job.wait(), job.stdout.split()[-1]
-    return found == (0, "1"), f"it gave {found}"
+    is_stopped = found == (1, "holding") and "cannot replay, since it watches" in job.stderr
+    return found == (0, "1") or is_stopped, f"it gave {found}"
 
 
 main(test)

@@ -4,7 +4,7 @@ from subprocess import run
 from harness import HERE, HOLDFAST, Job, fresh
 
 
-def outlives_kill(folder, cases, flags=(), is_saved=False):
+def outlives_kill(folder, cases, flags=(), is_saved=False, may_stop=False):
     plug_in, program, wrong = folder / "plug-in.so", folder / "model", []
     common = [HERE / "isolated_plug_in.c", *flags, "-ldl", "-pthread"]
     run(["cc", "-o", plug_in, "-shared", "-fPIC", "-DPLUG_IN", *common], check=True)
@@ -19,7 +19,8 @@ def outlives_kill(folder, cases, flags=(), is_saved=False):
         job.kill_rank(0)
         hold.unlink()
         found = job.wait(), *((job.cwd / name).read_text().count("step") for name in ("steps", "log"))
-        if found != (0, 10, 10):
+        is_stopped = may_stop and found == (1, 5, 5) and "libc of dlmopen" in job.stderr
+        if found != (0, 10, 10) and not is_stopped:
             wrong.append(f"{way}, {what}: the code and the appended and printed lines are {found}")
     return wrong
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I205. Expected to fail.
+# Bug I205.
 """A library's constructor looks for its settings, and sets a variable for libgomp, whose constructor comes later. No fault."""
 import sys
 from subprocess import run

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V63. Expected to fail.
+# Bug V63.
 """A child must find no link to an open file whose last name its rank has removed."""
 from file_runs import agree
 from harness import main

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V201. Expected to fail.
+# Bug V201.
 """A Python child that only imports and prints must run again, although another rank keeps adding files to the job's directory.
 
 With --control the other rank writes into a folder below it."""

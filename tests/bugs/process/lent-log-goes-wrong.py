@@ -21,7 +21,7 @@ mpi.MPI_Finalize()
 HOLD = "while test -e hold; do sleep 0.02; done"
 STEADY = f"printf first; {HOLD}; printf second"
 CASES = {
-    "shorter": ("wb", f"test -e hold && printf first-and-long; {HOLD}; printf second", "<second>"),
+    "shorter": ("wb", f"test -e __pycache__/replay || printf first-and-long; {HOLD}; printf second", "<second>"),
     "appends": ("ab", STEADY, "<firstsecond>"),
     "attach": ("wb", STEADY, "<firstsecond>"),
     "restart": ("ab", STEADY, "<firstsecond>"),
@@ -46,7 +46,7 @@ def run(folder, pool, name):
         ended = pool.ask("attach", "1") if name == "attach" else subprocess.run(again, cwd=cwd, capture_output=True, timeout=60, check=False)
         code, said = ended.returncode, ended.stderr
     else:
-        job.kill_rank(0), hold.unlink()
+        job.mark_replay(), job.kill_rank(0), hold.unlink()
         code, said = job.wait(), job.last_words()
     return None if (code, log.read_text()) == (0, right) else f"{name} gave {code} and {log.read_text()!r}: {said[-400:]}"
 

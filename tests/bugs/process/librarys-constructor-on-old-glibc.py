@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I165. Expected to fail.
+# Bug I165.
 """What a library's constructor appends is there once, on glibc 2.28 too."""
 import os
 import sys

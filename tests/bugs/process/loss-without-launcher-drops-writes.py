@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E1. Expected to fail.
+# Bug E1.
 """A loss ends a job under `--protect none` while it has no launcher. `attach` must make a survivor's pending writes."""
 import sys
 
@@ -10,7 +10,7 @@ from short_models import Cue, model
 BODY = r"""
     if (rank) pause();
     int file = open("log", O_WRONLY | O_CREAT, 0644);
-    puts("opened"), fflush(stdout), await_end(argv[1]);
+    getpid(), puts("opened"), fflush(stdout), await_end(argv[1]);
     write(file, "result\n", 7), prctl(PR_SET_NAME, "written"), pause();
 """
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V121. Expected to fail.
+# Bug V121.
 """A mapping of a removed file must have another program's write, of which the rank hears only from its child."""
 from file_runs import agree
 from harness import main

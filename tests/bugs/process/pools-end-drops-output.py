@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug E1.
+# Needs idle cores, since one rank among ten agents must print a million lines in time.
 """A job ends without waiting for its launcher: since a replay differs, or since every copy of a rank is lost.
 
 What another rank has printed must still come, to a slow reader and to a later `attach`.
@@ -14,7 +15,7 @@ BODY = r"""
     long id = 186;
     __asm__ volatile("syscall" : "+a"(id) : : "rcx", "r11");
     MPI_Bcast(&id, 1, MPI_LONG, 1, MPI_COMM_WORLD);
-    if (!rank) put("received", "yes"), await_end(argv[1]);
+    if (!rank) getpid(), put("received", "yes"), prctl(PR_SET_NAME, "received"), await_end(argv[1]);
     for (int line = 0; !rank && line < 1000000; line++) printf("%d\n", line);
     fflush(stdout), prctl(PR_SET_NAME, "printed");
     MPI_Recv(&id, 1, MPI_LONG, !rank, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
@@ -45,6 +46,8 @@ def copies_are_lost(cwd, program, pool):
     printer, number = job.where(0), job.until_event("accepted")["job"]
     sets = [{job.where(rank)["machine"], *job.until_event("saved", rank=rank)["holders"]} for rank in range(1, 10)]
     seats = wait_for("five seats", lambda: len(found := {it["name"] for it in pool.status()["machines"] if it["coordinator"]}) == 5 and found, 90)
+    # The rank's `fclose` needs the launcher for longer than it takes the file to appear.
+    job.until("the file is closed", lambda: Path(f"/proc/{printer['pid']}/comm").read_text() == "received\n")
     job.process.terminate()
     job.process.wait()
     have_printed(printer["pid"], cue)

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V64. Expected to fail.
+# Bug V64.
 """Where no lease tells, a file that a rank removes must also stay one for a program that only has it mapped."""
 import os
 import sys

@@ -42,7 +42,7 @@ int main(int argc, char **argv) {
 # The code, stdout, the log, and the file that is named.
 CASES = {"unchanged": (0, "old\n", "", None), "before": (1, "", "", "input"), "amid": (1, "", "", "input"),
          "late-amid": (1, "", "", "input"), "appends": (1, "", "x", "log"), "appends-declared": (0, "old\n", "xx", None),
-         "appends-for-tracer": (0, "old\n", "xx", "log")}
+         "appends-for-tracer": (1, "", "x", "log")}
 if sys.argv[1:] == ["goes-on"]:
     CASES = {"before": (0, "old\n", "", None), "appends": (0, "old\n", "x", None)}
 # The restorer compares only a file's size and its start.

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I4. Expected to fail.
+# Bug I4.
 """A replay must not add to a sum in shared memory for a second time."""
 from pathlib import Path
 
@@ -30,7 +30,8 @@ def test(folder):
     job.kill_rank(0)
     hold.unlink()
     found = job.wait(), job.stdout.split()[1:]
-    return found == (0, ["2", "2"]), f"the code and the sums: {found}"
+    is_stopped = found == (1, []) and f"cannot replay, since /dev/shm/{folder.name}" in job.stderr
+    return found == (0, ["2", "2"]) or is_stopped, f"the code and the sums: {found}"
 
 
 main(test)

@@ -33,7 +33,9 @@ def test(folder):
     again = subprocess.run([HOLDFAST, "restart", folder / "archive"], cwd=cwd, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=60)
     right = {"steps": "a1", "branch": "ab", "absent": "b", "string": "ab", "comment": "ab", "shared": "a1b", "old": "a"}
     found = {name: (cwd / name).read_text() for name in [*right, "moved"] if (cwd / name).exists()}
-    return (again.returncode, found) == (0, right), f"`restart` exited with {again.returncode}, and the files have {found}"
+    # The second run leaves out the append to `moved`, which the job must name.
+    is_named = again.returncode == 1 and f"took out of {cwd / 'moved'}," in again.stderr
+    return is_named and found == right, f"`restart` exited with {again.returncode}, and the files have {found}"
 
 
 main(test)

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V144. Expected to fail.
+# Bug V144.
 """`restart` must undo a store to a mapping of the rank's open file, also if the child is static and position-independent."""
 from bare_children import count_after_restart
 from harness import main

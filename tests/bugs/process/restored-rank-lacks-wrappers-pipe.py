@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E185. Expected to fail.
+# Bug E185.
 """A rank that is restored must read on in the pipe that its wrapper has given it."""
 import sys
 

@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug E100. Expected to fail.
+# Bug E100.
 exec "$(dirname "$0")/script-lacks-rest-of-pipe.py" piped-job

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug I192. Expected to fail.
+# Bug I192.
 """A script's closed stdout, and a redirection that its program opens again, must act as under MPICH."""
 from harness import CannotRun, Job, build, fresh, main, stock
 

@@ -7,6 +7,8 @@ from harness import Job, build, fresh
 def outcome(cwd, program, look, change):
     for name in ("old", "new"):
         (fresh(cwd, name) / "input").write_text(f"{name}\n")
+    if "find_spec" in look:
+        (cwd / "old/table.py").touch()
     (cwd / "current").symlink_to("old")
     (cwd / "log").touch()
     (cwd / "hold").touch()

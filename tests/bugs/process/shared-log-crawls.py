@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug E32. Expected to fail.
+# Needs idle cores, since it compares times.
 """Writes to a log that a script shares with a background command must not take ten times as long as appends to it."""
 import sys
 

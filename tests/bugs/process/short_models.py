@@ -1,6 +1,8 @@
 """Programs and job scripts of a few lines, which a test gives as text."""
+import contextlib
 import resource
 import subprocess
+from pathlib import Path
 
 from harness import build, cleanups
 
@@ -40,8 +42,18 @@ def script(cwd, text):
     return path
 
 
+def running(program, name=""):
+    """The ids of the program's living processes whose names begin so."""
+    found = set()
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if (process / "comm").read_bytes().startswith(name.encode()) and bytes(program) in (process / "cmdline").read_bytes():
+                found.add(int(process.name))
+    return found
+
+
 class Cue(subprocess.Popen):
-    """A process for `await_end`, which needs no launcher."""
+    """A process for `await_end`. That needs no launcher once the rank has its own id, which a `getpid()` beforehand claims there."""
 
     def __init__(self):
         super().__init__(["cat"], stdin=subprocess.PIPE)

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug L112. Expected to fail.
+# Bug L112.
 """A timer's signal must make none of a static child's calls on names fail."""
 import os
 import sys

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V200. Expected to fail.
+# Bug V200.
 """A static child's `mmap` of its own file must not fail with `EINTR`. No fault is injected. With --control it has no timer."""
 import subprocess
 import sys

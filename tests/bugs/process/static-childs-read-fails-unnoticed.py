@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V40. Expected to fail.
+# Bug V40.
 """A static child must read its rank's descriptor, or the job must stop."""
 from bare_children import beside_pipe
 from harness import main

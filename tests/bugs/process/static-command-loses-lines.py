@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E10. Expected to fail.
+# Bug E10.
 """The job's disk is full for a while. That must cost a static command only time."""
 import sys
 

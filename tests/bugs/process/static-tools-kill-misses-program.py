@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug E8. Expected to fail.
+# Bug E8.
 """A bare SIGKILL from a script's static tool must end its program."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug R12. Expected to fail.
+# Bug R12.
 """A rank must not read one table below /var before a move, and another after it."""
 from file_plans import Plan
 from file_runs import Run, build_programs

@@ -8,8 +8,7 @@ from harness import *
 from short_models import Cue, model, script
 
 BEFORE = """#include <pthread.h>
-#include <sys/prctl.h>
-void *watchdog(void *cue) { await_end(cue), prctl(PR_SET_NAME, "aborting"), abort(); }
+void *watchdog(void *cue) { await_end(cue), abort(); }
 """
 BODY = """MPI_Finalize();
     pthread_t thread;
@@ -19,8 +18,9 @@ BODY = """MPI_Finalize();
 
 
 def is_parked(threads):
+    """Whether one is in `pause`, where the watchdog does not wait by itself."""
     try:
-        return any("(aborting) S" in stat.read_text() for stat in threads.glob("*/stat"))
+        return any(call.read_text().startswith("34 ") for call in threads.glob("*/syscall"))
     except OSError:
         return False
 

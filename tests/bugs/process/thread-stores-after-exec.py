@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug E90. Expected to fail.
+# Bug E90.
 """Once a rank with a script executes a tool, no other thread may go on storing in shared memory. With --control it has no script."""
 import sys
 import tempfile
@@ -12,10 +12,13 @@ BEFORE = """#include <fcntl.h>
 #include <pthread.h>
 #include <sys/mman.h>
 void *count(void *counter) { for (;; usleep(1000)) ++*(volatile long *)counter; }
+void *spin(void *counter) { for (;; free(malloc(4096))) ++*(volatile long *)counter; }
+void *look(void *counter) { for (;; access("absent", F_OK)) ++*(volatile long *)counter; }
 """
 BODY = """MPI_Finalize();
     pthread_t thread;
-    pthread_create(&thread, NULL, count, mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED, open(argv[1], O_RDWR), 0));
+    void *counter = mmap(NULL, 8, PROT_READ | PROT_WRITE, MAP_SHARED, open(argv[1], O_RDWR), 0);
+    pthread_create(&thread, NULL, count, counter), pthread_create(&thread, NULL, spin, counter), pthread_create(&thread, NULL, look, counter);
     execl("/bin/sh", "sh", "-c", "od -An -td8 $0; sleep 1; od -An -td8 $0", argv[1], NULL);
 """
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug E1.
+# Needs idle cores, since a rank must print a million lines in time.
 """A loss ends a job under `--protect none` while nobody reads its stdout. All that the survivors have printed must still come."""
 import sys
 

@@ -72,7 +72,7 @@ def faults(folder, number):
 
 
 def test(folder):
-    wrong = [f"format {number}: {it}" for number in (1, 2, 3, 4, 5) for it in faults(fresh(folder, str(number)), number)]
+    wrong = [f"format {number}: {it}" for number in range(1, 8) for it in faults(fresh(folder, str(number)), number)]
     return not wrong, "; ".join(wrong) or "only the job's own release gets the archive, and gets it untouched"
 
 

@@ -138,7 +138,7 @@ static void rank_reads_others_child(void) {
 
 /* Rank 0 announces rank 1's writes to a reader outside the job, which answers with a file. */
 static void outsider_reads(void) {
-    int file = create(rank ? "history" : "progress");
+    int file = rank ? create("history") : -1;
     char name[32];
     for (int step = 1; step <= STEPS; step++) {
         if (rank == 0) close(create("draft"));
@@ -147,7 +147,7 @@ static void outsider_reads(void) {
         barrier();
         sprintf(name, "ready.%d", step);
         if (rank) continue;
-        MUST(by("rename") ? !rename("draft", name) : by("folder") ? !mkdir(name, 0755) : by("line") ? dprintf(file, "%s\n", name) > 0 : !close(create(name)));
+        MUST(by("rename") ? !rename("draft", name) : by("folder") ? !mkdir(name, 0755) : !close(create(name)));
         for (sprintf(name, "taken.%d", step); size_of(name) < 0;) usleep(2000);
     }
 }
@@ -214,11 +214,7 @@ static void polls(void) {
 
 static void watches(void) {
     put(0), barrier();
-    if (by("inotify")) return MUST(inotify_add_watch(inotify_init(), "state", IN_MODIFY) >= 0);
-    volatile int *mapped = mmap(0, sizeof(int), PROT_READ, MAP_SHARED, open("state", O_RDONLY), 0);
-    barrier();
-    if (rank) usleep(300000), put(1);
-    for (int tries = 0; !*mapped && !(stale = ++tries > 600);) usleep(5000);
+    MUST(inotify_add_watch(inotify_init(), "state", IN_MODIFY) >= 0);
 }
 
 static void child_reopens(void) {

@@ -8,9 +8,9 @@ STEPS, RECORD = 8, 1000000
 
 def read_as_outsider(job):
     """How often the history was short at its announcement."""
-    short, deadline, progress = 0, time.time() + 60, job.cwd / "progress"
+    short, deadline = 0, time.time() + 60
     for step in range(1, STEPS + 1):
-        while not ((job.cwd / f"ready.{step}").exists() or progress.exists() and f"ready.{step}" in progress.read_text()):
+        while not (job.cwd / f"ready.{step}").exists():
             if time.time() > deadline or job.process.poll() is not None:
                 raise CannotRun(f"step {step} was not announced: {job.last_words()}")
             time.sleep(0.0001)

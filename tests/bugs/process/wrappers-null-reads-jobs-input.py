@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug E104. Expected to fail.
+# Bug E104.
 """A wrapper gives its rank a /dev/null that is open only for reading. The rank must read nothing. With --control it is open for both."""
 import sys
 
@@ -13,11 +13,16 @@ WRAPPER = f"import os, subprocess, sys; subprocess.run(sys.argv[1:], stdin=os.op
 def test(folder):
     program = model(folder, "for (int byte; (byte = getchar()) >= 0;) putchar(byte);")
     (deck := folder / "deck").write_text("the job's")
-    with deck.open() as stdin:
-        job = Job(fresh(folder, "run"), "-n", 1, sys.executable, "-c", WRAPPER, program, stdin=stdin)
-    if job.wait(30) != 0:
-        raise CannotRun(job.last_words())
-    return not job.stdout, f"code 0, and the rank has read {job.stdout!r}"
+    shell = ["--env", "HOLDFAST_SCRIPTS=machine", "sh", "-c"]
+    cases, wrong = [([sys.executable, "-c", WRAPPER], ""), ([*shell, "$0 </dev/null"], ""), ([*shell, "$0 </dev/stdin"], "the job's")], []
+    for index, (words, right) in enumerate(cases):
+        with deck.open() as stdin:
+            job = Job(fresh(folder, f"run{index}"), "-n", 1, *words, program, stdin=stdin)
+        if job.wait(30) != 0:
+            raise CannotRun(job.last_words())
+        if job.stdout != right:
+            wrong.append(f"under {words[-1]!r} the rank has read {job.stdout!r}")
+    return not wrong, "; ".join(wrong) or "each rank has read what its wrapper gave it"
 
 
 main(test)

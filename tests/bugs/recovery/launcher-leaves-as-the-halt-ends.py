@@ -17,7 +17,7 @@ RANKS, STEPS = 6, 900
 def test():
     # The three may have most of the seats, and the job can halt only if those resume without the third.
     with Pool(RANKS, ["--trust-disks"]) as pool:
-        pool.run("-n", RANKS, "--checkpoint-every", "2s", "--sync-determinants", pool.compile("ring.c"), STEPS, 1)
+        pool.run("-n", RANKS, "--checkpoint-every", "2s", "--sync-determinants", "--exact-clocks", pool.compile("ring.c"), STEPS, 1)
         saved = need("a saved checkpoint of every rank", lambda: pool.saved(RANKS))
         host, holders = pool.places()[RANKS - 1]["machine"], saved[RANKS - 1]["holders"]
         time.sleep(0.7)

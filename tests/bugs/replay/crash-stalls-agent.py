@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug H9.
+# Needs idle cores, since it fails if a healthy machine is given up.
 """One rank is killed, its agent stands still to checksum that rank's log, and the healthy machine is given up.
 
 The agents are told that they have 64 cores, as on a large node, so that 4 GiB of log stay in memory. It needs about 5 GB.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug R2.
+# Needs idle cores, since its faults must land within a short time.
 """One machine is lost, and the job is ended as "not deterministic", although all that the program does is recorded."""
 import sys
 sys.dont_write_bytecode = True

@@ -36,7 +36,10 @@ def archive(lab):
     (lab.job / "archive").symlink_to(real)
     job = lab.start("run", "-n", 2, "--archive", "archive", "--archive-every", "1s", "--checkpoint-every", "1s", "--events", events,
                     lab.probe, "system", f"ln -sfn {other} archive", "await", "go", "exit", 3)
-    need(until(lambda: lab.events(events, "archived"), 60), "nothing was archived: " + job.text()[-300:])
+    # A set from before the swap would want its own link back, and one such may still be on its way.
+    need(until(lambda: "system: status 0" in job.text(), 60), "the link was not swapped: " + job.text()[-300:])
+    earlier = len(lab.events(events, "archived")) + 1
+    need(until(lambda: lab.events(events, "archived")[earlier:], 60), "nothing was archived: " + job.text()[-300:])
     (lab.job / "go").touch(), lab.finish(job)
     if any(other.iterdir()):
         return ["it swapped the link to its archive, and had ~/other written"]

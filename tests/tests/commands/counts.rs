@@ -4,7 +4,7 @@
 use std::time::Instant;
 
 use holdfast_testbed::cores::Lane;
-use holdfast_testbed::event::Kind;
+use holdfast_testbed::event::{History, Kind};
 use holdfast_testbed::job::Job;
 use holdfast_testbed::pool::Pool;
 use holdfast_testbed::programs;
@@ -18,7 +18,7 @@ const NAMES: [&str; 4] = ["syncs", "socket writes", "determinants", "cluster-log
 /// Heartbeats, etcd and the job's rounds cost a machine up to so much a second, however little the program does.
 const BACKGROUND: Counts = [2.0, 120.0, 0.0, 0.0];
 /// The mode of jobs on more than 128 machines.
-const LARGE: &str = "--sync-determinants";
+const LARGE: &str = "--sync-determinants --exact-clocks";
 const NO_CHECKPOINT: &str = "--checkpoint-every 1h";
 
 type Counts = [f64; 4];
@@ -75,13 +75,14 @@ fn bound_step(mode: &str, timed: &str, limits: Counts) {
     });
 }
 
+/// The job ends just after its fourth generation. At a time of its own, it could end amid one that is paid for and not counted.
 #[track_caller]
 fn bound_checkpoint(mode: &str, limits: Counts) {
-    bound(&format!("--checkpoint-every 1s {mode}"), "10 500000", limits, |_, job| {
-        let history = job.finish().succeeded().history;
-        let saved = history.kinds().filter(|kind| matches!(kind, Kind::Saved { .. })).count();
-        assert!(saved > 0, "no checkpoint was saved");
-        saved.div_ceil(RANKS) as f64
+    let saved = |history: &History| history.kinds().filter(|kind| matches!(kind, Kind::Saved { .. })).count();
+    bound(&format!("--checkpoint-every 1s {mode}"), "1000 500000", limits, |pool, mut job| {
+        job.until_events("four generations were saved", |history| saved(history) >= 4 * RANKS);
+        pool.holdfast("cancel", "1").finish().succeeded();
+        saved(&job.finish().history).div_ceil(RANKS) as f64
     });
 }
 
@@ -131,12 +132,12 @@ fn an_exchange_on_one_core() {
 
 #[test]
 fn a_checkpoint() {
-    bound_checkpoint("", [100.0, 8000.0, 150.0, 3.0]);
+    bound_checkpoint("", [100.0, 8000.0, 75.0, 3.0]);
 }
 
 #[test]
 fn a_checkpoint_of_a_large_job() {
-    bound_checkpoint(LARGE, [110.0, 8000.0, 150.0, 3.0]);
+    bound_checkpoint(LARGE, [110.0, 8000.0, 75.0, 3.0]);
 }
 
 #[test]

@@ -70,6 +70,10 @@ fn setting(document: &str) -> &'static str {
             "cp empty model; touch namelist; { echo '#!/bin/sh'; cat; } > job <<'END'\n> mkdir\n>\nEND
             chmod +x job; holdfast run -n 2 ./job; test -e log.1"
         }
+        "docs/recipes.md" => {
+            "cp empty model; pool; holdfast use $POOL\n> mkdir member1\n>\nholdfast attach member3; rm model; cp logbook model
+            \n> holdfast run\n> holdfast stop\ntouch stop\n> holdfast restart\n> mkdir\n>\n> holdfast use\n>\nholdfast attach tides"
+        }
         "docs/thousand-machines.md" => {
             "> make tarball\n>\nmkdir opt; cat > agent.sh <<'END'\n> tar\n>\nEND\ncat > launch.sh <<'END'\n> tar\n>\nEND
             for m in 1 2 3; do mkdir -p $m/opt; cp holdfast.tar.gz pool.token $m; (cd $m; exec bash -e ../agent.sh 127.0.0.$m $POOL) & done

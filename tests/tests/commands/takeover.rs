@@ -13,7 +13,7 @@ use holdfast_testbed::process::Signal;
 use holdfast_testbed::{programs, wait};
 
 const RANKS: usize = 4;
-/// Too little at a time to be written directly, so that the launcher is nearly always in the middle of some request.
+/// Little at a time, so that the launcher is nearly always in the middle of some request.
 const SMALL: &str = "512 64 one";
 const LARGE: &str = "24576 256 one";
 
@@ -213,9 +213,8 @@ fn a_launcher_elsewhere_takes_what_the_job_may_write_from_its_user_and_not_from_
 }
 
 #[test]
-fn a_rank_that_is_replaced_in_the_middle_of_a_direct_write_changes_nothing_when_it_wakes() {
+fn a_rank_that_is_replaced_in_the_middle_of_a_bulk_write_changes_nothing_when_it_wakes() {
     let mut job = Snapshots::new();
-    job.pool.site.desk_environment.insert("HOLDFAST_DIRECT_WRITES", "local".into());
     let mut launcher = job.run(&job.pool.site.desk, "", LARGE);
     launcher.until_all_saved(RANKS);
     let rank = launcher.history().placement()[&2].clone();
@@ -226,7 +225,7 @@ fn a_rank_that_is_replaced_in_the_middle_of_a_direct_write_changes_nothing_when_
         let descriptors = fs::read_dir(format!("/proc/{}/fd", zombie(pool).id)).unwrap().flatten();
         descriptors.flat_map(|it| fs::read_link(it.path())).any(|path| path.to_string_lossy().contains("work/state"))
     };
-    assert!(has_file_open(&job.pool), "it does not write directly");
+    assert!(!has_file_open(&job.pool), "it could write by itself");
     job.pool.freeze(&rank.machine);
     launcher.until_recovered_from(&[&rank.machine]);
     launcher.until_printed(3);
@@ -234,7 +233,7 @@ fn a_rank_that_is_replaced_in_the_middle_of_a_direct_write_changes_nothing_when_
 
     // Its agent, which would kill it, sleeps on.
     zombie(&job.pool).signal(Signal::CONT);
-    wait::until("the old process to be done with the file", || !has_file_open(&job.pool));
+    wait::until("the old process to wake", || !zombie(&job.pool).stopped);
     job.assert_same_as_stock(&stdout, LARGE);
 }
 

@@ -22,6 +22,10 @@ fn gives_stock_bytes_despite_faults(mut stage: Stage, command_line: &str) {
     job.until_recovered_from(&[&paused]);
     stage.pool.thaw(&paused);
     job.until_printed(job.stdout().lines().count() + 2);
+    job.until("it printed its first line again", |job| {
+        let stdout = job.stdout();
+        stdout.lines().skip(1).any(|line| Some(line) == stdout.lines().next())
+    });
     fs::write(stage.pool.site.path("work/enough"), "").expect("the folder is ours");
     let printed = stage.finish(job).stdout;
 

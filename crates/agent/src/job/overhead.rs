@@ -11,13 +11,17 @@ pub(super) struct OverheadMeter {
     /// Seconds, summed over the ranks.
     logging: f64,
     determinants: f64,
+    /// Microseconds, of whichever rank has waited most between two looks.
+    files: u64,
+    timed_exchanges: u64,
     /// While messages wait in the gate: until when that has been counted.
     held_since: Option<Instant>,
 }
 
 impl OverheadMeter {
     pub fn total(&self) -> Overhead {
-        Overhead { logging: (self.logging * 1e6) as u64, determinants: (self.determinants * 1e6) as u64 }
+        let [logging, determinants] = [self.logging, self.determinants].map(|seconds| (seconds * 1e6) as u64);
+        Overhead { logging, determinants, timed_exchanges: self.timed_exchanges, files: self.files }
     }
 }
 
@@ -30,6 +34,20 @@ impl Job {
         self.overhead.held_since = holds_messages.then(Instant::now);
     }
 
+    /// Tells the ranks of the job's tick, and counts what it would save the one that gains most.
+    pub(super) fn follow_clocks(&mut self, tick: u8) {
+        let (Some(arena), mut most) = (&self.arena, 0) else { return };
+        for process_slot in self.processes.values().map(|process| arena.process_slot(process.process_slot)) {
+            if process_slot.clock_tick.load(Relaxed) != tick {
+                process_slot.clock_tick.store(tick, Relaxed);
+            }
+            if process_slot.timed_exchanges.load(Relaxed) > 0 {
+                most = most.max(process_slot.timed_exchanges.swap(0, Relaxed));
+            }
+        }
+        self.overhead.timed_exchanges += u64::from(most);
+    }
+
     /// Counts the event loop's wait, if messages were in the gate meanwhile. It comes before anything wakes a rank.
     pub fn count_gate_wait(&mut self, now: Instant) {
         let (Some(since), Some(arena)) = (self.overhead.held_since.take(), &self.arena) else { return };
@@ -40,10 +58,13 @@ impl Job {
         self.overhead.determinants += (now - since).as_secs_f64() * ranks;
     }
 
-    /// Counts the time that the agent has taken from each rank's core, and the ranks' own on fresh pages.
+    /// Counts the time that the agent has taken from each rank's core, and the ranks' own on fresh pages and files.
     pub fn count_logging(&mut self, taken: Duration) {
         // Starting ranks keeps the other threads busy in an unprotected job too.
         let Some(arena) = self.arena.as_ref().filter(|_| self.spawning == 0) else { return };
+        let process_slots = self.processes.values().map(|process| arena.process_slot(process.process_slot));
+        self.overhead.files +=
+            u64::from(process_slots.map(|it| it.waited_for_files.swap(0, Relaxed)).max().unwrap_or(0));
         let on_pages = arena.take_fresh_page_time().as_secs_f64() / self.cores_in_use() as f64;
         self.overhead.logging += (taken.as_secs_f64() + on_pages) * self.processes.len() as f64;
     }

@@ -31,6 +31,6 @@ impl Status {
             let advice = "jobs resume when the coordinators are back; if some are gone for good, `holdfast rebuild` says what to do";
             say(sight.complaint.as_deref().unwrap_or(advice));
         }
-        sight.ensure_caught_up()
+        sight.ensure_current()
     }
 }

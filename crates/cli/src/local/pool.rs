@@ -163,8 +163,7 @@ impl LocalPool {
         agent.arg("--token-file").arg(self.folder.join("token"));
         if shape.parts > 1 {
             let cores = holdfast_platform::Processor::here().cores / shape.parts;
-            let system = rustix::system::sysinfo();
-            let memory = system.totalram * u64::from(system.mem_unit) / u64::from(shape.parts);
+            let memory = holdfast_platform::memory_limit() / u64::from(shape.parts);
             agent.args(["--cores", &cores.max(1).to_string(), "--memory", &memory.to_string()]);
         }
         let (log, lifeline) = (

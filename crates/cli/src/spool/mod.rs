@@ -4,8 +4,9 @@
 //! both what to ask the ranks for and what to print.
 
 mod cursor;
+mod length;
 mod shelter;
-mod unshown;
+pub mod unshown;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::{self, File};
@@ -21,7 +22,7 @@ use holdfast_launcher::fence::Guard;
 use holdfast_launcher::{Chunk, Retry, Sink, frames, records};
 
 use self::cursor::{Cursor, doubt};
-pub use self::unshown::Unshown;
+use self::length::Length;
 use self::unshown::earlier_of;
 use crate::console::{Outlet, say};
 use crate::job_folder::Syncing;
@@ -64,13 +65,15 @@ impl Reader {
     /// Whether the spool at `path`, which nobody writes and which has given `total` bytes, is known to have had more.
     pub fn is_cut_short(&self, path: &Path, total: u64) -> io::Result<bool> {
         let shown = Cursor::peek(&path.with_extension("shown"));
-        Ok(self.position < self.file.metadata()?.len() || shown.is_some_and(|shown| total < shown))
+        let length = Length::of(path).max(self.file.metadata()?.len());
+        Ok(self.position < length || shown.is_some_and(|shown| total < shown))
     }
 }
 
 pub struct Spool {
     file: File,
     size: u64,
+    length: Length,
     cursor: Cursor,
     /// None when there is nobody to show the output to.
     outlet: Option<Outlet>,
@@ -107,7 +110,8 @@ impl Spool {
             let is_ours = target.as_ref() == Some(&path);
             Some((File::options().read(true).write(is_ours).open(path).ok()?, at))
         });
-        let mut spool = Spool { file, size: 0, cursor, outlet, target, sync, broken, needs_outlet: false };
+        let length = Length::open(path)?;
+        let mut spool = Spool { file, size: 0, length, cursor, outlet, target, sync, broken, needs_outlet: false };
 
         let (mut reader, mut lengths, mut total, mut portion) = (Reader::open(path)?, BTreeMap::new(), 0, Vec::new());
         while let Some(Chunk { rank, bytes }) = reader.next_chunk()? {
@@ -120,6 +124,12 @@ impl Spool {
         }
         spool.show_old(&portion, &mut interrupted)?;
         spool.size = reader.position;
+        if spool.size < Length::of(path) {
+            return Err(io::Error::other(format!(
+                "it is cut short or damaged, so the rest of that output is missing; to go on without that, delete {}",
+                length::path_of(path).display()
+            )));
+        }
         spool.file.set_len(spool.size)?;
         // A new cursor has nothing to say yet, and a full disk must pause the job rather than refuse it.
         if total > 0 {
@@ -138,6 +148,9 @@ impl Spool {
     /// For the stdout of a job that only a restart can go on with.
     pub fn for_restart(path: &Path) -> io::Result<Spool> {
         let (spool, _) = Spool::open(path, Some(Outlet::Stdout), Syncing::Auto, Arc::default())?;
+        if spool.outlet.is_none() {
+            return Err(io::Error::other("stdout cannot be written; put that right, and restart again"));
+        }
         path.parent().map_or(Ok(()), sync_path)?;
         Ok(Spool { needs_outlet: true, ..spool })
     }
@@ -160,7 +173,8 @@ impl Spool {
         });
         let comes_again = |chunk: Chunk| lengths.get(&chunk.rank).copied().unwrap_or(0) >= needed(chunk.rank);
         if !has_begun && reader.chunks.drain(..).chain([first]).all(comes_again) && reader.next_chunk()?.is_none() {
-            let file = records::open(path, File::options().write(true))?;
+            let (file, length) = (records::open(path, File::options().write(true))?, Length::open(path)?);
+            length.note(end).and_then(|()| length.0.sync_data())?;
             file.set_len(end).and_then(|()| file.sync_data())?;
         }
         Ok(())
@@ -168,7 +182,10 @@ impl Spool {
 
     /// What cannot be deleted only wastes space.
     pub fn remove(path: &Path) {
-        fs::remove_file(path).and_then(|()| fs::remove_file(path.with_extension("shown"))).ok();
+        for path in [earlier_of(path), path.into()] {
+            fs::remove_file(length::path_of(&path)).ok();
+            fs::remove_file(&path).and_then(|()| fs::remove_file(path.with_extension("shown"))).ok();
+        }
     }
 
     /// Shows what the last launcher's `interrupted` write to a file has not put there of `bytes`.
@@ -260,6 +277,10 @@ impl Sink for Spool {
                 }
             }
         };
+        if self.sync {
+            // An older length is true too, so this one needs no sync and may fail.
+            self.length.note(self.size).ok();
+        }
         self.show(&plain, retry)
     }
 
@@ -272,7 +293,9 @@ impl Sink for Spool {
             return Ok(());
         }
         self.outlet.as_mut().map_or(Ok(()), Outlet::sync)?;
-        sync_file(&self.file).and_then(|()| sync_file(&self.cursor.file))
+        sync_file(&self.file)?;
+        self.length.note(self.size).ok();
+        sync_file(&self.cursor.file)
     }
 }
 

@@ -17,6 +17,8 @@ pub const SECRET: &[u8] = b"the pool's secret";
 /// The one that is shipped. `make build/etcd` makes it.
 const ETCD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../build/etcd");
 const PATIENCE: Duration = Duration::from_secs(60);
+/// So much of each etcd's log is shown when a test fails.
+const LOG_LINES: usize = 12;
 
 pub fn unique() -> u64 {
     static NEXT: AtomicU64 = AtomicU64::new(1);
@@ -39,6 +41,17 @@ pub fn wait_until(what: &str, mut condition: impl FnMut() -> bool) -> Duration {
     began.elapsed()
 }
 
+/// Asks until there is an answer. A busy host may make `etcdctl` run out of time, and a seat may just be restarting its etcd.
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut ask: impl FnMut() -> Option<T>) -> T {
+    let mut answer = None;
+    wait_until(what, || {
+        answer = ask();
+        answer.is_some()
+    });
+    answer.unwrap()
+}
+
 fn slowness(delay: Duration) -> String {
     format!("-f -qq -o /dev/null -e trace=fdatasync -e inject=fdatasync:delay_enter={}ms", delay.as_millis())
 }
@@ -57,6 +70,16 @@ impl Drop for Process {
 pub struct Host {
     pub ip: Ipv4Addr,
     disk: TempDir,
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            let log = fs::read_to_string(self.seat_dir().join("etcd.log")).unwrap_or_default();
+            let lines = Vec::from_iter(log.lines());
+            println!("etcd's log at {} ends:\n{}", self.ip, lines[lines.len().saturating_sub(LOG_LINES)..].join("\n"));
+        }
+    }
 }
 
 impl Host {
@@ -105,8 +128,14 @@ impl Host {
         static NEXT_ID: AtomicU64 = AtomicU64::new(1);
         let seat = Seat { id: NEXT_ID.fetch_add(1, Ordering::Relaxed), host: self.ip.to_string(), port: PORT };
         let events = Arc::new(Mutex::new(Vec::new()));
-        let record = events.clone();
-        let cluster_log = ClusterLog::start(backend, Box::new(move |event| record.lock().unwrap().push(event)));
+        let (record, ip) = (events.clone(), self.ip);
+        let note = move |event| {
+            if let Event::Trouble(trouble) = &event {
+                println!("{ip}: {trouble}");
+            }
+            record.lock().unwrap().push(event);
+        };
+        let cluster_log = ClusterLog::start(backend, Box::new(note));
         Machine { cluster_log, seat, events, host: self }
     }
 }
@@ -177,7 +206,7 @@ impl Machine {
     }
 
     pub fn signal_etcd(&self, signal: i32) {
-        let pid = self.etcd_pid().expect("etcd runs");
+        let pid = wait_for("etcd runs", || self.etcd_pid());
         // SAFETY: the process is this machine's own etcd, and no memory is involved.
         assert_eq!(unsafe { libc::kill(pid, signal) }, 0);
         // Threads stop one by one, and until the last has, etcd may still answer its leader.
@@ -191,7 +220,7 @@ impl Machine {
 
     /// Makes every sync of the running etcd take that much longer.
     pub fn slow_down_syncs(&self, delay: Duration) -> Process {
-        let pid = self.etcd_pid().unwrap();
+        let pid = wait_for("etcd runs", || self.etcd_pid());
         let strace = Command::new("strace")
             .args(slowness(delay).split(' '))
             .arg(format!("-p{pid}"))
@@ -219,26 +248,30 @@ impl Machine {
     }
 
     /// The rows that `etcdctl` prints, as columns.
-    fn table(&self, arguments: &str) -> Vec<Vec<String>> {
-        let output = self.etcdctl(&self.host.seat_dir(), arguments).unwrap_or_default();
-        output.lines().map(|row| row.split(", ").map(String::from).collect()).collect()
+    fn table(&self, arguments: &str) -> Option<Vec<Vec<String>>> {
+        let output = self.etcdctl(&self.host.seat_dir(), arguments)?;
+        Some(output.lines().map(|row| row.split(", ").map(String::from).collect()).collect())
+    }
+
+    fn status(&self) -> Vec<String> {
+        wait_for("etcd gives its status", || self.table("endpoint status")).remove(0)
     }
 
     pub fn member_id(&self) -> String {
-        self.table("endpoint status")[0][1].clone()
+        self.status().remove(1)
     }
 
     pub fn term_and_index(&self) -> (u64, u64) {
-        let status = &self.table("endpoint status")[0];
+        let status = self.status();
         (status[6].parse().unwrap(), status[7].parse().unwrap())
     }
 
     pub fn member_ids(&self) -> Vec<String> {
-        self.table("member list").into_iter().map(|row| row[0].clone()).collect()
+        wait_for("etcd lists its members", || self.table("member list")).into_iter().map(|row| row[0].clone()).collect()
     }
 
     pub fn leads(&self) -> bool {
-        self.table("endpoint status").first().is_some_and(|row| row[4] == "true")
+        self.table("endpoint status").is_some_and(|rows| rows[0][4] == "true")
     }
 }
 
@@ -268,12 +301,7 @@ pub fn pool(seats: usize) -> Vec<Machine> {
 }
 
 pub fn leader_of(machines: &[Machine]) -> usize {
-    let mut leader = None;
-    wait_until("there is a leader", || {
-        leader = machines.iter().position(Machine::leads);
-        leader.is_some()
-    });
-    leader.unwrap()
+    wait_for("there is a leader", || machines.iter().position(Machine::leads))
 }
 
 /// Checks that every machine can append, and that all hold one log that begins with the founding.

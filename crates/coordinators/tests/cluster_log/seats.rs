@@ -161,7 +161,9 @@ fn an_agent_without_a_seat_runs_nothing_and_known_entries_are_skipped() {
 fn etcds_ports_do_nothing_without_the_secret() {
     let machines = pool(1);
     let stranger = found(vec![Host::new().boot_with(b"another secret")]);
-    assert!(machines[0].etcdctl(&machines[0].host.seat_dir(), "get holdfast --prefix").is_some());
+    wait_for("the secret lets a client read", || {
+        machines[0].etcdctl(&machines[0].host.seat_dir(), "get holdfast --prefix")
+    });
     assert!(machines[0].etcdctl(&stranger[0].host.seat_dir(), "get holdfast --prefix").is_none());
     for port in [PORT + 1, PORT + 2] {
         let mut stream = TcpStream::connect((machines[0].host.ip, port)).unwrap();

@@ -18,10 +18,11 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, FlockOperation, Mode, OFlags, Timespec, flock};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::process::{self, Pid, Signal, WaitOptions, WaitStatus};
-use serde::{Deserialize, Serialize};
 
 use super::capture::Capture;
+use super::commands::loans::relay::Relay;
 use super::script_signals::SHUTDOWN_SPREAD;
+use crate::wire::command_setup::{Outlet, USUAL_OUTLETS};
 
 /// A file has one of these, the boot's id, and the command's text.
 const AWAITED: u8 = b'a';
@@ -31,27 +32,13 @@ const DETACHED: u8 = b'd';
 const ENDED: u8 = b'e';
 const CUT_SHORT: u8 = b'c';
 const STREAMS: [&[u8]; 2] = [b".1", b".2"];
-/// Beside those is a file with their [`Place`]s, unless they are the usual ones.
+/// Beside those is a file with their [`Outlet`]s, unless they are the usual ones.
 const PLACES: &str = "to";
 const PLAIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 const TEXT_AT: usize = 64;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 50_000_000 };
 /// Work that is just ending gets this long. A process closes its output, which wakes the waiter, before it can be reaped.
 const GRACE_PERIOD: Duration = Duration::from_secs(1);
-
-/// Where such work's output belongs. A stream is 0 for the job's stdout, and 1 for its stderr.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(super) enum Place {
-    Stream(usize),
-    /// A rank's open file. The `stream` stands in for one that is no longer as the rank has left it.
-    File {
-        key: (u32, crate::wire::Handle),
-        stream: usize,
-    },
-    Nowhere,
-}
-
-pub(super) const USUAL_PLACES: [Place; 2] = [Place::Stream(0), Place::Stream(1)];
 
 /// The folder of those files. They have the names of their commands' records.
 pub(super) struct Background(PathBuf);
@@ -76,7 +63,7 @@ impl Background {
     }
 
     /// Gives the stdout and the stderr that are kept here, and removes them unless the job `may_restart`.
-    pub fn take_output(&self, may_restart: bool) -> Vec<(Place, Vec<u8>)> {
+    pub fn take_output(&self, may_restart: bool) -> Vec<(Outlet, Vec<u8>)> {
         let (Ok(folder), mut entries) = (open_folder(&self.0), Vec::from_iter(self.entries())) else {
             return Default::default();
         };
@@ -91,9 +78,9 @@ impl Background {
         let with_place = |name: OsString| {
             let stream = STREAMS.iter().position(|end| name.as_encoded_bytes().ends_with(end))?;
             let read = |note: &PathBuf| {
-                take(note.into()).and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or(USUAL_PLACES)
+                take(note.into()).and_then(|it| postcard::from_bytes(&it).ok()).unwrap_or(USUAL_OUTLETS)
             };
-            let place = places.entry(Path::new(&name).with_extension(PLACES)).or_insert_with_key(read)[stream].clone();
+            let place = places.entry(Path::new(&name).with_extension(PLACES)).or_insert_with_key(read)[stream];
             Some((place, take(name)?))
         };
         entries.iter().map(|entry| entry.file_name()).filter_map(with_place).collect()
@@ -114,18 +101,29 @@ impl Background {
 
     /// How each command's work stands, and its text.
     fn states(&self) -> impl Iterator<Item = (u8, String)> {
-        self.names().into_iter().filter_map(|name| {
-            let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
-            let file = File::options().read(true).custom_flags(flags).open(self.0.join(&name)).ok()?;
-            let (is_watched, bytes) = (is_locked(&file), super::disk::read(&file, 0, 1 << 12).unwrap_or_default());
-            let state = match bytes.split_first() {
-                Some((state, _)) if is_watched => *state,
-                Some((&ENDED, boot)) if boot.starts_with(&crate::boot_id()) => ENDED,
-                _ if file.metadata().is_ok_and(|it| it.nlink() == 0) => ENDED,
-                _ => CUT_SHORT,
-            };
-            Some((state, String::from_utf8_lossy(bytes.get(TEXT_AT..).unwrap_or_default()).into_owned()))
-        })
+        self.names().into_iter().filter_map(|name| self.state(&name))
+    }
+
+    fn state(&self, name: &OsString) -> Option<(u8, String)> {
+        let flags = libc::O_NOFOLLOW | libc::O_NONBLOCK;
+        let file = File::options().read(true).custom_flags(flags).open(self.0.join(name)).ok()?;
+        let (is_watched, bytes) = (is_locked(&file), super::disk::read(&file, 0, 1 << 12).unwrap_or_default());
+        let state = match bytes.split_first() {
+            Some((state, _)) if is_watched => *state,
+            Some((&ENDED, boot)) if boot.starts_with(&crate::boot_id()) => ENDED,
+            _ if file.metadata().is_ok_and(|it| it.nlink() == 0) => ENDED,
+            _ => CUT_SHORT,
+        };
+        Some((state, String::from_utf8_lossy(bytes.get(TEXT_AT..).unwrap_or_default()).into_owned()))
+    }
+
+    pub fn is_cut_short(&self, name: &OsString) -> bool {
+        self.state(name).is_some_and(|(state, _)| state == CUT_SHORT)
+    }
+
+    /// Whether any of that output is for [`Outlet::Elsewhere`].
+    pub fn has_misplaced_output(&self) -> bool {
+        self.take_output(true).iter().any(|(outlet, bytes)| *outlet == Outlet::Elsewhere && !bytes.is_empty())
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -198,7 +196,7 @@ impl Saved {
     }
 }
 
-fn create(folder: &File, name: &CStr) -> rustix::io::Result<File> {
+pub(super) fn create(folder: &File, name: &CStr) -> rustix::io::Result<File> {
     rustix::fs::openat(folder, name, PLAIN | OFlags::RDWR | OFlags::CREATE | OFlags::EXCL, Mode::RUSR | Mode::WUSR)
         .map(File::from)
 }
@@ -218,21 +216,34 @@ pub(super) struct Watch {
     saved: [Saved; 2],
     /// The name and contents of the file of [`PLACES`].
     places: Option<(CString, Vec<u8>)>,
+    pub relay: Option<Relay>,
 }
 
 impl Watch {
-    pub fn new(background: &Background, name: &CStr, text: &[u8], places: &[Place; 2]) -> io::Result<Watch> {
+    pub fn new(background: &Background, name: &CStr, text: &[u8], places: &[Outlet; 2]) -> io::Result<Watch> {
         fs::create_dir(&background.0).ok();
         let mut contents = [&[AWAITED], &crate::boot_id()[..]].concat();
         contents.resize(TEXT_AT, 0);
         contents.extend(text);
-        let leash = CString::new([name.to_bytes(), b".left"].concat())?;
+        let leash = CString::new([name.to_bytes(), b".", super::waiter::LEASH.as_bytes()].concat())?;
         let saved =
             |end| CString::new([name.to_bytes(), end].concat()).map(|name| Saved { name, file: None, length: 0 });
         let saved = [saved(STREAMS[0])?, saved(STREAMS[1])?];
         let note = CString::new([name.to_bytes(), b".", PLACES.as_bytes()].concat())?;
-        let places = postcard::to_allocvec(places).ok().filter(|_| *places != USUAL_PLACES).map(|it| (note, it));
-        Ok(Watch { folder: open_folder(&background.0)?, name: name.into(), leash, contents, saved, places })
+        let places = postcard::to_allocvec(places).ok().filter(|_| *places != USUAL_OUTLETS).map(|it| (note, it));
+        Ok(Watch {
+            folder: open_folder(&background.0)?,
+            name: name.into(),
+            leash,
+            contents,
+            saved,
+            places,
+            relay: None,
+        })
+    }
+
+    pub fn with(self, relay: Relay) -> Watch {
+        Watch { relay: Some(relay), ..self }
     }
 
     /// Makes both files, before the command's end is told.
@@ -295,7 +306,9 @@ impl Watch {
         let (mut has_members, mut due_since, mut noted) = (true, None, AWAITED);
         loop {
             let looked_at = Instant::now();
-            reap(command);
+            // A process that has left the group may still use the loans.
+            let has_borrower = reap(command).1 && self.relay.as_ref().is_some_and(Relay::is_needed);
+            self.relay.iter().for_each(|relay| relay.serve(&leash));
             // The id of an empty group may be given to another.
             has_members = has_members && process::test_kill_process_group(command).is_ok();
             // A job releases its work before it removes its records.
@@ -304,7 +317,7 @@ impl Watch {
             // The output counts as held until the ends of its pipes are read, which may have come since the last wait.
             capture.copy();
             let is_awaited = output.iter().any(is_held) | !self.save(output, told);
-            let is_over = !has_members && !is_awaited;
+            let is_over = !has_members && !is_awaited && !has_borrower;
             let state = match is_awaited {
                 true if !must_end => AWAITED,
                 _ if has_failed() || must_end && !is_over => CUT_SHORT,
@@ -323,8 +336,14 @@ impl Watch {
             }
             capture.wait(None, &LOOK_AGAIN);
         }
+        self.relay.iter().for_each(|relay| relay.note_fault(records));
         drop(leash);
         rustix::fs::unlinkat(records, &*self.leash, AtFlags::empty()).ok();
-        (noted == ENDED).then(|| self.retire());
+        if noted == ENDED {
+            if due_since.is_none() {
+                self.relay.iter().for_each(|relay| relay.note_offsets(records));
+            }
+            self.retire();
+        }
     }
 }

@@ -1,6 +1,8 @@
 //! The steps of which seccomp filters are made.
 
-use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, sock_filter};
+use std::ops::RangeInclusive;
+
+use libc::{BPF_ABS, BPF_JEQ, BPF_JGE, BPF_JGT, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, sock_filter};
 
 pub(super) type Steps = Vec<sock_filter>;
 
@@ -40,6 +42,13 @@ pub(super) fn case(value: u32, then: &[sock_filter]) -> Steps {
 /// Loads a word, and tests that.
 pub(super) fn when(offset: u32, kind: u32, value: u32, then: &[sock_filter]) -> Steps {
     [load(offset), test(kind, value, then)].concat()
+}
+
+/// Likewise, for whether it lies in this range.
+pub(super) fn when_within(offset: u32, range: &RangeInclusive<u32>, then: &[sock_filter]) -> Steps {
+    let mut unless_above = test(BPF_JGT, *range.end(), then);
+    (unless_above[0].jt, unless_above[0].jf) = (unless_above[0].jf, 0);
+    when(offset, BPF_JGE, *range.start(), &unless_above)
 }
 
 /// Picks the call only if this argument passes the test.

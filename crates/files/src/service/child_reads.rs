@@ -39,6 +39,10 @@ impl ChildReads {
         let Some(read) = read_by(call) else { return false };
         // The kernel opens a script's interpreter by itself.
         let program = std::fs::read_link(format!("/proc/{}/exe", call.pid));
+        // The answer to a lookup is recorded, so no machine need have the files that it came from.
+        if program.as_ref().is_ok_and(|it| it.ends_with(holdfast_names::PROGRAM)) {
+            return false;
+        }
         self.untold.extend(program.map(|it| entry(OPENED, it.as_os_str().as_bytes())).into_iter().chain([read]));
         true
     }

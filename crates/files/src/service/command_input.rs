@@ -7,25 +7,17 @@ use std::os::fd::AsFd;
 use rustix::fs::{self, Timespec, Timestamps};
 
 use super::commands::unnamed_file;
-use super::input::{Input, rest_of};
-use super::open_files::OpenFiles;
+use super::input::Input;
 use crate::wire::command_input::{CommandInput, Taken};
 
 /// The errand that makes it, unless there is no input.
-pub(super) fn prepare(
-    rank: u32,
-    wanted: &CommandInput,
-    files: &OpenFiles,
-    input: &Input,
-) -> impl FnOnce() -> io::Result<Option<File>> + use<> {
-    let file = if let CommandInput::File(handle, _) = *wanted { files.duplicate((rank, handle)).ok() } else { None };
+pub(super) fn prepare(wanted: &CommandInput, input: &Input) -> impl FnOnce() -> io::Result<Option<File>> + use<> {
     let (wanted, standard) = (wanted.clone(), input.begin_copy());
     move || {
         let rest = match wanted {
             CommandInput::Nothing => Ok(Vec::new()),
             CommandInput::Bytes(bytes) => Ok(bytes.into_vec()),
             CommandInput::Standard(ahead) => standard().map(|rest| [ahead.into_vec(), rest].concat()),
-            CommandInput::File(_, at) => file.and_then(|file| rest_of(file.as_fd(), Some(at))).ok_or(Taken::Withheld),
             CommandInput::Unknown => Err(Taken::Withheld),
             CommandInput::Idle => Err(Taken::TooEarly),
         };

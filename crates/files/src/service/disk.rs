@@ -38,39 +38,6 @@ pub(super) fn carry_out(paths: &mut Paths, request: &Request) -> Result<Answer> 
                 paths.check(&place, Use::Write)?;
             }
         }
-        Request::MakeFolder { path, mode } => {
-            // `mkdir -p` tries each folder from the root down.
-            if paths.admit(path, false, Use::Inspect).is_ok_and(|place| place.stat().is_ok()) {
-                return Err(Errno::EXIST);
-            }
-            let place = paths.admit(path, false, Use::Write)?;
-            fs::mkdirat(&place.folder, place.name(), Mode::from_raw_mode(mode))?
-        }
-        Request::Remove { path, folder } => {
-            let place = paths.admit(named(path)?, false, Use::Write)?;
-            fs::unlinkat(&place.folder, place.name(), if folder { AtFlags::REMOVEDIR } else { AtFlags::empty() })?
-        }
-        Request::Rename { from, to, flags } => {
-            let from = paths.admit(named(from)?, false, Use::Replace)?;
-            if names_folder(to) && !status(from.stat()?).is_folder() {
-                return Err(Errno::NOTDIR);
-            }
-            let to = paths.admit(named(to)?, false, Use::Replace)?;
-            fs::renameat_with(&from.folder, from.name(), &to.folder, to.name(), RenameFlags::from_bits_retain(flags))?
-        }
-        Request::Link { to: path, .. } | Request::Symlink { path, .. } if names_folder(path) => {
-            return paths.admit(path, false, Use::Inspect)?.stat().and(Err(Errno::EXIST));
-        }
-        Request::Link { from, to, flags } => {
-            // The new name would be writable, so the old one must be.
-            let from = paths.admit(from, flags & AtFlags::SYMLINK_FOLLOW.bits() != 0, Use::Write)?;
-            let to = paths.admit(to, false, Use::Replace)?;
-            fs::linkat(&from.folder, from.name(), &to.folder, to.name(), AtFlags::empty())?
-        }
-        Request::Symlink { text, path } => {
-            let place = paths.admit(path, false, Use::Replace)?;
-            fs::symlinkat(text, &place.folder, place.name())?
-        }
         Request::SetMode { target: Target::Path { path, .. }, mode } => {
             // `fchmodat` would follow a link. This name leads to the very file, and a link has no mode to change.
             let file = paths.admit(path, true, Use::Write)?.open(OFlags::PATH, Mode::empty())?;
@@ -79,6 +46,59 @@ pub(super) fn carry_out(paths: &mut Paths, request: &Request) -> Result<Answer> 
         Request::SetTimes { target: Target::Path { path, follow }, accessed, modified } => {
             let place = paths.admit(path, follow, Use::Write)?;
             fs::utimensat(&place.folder, place.name(), &timestamps(accessed, modified), AtFlags::SYMLINK_NOFOLLOW)?
+        }
+        _ => return change_name(paths, request),
+    }
+    Ok(Answer::Done)
+}
+
+fn change_name(paths: &mut Paths, request: &Request) -> Result<Answer> {
+    match *request {
+        Request::MakeFolder { path, mode } => {
+            // `mkdir -p` tries each folder from the root down.
+            if paths.admit(path, false, Use::Inspect).is_ok_and(|place| place.stat().is_ok()) {
+                return Err(Errno::EXIST);
+            }
+            let place = paths.admit(path, false, Use::Write)?;
+            paths.change(|| fs::mkdirat(&place.folder, place.name(), Mode::from_raw_mode(mode)))?
+        }
+        Request::Remove { path, folder } => {
+            let place = paths.admit(named(path)?, false, Use::Write)?;
+            paths.change(|| {
+                fs::unlinkat(&place.folder, place.name(), if folder { AtFlags::REMOVEDIR } else { AtFlags::empty() })
+            })?
+        }
+        Request::Rename { from, to, flags } => {
+            let from = paths.admit(named(from)?, false, Use::Replace)?;
+            if names_folder(to) && !status(from.stat()?).is_folder() {
+                return Err(Errno::NOTDIR);
+            }
+            let to = paths.admit(named(to)?, false, Use::Replace)?;
+            paths.change(|| {
+                fs::renameat_with(
+                    &from.folder,
+                    from.name(),
+                    &to.folder,
+                    to.name(),
+                    RenameFlags::from_bits_retain(flags),
+                )
+            })?
+        }
+        Request::Link { to: path, .. } | Request::Symlink { path, .. } if names_folder(path) => {
+            return paths.admit(path, false, Use::Inspect)?.stat().and(Err(Errno::EXIST));
+        }
+        Request::Link { from, to, flags } => {
+            // The new name would be writable, so the old one must be.
+            let from = paths.admit(from, flags & AtFlags::SYMLINK_FOLLOW.bits() != 0, Use::Write)?;
+            // The kernel looks the old name up first, so its error comes first.
+            let to = paths.admit(to, false, Use::Replace).map_err(|error| from.stat().err().unwrap_or(error))?;
+            paths.change(|| fs::linkat(&from.folder, from.name(), &to.folder, to.name(), AtFlags::empty()))?
+        }
+        Request::Symlink { text, path } => {
+            let place = paths.admit(path, false, Use::Replace)?;
+            // The call would allocate for a long one.
+            let text = std::ffi::CString::new(text).or(Err(Errno::INVAL))?;
+            paths.change(|| fs::symlinkat(&text, &place.folder, place.name()))?
         }
         _ => return Err(Errno::INVAL),
     }
@@ -158,6 +178,11 @@ fn space(file: OwnedFd) -> Result<Answer> {
     }))
 }
 
+/// A path that leads to the very file, whatever has become of its names.
+pub(super) fn link_to(file: &File) -> std::path::PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
 /// Opens `file` anew, with an access that its mode denies its owner. The mode is as it was afterwards.
 pub(super) fn open_as_owner(file: &File, flags: OFlags) -> Result<File> {
     let (name, mode) = (format!("/proc/self/fd/{}", file.as_raw_fd()), Mode::from_raw_mode(fs::fstat(file)?.st_mode));
@@ -204,13 +229,26 @@ pub(super) fn append(file: &File, bytes: &[u8], failed_at: &mut Option<u64>) -> 
     size().or(Err(Errno::NOTRECOVERABLE))
 }
 
+/// Writes at their offsets the `pieces` that an earlier launcher has written, since after a failed sync they may be in the cache
+/// alone. That is no new change, so a time that another program has set since is put back. Only the file's owner may do so.
+pub(super) fn write_again<'a>(file: &File, pieces: impl IntoIterator<Item = (u64, &'a [u8])>) -> Result<()> {
+    // A write leaves these two times equal.
+    let set = fs::fstat(file).map(status).ok().filter(|it| it.modified != it.changed);
+    let written = pieces.into_iter().try_for_each(|(offset, bytes)| write(file, Some(offset), bytes));
+    if let Some(set) = set {
+        fs::futimens(file, &timestamps((0, fs::UTIME_OMIT), set.modified)).ok();
+    }
+    written
+}
+
 pub(super) fn write(file: &File, offset: Option<u64>, mut bytes: &[u8]) -> Result<()> {
     if let Some(offset) = offset {
         return file.write_all_at(bytes, offset).map_err(errno);
     }
     let length = bytes.len();
     while !bytes.is_empty() {
-        match rustix::io::pwritev2(file, &[IoSlice::new(bytes)], 0, ReadWriteFlags::APPEND) {
+        // That offset moves the position too, which commands may share.
+        match rustix::io::pwritev2(file, &[IoSlice::new(bytes)], u64::MAX, ReadWriteFlags::APPEND) {
             Ok(written) => bytes = &bytes[written..],
             Err(error) if bytes.len() == length => return Err(error),
             // The part that did fit is taken back, so that the whole can be appended later.

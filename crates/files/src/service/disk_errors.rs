@@ -43,6 +43,12 @@ impl FileService {
 
     /// False if the request must wait, and be tried again.
     pub(super) fn answer(&mut self, rank: u32, request: &Request, outcome: Result<Answer, Errno>) -> bool {
+        if matches!(outcome, Err(Errno::MFILE)) {
+            self.notice(
+                rank,
+                "was refused a file, since the launcher has no descriptor left; raise `ulimit -Hn` there",
+            );
+        }
         match outcome {
             Err(error) if is_full(error) || self.witness.is_none() && is_worth_waiting(request, error) => {
                 self.outage = self.outage.filter(|it| is_outage(*it)).or((!is_full(error)).then_some(error));

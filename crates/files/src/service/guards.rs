@@ -23,10 +23,19 @@ const WAITING_MAX: usize = 4096;
 
 /// What tells the processes of one guard from all others.
 pub(super) fn mark_of(process: u32) -> Option<u64> {
+    marked_limit(process).map(|limit| limit & GUARD_MARK_BITS)
+}
+
+/// Likewise for those of one rank.
+pub(super) fn tree_of(process: u32) -> Option<u64> {
+    marked_limit(process).map(|limit| limit & !GUARD_MARK_BITS)
+}
+
+fn marked_limit(process: u32) -> Option<u64> {
     let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
     // SAFETY: the kernel writes one limit.
     (unsafe { libc::prlimit(process as i32, GUARD_MARK, std::ptr::null(), &raw mut limit) } == 0)
-        .then_some(limit.rlim_max & GUARD_MARK_BITS)
+        .then_some(limit.rlim_max)
 }
 
 /// A call that may go on. If it is to open a stand-in for its file, with the flags of that descriptor.
@@ -39,6 +48,8 @@ struct Guard {
     waiting: VecDeque<Question>,
     /// A search can miss a process that starts during it, so one does not show that there is none.
     was_missed: bool,
+    /// When its child was first started, in nanoseconds of the Unix epoch.
+    first_start: u64,
 }
 
 impl Guard {
@@ -98,6 +109,17 @@ impl Guards {
         (ready.iter().filter_map(|mark| self.by_mark.get_mut(mark)?.hear(maker)).collect(), events)
     }
 
+    /// Whether the process runs again under one.
+    pub fn has(&self, process: u32) -> bool {
+        self.first_start(process).is_some()
+    }
+
+    /// If so, when its first run was started.
+    pub fn first_start(&self, process: u32) -> Option<u64> {
+        let mark = (!self.by_mark.is_empty()).then(|| mark_of(process))??;
+        self.by_mark.get(&mark).map(|guard| guard.first_start)
+    }
+
     /// False if the caller has no guard. This never waits for one, which may itself be waiting for a call of the rank's.
     pub fn pass_on(&mut self, question @ Question { call, .. }: &Question, maker: &Maker) -> bool {
         let mark = (!self.by_mark.is_empty()).then(|| mark_of(call.pid)).flatten();
@@ -114,11 +136,12 @@ impl Guards {
     }
 
     /// Returns the caller's number for the socket to its guard.
-    pub fn add(&mut self, call: &seccomp_notif, maker: &Maker) -> Result<i32> {
+    pub fn add(&mut self, call: &seccomp_notif, maker: &Maker, first_start: u64) -> Result<i32> {
         let (mark, (socket, other)) = (mark_of(call.pid).ok_or(Errno::SRCH)?, socket_pair()?);
         let number = maker.hand_over(call, &other, OFlags::CLOEXEC)?;
         // An earlier one had a monitor of the same id, which has ended, so none of its calls waits.
-        self.by_mark.insert(mark, Guard { socket: Some(socket), waiting: VecDeque::new(), was_missed: false });
+        self.by_mark
+            .insert(mark, Guard { socket: Some(socket), waiting: VecDeque::new(), was_missed: false, first_start });
         Ok(number)
     }
 

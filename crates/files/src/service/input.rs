@@ -3,6 +3,8 @@
 //! A later launcher opens the first one's file again, or else must be given the same input from its start. Either way it
 //! skips what has been read, and checks that. It does so only when the rank asks, since most programs never do.
 
+mod requests;
+
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, IsTerminal, Read};
@@ -21,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use super::disk;
 use super::identity::Identity;
 use super::paths::Paths;
-use crate::preview::rest_of_pipe;
+use crate::preview::{READ_TWICE, rest_of_pipe};
 use crate::taken_input;
 use crate::wire::command_input::Taken;
 use crate::wire::{Answer, Reply};
@@ -67,6 +69,8 @@ enum Source {
     Own,
     /// Likewise, after these bytes of it.
     Begun(Vec<u8>),
+    /// Likewise, but the rank has been given these, which are still in the pipe.
+    Peeked(Vec<u8>),
     File(File),
     Exhausted,
     Lacking,
@@ -116,9 +120,9 @@ fn peek_own(limit: usize) -> rustix::io::Result<Vec<u8>> {
     Ok(bytes)
 }
 
-/// What follows a position, by default the file's own, unless that is too much.
-pub(super) fn rest_of(file: BorrowedFd, at: Option<u64>) -> Option<Vec<u8>> {
-    let at = at.or_else(|| fs::tell(file).ok())?;
+/// What follows its position, unless that is too much.
+fn rest_of(file: BorrowedFd) -> Option<Vec<u8>> {
+    let at = fs::tell(file).ok()?;
     let length =
         Some((fs::fstat(file).ok()?.st_size as u64).saturating_sub(at)).filter(|it| *it <= BYTES_MAX as u64)?;
     disk::read(&file.try_clone_to_owned().ok()?.into(), at, length).ok()
@@ -197,6 +201,8 @@ impl Input {
 
     /// Looks whether a read would wait, and leaves what is there.
     pub fn poll(&self) -> Reply {
+        // The rank asks only when it has used all that it has been given.
+        self.leave(0).ok();
         let is_ready = match self.source.try_lock().as_deref() {
             Ok(Source::Own) => !poll_own().is_empty(),
             // Whether a pipe has more shows only once the old bytes are skipped, which may itself wait.
@@ -212,11 +218,11 @@ impl Input {
     }
 
     /// The errand that reads the next chunk. Input is read only on demand, so a job that never reads it leaves it to the
-    /// script around the launcher.
-    pub fn begin_read(&mut self) -> impl FnOnce() -> io::Result<Answer> + use<> {
+    /// script around the launcher. If the rank has a script of its own, it says how many bytes are `wanted`.
+    pub fn begin_read(&mut self, wanted: Option<usize>) -> impl FnOnce() -> io::Result<Answer> + use<> {
         self.can_observe = false;
         let source = self.source.clone();
-        move || source.lock().expect("a panic aborts").read().map(|bytes| Answer::Bytes(bytes.into()))
+        move || source.lock().expect("a panic aborts").read(wanted).map(|bytes| Answer::Bytes(bytes.into()))
     }
 
     /// The errand that gives all that is left, and leaves it.
@@ -270,10 +276,13 @@ impl Input {
                     position.length
                 ));
             }
+            Err(error) if *error == READ_TWICE.raw_os_error() => {
+                return Err("rank 0 and another process have read the same bytes of the job's standard input; give that to one of them alone".into());
+            }
             _ => {}
         }
-        self.can_observe =
-            matches!(self.source.try_lock().as_deref(), Ok(Source::Own)) && position.origin == own_origin();
+        self.can_observe = matches!(self.source.try_lock().as_deref(), Ok(Source::Own | Source::Peeked(_)))
+            && position.origin == own_origin();
         Ok(())
     }
 }
@@ -301,21 +310,28 @@ impl Source {
         let input = io::stdin();
         let bytes = match self {
             Source::Own => Vec::new(),
+            Source::Peeked(given) => return rest_of_pipe(input.as_fd())?.strip_prefix(&given[..]).map(Vec::from),
             Source::Begun(first) => first.clone(),
-            Source::File(file) => return rest_of(file.as_fd(), None),
+            Source::File(file) => return rest_of(file.as_fd()),
             Source::Exhausted => return Some(Vec::new()),
             Source::Lacking | Source::Earlier(..) => return None,
         };
         let rest = match own_origin() {
             Origin::Nothing | Origin::Terminal => Vec::new(),
-            Origin::File(_) => rest_of(input.as_fd(), None)?,
+            Origin::File(_) => rest_of(input.as_fd())?,
             Origin::Pipe => rest_of_pipe(input.as_fd())?,
         };
         Some([bytes, rest].concat())
     }
 
-    fn read(&mut self) -> io::Result<Vec<u8>> {
+    fn read(&mut self, wanted: Option<usize>) -> io::Result<Vec<u8>> {
         self.resume();
+        if let Source::Peeked(_) = self {
+            self.leave(0)?;
+        }
+        if let (Source::Own, Some(wanted)) = (&self, wanted) {
+            return self.read_beside_script(wanted);
+        }
         let mut bytes = vec![0; CHUNK];
         let length = match self {
             Source::Own => Own.read(&mut bytes)?,

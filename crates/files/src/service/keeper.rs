@@ -4,7 +4,7 @@
 //! hands them to the next one on this computer. No lock is free in between. The job's records say where it listens, with a
 //! secret, and it ends when they no longer do.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::io::{self, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
@@ -49,7 +49,7 @@ const RELEASE: u8 = b'r';
 /// By file, and by whether the description only pins that.
 pub(super) type Kept = HashMap<(FileId, bool), OwnedFd>;
 
-/// The descriptions of scripts that wait, each with its rank's number. They are never handed over.
+/// The descriptions of scripts that wait, each with its rank's number. A new launcher is only shown them.
 type Held = Vec<(Vec<u8>, OwnedFd)>;
 
 /// A launcher's connection to the keeper.
@@ -76,17 +76,22 @@ impl Keeper {
         Ok(Keeper(ours))
     }
 
-    /// Takes the last launcher's place with a keeper on this computer. Also gives the descriptions that it has.
-    pub fn find(records: &Path) -> io::Result<(Keeper, Kept)> {
-        let (record, socket, mut kept) = (read_record(&records.join(RECORD))?, socket()?, HashMap::new());
+    /// Takes the last launcher's place with a keeper on this computer. Also gives the descriptions that it has, and the ranks
+    /// for whose scripts it holds any.
+    pub fn find(records: &Path) -> io::Result<(Keeper, Kept, HashSet<u32>)> {
+        let (record, socket) = (read_record(&records.join(RECORD))?, socket()?);
+        let (mut kept, mut ranks) = (HashMap::new(), HashSet::new());
         limit_waits(&socket, PATIENCE)?;
         net::connect(&socket, &address(&record)?)?;
         check_peer(&socket)?;
         send(&socket, &record, None)?;
-        while let (_, Some(description)) = receive(&socket, RecvFlags::empty())? {
-            kept.insert(id_of(&description)?, description);
+        while let (word, Some(description)) = receive(&socket, RecvFlags::empty())? {
+            match word[..] {
+                [HOLD, a, b, c, d] => _ = ranks.insert(u32::from_le_bytes([a, b, c, d])),
+                _ => _ = kept.insert(id_of(&description)?, description),
+            }
         }
-        Ok((Keeper(socket), kept))
+        Ok((Keeper(socket), kept, ranks))
     }
 
     /// Has one that cannot be reached end soon. False if there has been none.
@@ -137,6 +142,9 @@ pub fn keep_locks(follow: fn(&[u8], &dyn Fn() -> bool)) -> io::Result<()> {
         launcher.take_if(|launcher| !take_news(launcher, &mut kept, &mut held));
         if let Some(successor) = successor {
             let handed = kept.values().try_for_each(|it| send(&successor, KEEP, Some(it.as_fd())));
+            let show =
+                |(rank, it): &(Vec<u8>, OwnedFd)| send(&successor, &[&[HOLD], &rank[..]].concat(), Some(it.as_fd()));
+            let handed = handed.and_then(|()| held.iter().try_for_each(show));
             launcher = handed.and_then(|()| send(&successor, END, None)).map(|()| successor).ok();
         }
         has_launcher.store(launcher.is_some(), Relaxed);
@@ -196,7 +204,7 @@ fn limit_waits(socket: &OwnedFd, limit: Duration) -> rustix::io::Result<()> {
     [Timeout::Send, Timeout::Recv].into_iter().try_for_each(|it| sockopt::set_socket_timeout(socket, it, Some(limit)))
 }
 
-fn send(socket: &OwnedFd, bytes: &[u8], descriptor: Option<BorrowedFd>) -> io::Result<()> {
+pub(super) fn send(socket: &OwnedFd, bytes: &[u8], descriptor: Option<BorrowedFd>) -> io::Result<()> {
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
     let mut control = SendAncillaryBuffer::new(&mut space);
     if descriptor.is_some() {
@@ -206,7 +214,7 @@ fn send(socket: &OwnedFd, bytes: &[u8], descriptor: Option<BorrowedFd>) -> io::R
     Ok(())
 }
 
-fn receive(socket: &OwnedFd, flags: RecvFlags) -> io::Result<(Vec<u8>, Option<OwnedFd>)> {
+pub(super) fn receive(socket: &OwnedFd, flags: RecvFlags) -> io::Result<(Vec<u8>, Option<OwnedFd>)> {
     let (mut space, mut bytes) = ([MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))], vec![0; MESSAGE_MAX]);
     let (mut control, flags) = (RecvAncillaryBuffer::new(&mut space), flags | RecvFlags::CMSG_CLOEXEC);
     let length = retry_on_intr(|| net::recvmsg(socket, &mut [IoSliceMut::new(&mut bytes)], &mut control, flags))?.bytes;

@@ -4,12 +4,15 @@
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use libc::{c_int, c_long};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::wire::supervisor::{F_GETSIG, F_SETSIG, LoanMark};
+
+/// A call waits so long for a command, which may in turn be waiting for the child.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// The open file of such a call.
 pub(super) struct Positioned {
@@ -38,8 +41,11 @@ impl Positioned {
         let mark = LoanMark::of(control(&file, F_GETSIG, 0))?;
         let (position, size) = (rustix::fs::tell(&file).ok()?, rustix::fs::fstat(&file).ok()?.st_size as u64);
         let is_harmless = match origin as c_int {
-            _ if number != libc::SYS_lseek => false,
-            libc::SEEK_SET => offset == position,
+            _ if number != libc::SYS_lseek => {
+                mark == LoanMark::BesideCommand
+                    && matches!(number, libc::SYS_pread64 | libc::SYS_preadv | libc::SYS_preadv2)
+            }
+            libc::SEEK_SET => offset == position || offset == size && mark == LoanMark::BesideCommand,
             libc::SEEK_END => offset == 0 && (size == position || mark != LoanMark::Repeated),
             _ => offset == 0,
         };
@@ -47,12 +53,22 @@ impl Positioned {
         (!is_harmless).then_some(Positioned { file, mark, path })
     }
 
-    /// Waits until the rank no longer has the file append, which would misplace a `pwrite`. It never does so again.
-    pub fn admit(self, is_waiting: impl Fn() -> bool) {
-        control(&self.file, F_SETSIG, LoanMark::Asked as c_int);
-        while control(&self.file, libc::F_GETOWN, 0) != 0 && is_waiting() {
+    /// Waits until the rank no longer has the file append, which would misplace a `pwrite`. It does so again only for a command.
+    /// False if that mode stays, for a long command or for what one has left running.
+    pub fn admit(&self, is_waiting: impl Fn() -> bool) -> bool {
+        let is_beside_command = || control(&self.file, F_GETSIG, 0) == LoanMark::BesideCommand as c_int;
+        if !is_beside_command() {
+            control(&self.file, F_SETSIG, LoanMark::Asked as c_int);
+        }
+        let start = Instant::now();
+        let is_late = || start.elapsed() > PATIENCE && is_beside_command();
+        while control(&self.file, libc::F_GETOWN, 0) != 0 && is_waiting() && !is_late() {
             std::thread::sleep(Duration::from_micros(200));
         }
+        if is_beside_command() {
+            return !is_waiting();
+        }
         control(&self.file, F_SETSIG, 0);
+        true
     }
 }

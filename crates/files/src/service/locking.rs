@@ -2,17 +2,19 @@
 
 mod pins;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::os::fd::{AsFd, OwnedFd};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
+use serde::{Deserialize, Serialize};
 
 use super::keeper::Keeper;
 use super::kernel_locks::KernelLocks;
 use super::locks::Locks;
 use super::open_files::{Key, OpenFiles, Opened};
+use super::script_locks::Found;
 use crate::wire::{FileId, Lock, LockFamily, LockMode};
 
 type Result<T, E = Errno> = std::result::Result<T, E>;
@@ -20,7 +22,16 @@ type Result<T, E = Errno> = std::result::Result<T, E>;
 /// A keeper on another computer has this long to let go.
 const DISMISSAL_TIME: Duration = Duration::from_secs(3);
 
-/// Only `broken` is on record. The next launcher gets the kernel's locks from the keeper or takes them again, and ranks that wait ask it too.
+/// A lock of a script that waits for its program.
+#[derive(Clone, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub(super) struct WaitingLock {
+    pub name: String,
+    rank: u32,
+    /// It lasts for as long as the keeper that got it.
+    is_kept: bool,
+}
+
+/// Only `broken` and `of_waiting` are on record. The next launcher gets the kernel's locks from the keeper or takes them again, and ranks that wait ask it too.
 #[derive(Default)]
 pub(super) struct Locking {
     kernel: HashMap<FileId, KernelLocks>,
@@ -37,6 +48,7 @@ pub(super) struct Locking {
     /// Those that ranks have yet to ask for; and the files whose description a script still has, so that it must stay locked.
     pub of_scripts: super::script_locks::ByFile,
     borrowed: HashSet<FileId>,
+    pub of_waiting: BTreeSet<WaitingLock>,
     freed_by: Option<Instant>,
     has_shared_name_locks: bool,
     /// What to start one with, unless that has been tried or the job cannot outlive its launcher.
@@ -51,7 +63,7 @@ impl Drop for Locking {
 
 /// For a job that has ended, and has its `records` in that folder.
 pub fn release_kept_locks(records: &Path) {
-    let Ok((keeper, kept)) = Keeper::find(records) else { return };
+    let Ok((keeper, kept, _)) = Keeper::find(records) else { return };
     for kernel in kept.into_values().map(KernelLocks::new) {
         kernel.release();
         keeper.forget(kernel.0.as_fd()).ok();
@@ -66,6 +78,7 @@ impl Locking {
 
     /// The program of `rank` no longer has its script's files open.
     pub fn release_script(&mut self, rank: u32) {
+        self.of_waiting.retain(|lock| lock.rank != rank);
         self.keeper.take_if(|keeper| keeper.release_scripts(Some(rank)).is_err());
     }
 
@@ -122,7 +135,7 @@ impl OpenFiles {
         if let Some(lock) = inherited.filter(|_| !self.locking.kernel.contains_key(&id)) {
             self.share_with_keeper(&lock.description);
             let Opened { file, changeable, .. } = &self.handles[&key];
-            self.locking.kernel.insert(id, KernelLocks::new(lock.description).with_records(file, *changeable));
+            self.locking.kernel.insert(id, KernelLocks::new(lock.description).with_records(&file.get(), *changeable));
             self.locking.borrowed.extend(lock.is_borrowed.then_some(id));
         }
     }
@@ -171,22 +184,30 @@ impl OpenFiles {
         let Some(Opened { name, .. }) = self.handles_of(id).next() else { return Ok(None) };
         if let Some(text) = contest {
             let doubt = format!("another process has a rank's lock on {name}");
-            return self.go_on_despite(doubt, "end that process", false).map(|_| Some(format!("a rank {text}")));
+            return self.go_on_despite(doubt, "end that process").map(|_| Some(format!("a rank {text}")));
         }
         let doubt = format!("a rank's lock on {name} has lapsed, so another program may have changed what it guards");
-        self.go_on_despite(doubt, "cancel it if one has", false).map(Some)
+        self.go_on_despite(doubt, "cancel it if one has").map(Some)
     }
 
-    /// For a new launcher, before it opens the files.
-    pub(super) fn find_keeper(&mut self) {
-        let Some(Ok((keeper, kept))) = self.records.as_deref().map(Keeper::find) else { return };
-        self.locking.keeper = Some(keeper);
+    /// For a new launcher, before it opens the files. Returns notices. Fails, unless the user insists, if a script's lock has lapsed.
+    pub(super) fn find_keeper(&mut self) -> Result<Vec<String>, String> {
+        let (keeper, kept, ranks) = match self.records.as_deref().map(Keeper::find) {
+            Some(Ok((keeper, kept, ranks))) => (Some(keeper), kept, ranks),
+            _ => Default::default(),
+        };
+        self.locking.keeper = keeper;
         for ((real_id, is_pin), description) in kept {
             match is_pin {
                 true => _ = self.locking.pins.insert(real_id, pins::Pin::new(description.into())),
                 false => self.locking.handed_over.push((real_id, KernelLocks::new(description))),
             }
         }
+        let lapsed = self.locking.of_waiting.extract_if(.., |lock| !lock.is_kept || !ranks.contains(&lock.rank));
+        let names = BTreeSet::from_iter(lapsed.map(|lock| lock.name));
+        let doubt =
+            |name| format!("a script's lock on {name} has lapsed, so another program may have changed what it guards");
+        names.into_iter().map(|name| self.go_on_despite(doubt(name), "cancel it if one has")).collect()
     }
 
     fn adopt_kept_locks(&mut self) {
@@ -195,7 +216,7 @@ impl OpenFiles {
         }
         for (real_id, kernel) in std::mem::take(&mut self.locking.handed_over) {
             match self.handles.values().find(|opened| opened.real_id == real_id) {
-                Some(it) => _ = self.locking.kernel.insert(it.id, kernel.with_records(&it.file, it.changeable)),
+                Some(it) => _ = self.locking.kernel.insert(it.id, kernel.with_records(&it.file.get(), it.changeable)),
                 None => self.locking.let_go(&kernel),
             }
         }
@@ -232,7 +253,7 @@ impl OpenFiles {
     fn kernel_locks(&mut self, id: FileId) -> Result<&KernelLocks> {
         if !self.locking.kernel.contains_key(&id) {
             let opened = self.handles_of(id).next().ok_or(Errno::BADF)?;
-            let kernel = KernelLocks::on(&opened.file, opened.changeable)?;
+            let kernel = KernelLocks::on(&opened.file.get(), opened.changeable)?;
             self.share_with_keeper(&kernel.0);
             self.locking.kernel.insert(id, kernel);
         }
@@ -246,9 +267,13 @@ impl OpenFiles {
         }
     }
 
-    /// Lets any lock on a `description` of a script's outlast this launcher, and so that script.
-    pub(super) fn keep_for_script(&mut self, rank: u32, description: &OwnedFd) {
-        self.tell_keeper(|keeper| keeper.hold_for_script(rank, description.as_fd()));
+    /// Lets a lock of a script's outlast this launcher, and so that script.
+    pub(super) fn keep_for_script(&mut self, rank: u32, Found { name, description, .. }: Found) {
+        if let Some(description) = &description {
+            self.tell_keeper(|keeper| keeper.hold_for_script(rank, description.as_fd()));
+        }
+        let is_kept = description.is_some() && self.locking.keeper.is_some();
+        self.locking.of_waiting.insert(WaitingLock { name, rank, is_kept });
     }
 
     fn share_with_keeper(&mut self, description: &impl AsFd) {

@@ -19,6 +19,8 @@ use super::system_calls::{Change, Entry};
 const RESPOND: u32 = 0xc018_2101;
 const IS_WAITING: u32 = 0x4008_2102;
 const ADD_DESCRIPTOR: u32 = 0x4018_2103;
+const SET_FLAGS: u32 = 0x4008_2104;
+const SYNC_WAKE_UP: usize = 1;
 
 pub(super) struct Maker {
     pub paths: Paths,
@@ -27,7 +29,7 @@ pub(super) struct Maker {
 
 impl Maker {
     pub fn new(policy: Policy, listener: OwnedFd) -> Maker {
-        Maker { paths: Paths { policy, refusal: None }, listener }
+        Maker { paths: Paths::new(policy), listener }
     }
 
     /// False unless it is a System V call. One that is refused fails after the reason has been given to `stop`.
@@ -146,6 +148,12 @@ impl Maker {
 pub(super) fn is_waiting(listener: &OwnedFd, call: &seccomp_notif) -> bool {
     // SAFETY: the kernel reads one id.
     unsafe { libc::ioctl(listener.as_raw_fd(), IS_WAITING as _, &raw const call.id) == 0 }
+}
+
+/// From Linux 6.6, a caller and whoever waits on this `listener` then wake each other on the same core. An idle one is slow to wake.
+pub(super) fn wake_on_same_core(listener: &OwnedFd) {
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::ioctl(listener.as_raw_fd(), SET_FLAGS as _, SYNC_WAKE_UP) };
 }
 
 /// Gives this thread the umask of another. Returns what is left to take off a mode, where a thread cannot have its own.

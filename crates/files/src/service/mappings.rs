@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::time::{Duration, SystemTime};
 
@@ -42,20 +42,33 @@ impl OpenFiles {
     pub(super) fn expect_other_writers(&mut self) {
         if self.mappings.state != Mapped::Changed {
             self.mappings.state = Mapped::Watched;
-            self.watch_mapped_files();
+            self.mapped_files().into_iter().for_each(|id| self.watch_mapped_file(id));
         }
     }
 
-    pub(super) fn watch_mapped_files(&mut self) {
-        let mapped = self.files.iter().filter(|(_, usage)| usage.is_mapped()).map(|(id, _)| *id);
-        Vec::from_iter(mapped).into_iter().for_each(|id| self.watch_mapped_file(id));
+    fn mapped_files(&self) -> Vec<FileId> {
+        self.files.iter().filter(|(_, usage)| usage.is_mapped()).map(|(id, _)| *id).collect()
+    }
+
+    /// For a new launcher. What the last one's watches have heard is lost, and none has heard the time since.
+    pub(super) fn take_over_mapped_files(&mut self) {
+        for id in self.mapped_files() {
+            self.watch_mapped_file(id);
+            let found = self.handles_of(id).next().and_then(|opened| opened.file.metadata().ok());
+            let usage = self.files.get_mut(&id).expect("it was listed");
+            usage.changes += 1;
+            if found.is_none_or(|it| !usage.was_last_seen_at((it.mtime(), it.mtime_nsec()))) {
+                self.mappings.state = Mapped::Changed;
+            }
+            self.unrecorded.files.extend(self.records.is_some().then_some(id));
+        }
     }
 
     pub(super) fn watch_mapped_file(&mut self, id: FileId) {
         if self.mappings.inotify.is_none() {
             self.mappings.inotify = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).ok();
         }
-        let path = self.handles_of(id).next().map(|opened| format!("/proc/self/fd/{}", opened.file.as_raw_fd()));
+        let path = self.handles_of(id).next().map(|opened| opened.file.link());
         // Stores through a mapping show only when the file is closed.
         let has_commands = self.mappings.state == Mapped::Watched;
         let events = if has_commands { WatchFlags::MODIFY | WatchFlags::CLOSE_WRITE } else { WatchFlags::MODIFY };

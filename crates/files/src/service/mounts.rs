@@ -46,15 +46,9 @@ impl Mounts {
         Mounts(places.filter_map(|place| identify(&place).map(|(id, is_root)| (place.into(), id, is_root))).collect())
     }
 
-    /// Equal for as long as the mount at `place` lasts.
+    /// Equal for as long as the mount at `place` lasts. Each file system in memory has an id of its own, from Linux 5.13.
     pub(super) fn identity_at(place: &Path) -> impl Serialize + use<> {
-        identify(place).map(|(identity, _)| identity)
-    }
-
-    /// Whether `place` is on a disk of this computer's, of which no new mount could pass for this one.
-    pub(super) fn is_known_disk(place: &Path) -> bool {
-        matches!(identify(place), Some((Identity::Published(_), _)))
-            && place.metadata().is_ok_and(|it| fs::major(it.dev()) != 0)
+        identify(place).map(|(identity, _)| identity).ok_or_else(|| fs::statvfs(place).ok().map(|it| it.f_fsid))
     }
 
     /// A place that has another mount now, or none.

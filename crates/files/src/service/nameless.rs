@@ -1,31 +1,63 @@
 //! Open files that have no name, such as Fortran's scratch files and those of `tmpfile`. They would end with the launcher's
 //! process, so each gets a name among its records: a link where the kernel allows one, and otherwise a copy, which the
-//! ranks use from then on. Such a file is nearly always still empty. While another process has it open it is not copied, but
+//! ranks use from then on. Such a file is nearly always still empty. While another process may have it open it is not copied, but
 //! *pinned*: the keeper has a descriptor of it.
 
+use std::collections::HashMap;
 use std::fs::{File, Metadata};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::rc::Rc;
+use std::time::{Duration, Instant};
 
 use holdfast_sandbox::Access;
 use rustix::fs::{self, AtFlags, CWD, Mode, OFlags};
 use rustix::io::{Errno, Result};
 
-use super::grants::end_grants;
-use super::identity::born;
+use super::copying::{Naming, copy_to};
 use super::open_files::{OpenFiles, Opened};
 use super::paths::{Place, Use, errno, is_the_launchers};
 use super::unsynced::sync_path;
-use crate::wire::{AS_ENTERED, Answer, FileId, Handle, OPEN_FILES, Status};
+use crate::wire::{AS_ENTERED, Answer, FileId, Handle, OPEN_FILES, Request, Status};
 
 const PREFIX: &str = "removed-";
 /// The search for a file's other name, or a folder's new one, looks at no more names than this.
 const SEARCHED_MAX: usize = 1 << 18;
 
-/// A copy among the records that is not in use yet, and the mode of its original.
-type Copy = Option<(File, Mode)>;
+/// A copy among the records that is not in use yet.
+type Copy = Option<File>;
+
+/// A scratch file is removed within this time of its making.
+const AT_ONCE: Duration = Duration::from_secs(1);
+
+/// By rank, the file that its last requests have made under a new name, as for a scratch file. No other process knows of that.
+#[derive(Default)]
+pub(super) struct JustMade(HashMap<u32, (Handle, Instant)>);
+
+impl JustMade {
+    pub fn note(&mut self, rank: u32, request: &Request) {
+        match *request {
+            Request::Open { handle, flags, .. }
+                if OFlags::from_bits_retain(flags).contains(OFlags::CREATE | OFlags::EXCL) =>
+            {
+                self.0.insert(rank, (handle, Instant::now()));
+            }
+            // A program may look at the file, and set its mode, before it removes that.
+            Request::Remove { .. }
+            | Request::Status { .. }
+            | Request::SetMode { .. }
+            | Request::Read { length: 0, .. } => {}
+            Request::AfterOthers
+            | Request::Writer(_)
+            | Request::Locate { .. }
+            | Request::Claim { .. }
+            | Request::Mask => {}
+            _ => _ = self.0.remove(&rank),
+        }
+    }
+}
 
 /// Where the job has an open file.
 pub(super) enum Name {
@@ -72,7 +104,7 @@ impl OpenFiles {
         Status { links: real.links.saturating_sub(own), ..status }
     }
 
-    fn opened_as(&self, rank: u32, path: &[u8]) -> Option<&Opened> {
+    pub(super) fn opened_as(&self, rank: u32, path: &[u8]) -> Option<&Opened> {
         let handle = String::from_utf8_lossy(path.strip_prefix(OPEN_FILES.as_bytes())?).parse().ok()?;
         self.handles.get(&(rank, Handle(handle)))
     }
@@ -92,11 +124,11 @@ impl OpenFiles {
             self.paths.refusal.take_if(|_| flags.contains(AS_ENTERED));
             return opened.map(|(file, changeable)| (file, changeable, String::from_utf8_lossy(path).into()));
         };
-        let is_read = !fs::fcntl_getfl(&opened.file)?.intersects(OFlags::WRONLY | OFlags::PATH);
-        (is_read && !flags.intersects(OFlags::WRONLY | OFlags::RDWR) && is_regular(&opened.file))
+        let is_read = !fs::fcntl_getfl(opened.file.get())?.intersects(OFlags::WRONLY | OFlags::PATH);
+        (is_read && !flags.intersects(OFlags::WRONLY | OFlags::RDWR) && is_regular(&opened.file.get()))
             .then_some(())
             .ok_or(Errno::ACCESS)?;
-        let link = format!("/proc/self/fd/{}", opened.file.as_raw_fd());
+        let link = opened.file.link();
         Ok((fs::open(link, OFlags::CLOEXEC, Mode::empty())?, opened.changeable, opened.name.clone()))
     }
 
@@ -104,12 +136,37 @@ impl OpenFiles {
     pub fn link_open(&mut self, rank: u32, from: &[u8], to: &[u8]) -> Result<Answer> {
         let opened = self.opened_as(rank, from).ok_or(Errno::NOENT)?;
         // The new name would be writable.
-        let file =
-            opened.changeable.then(|| format!("/proc/self/fd/{}", opened.file.as_raw_fd())).ok_or(Errno::ACCESS)?;
+        let file = opened.changeable.then(|| opened.file.link()).ok_or(Errno::ACCESS)?;
         let (id, place) = (opened.id, self.paths.admit(to, false, Use::Replace)?);
-        fs::linkat(CWD, file, &place.folder, place.name(), AtFlags::SYMLINK_FOLLOW)?;
+        match self.paths.change(|| fs::linkat(CWD, &file, &place.folder, place.name(), AtFlags::SYMLINK_FOLLOW)) {
+            Err(Errno::XDEV) => self.link_across(id, &place)?,
+            linked => linked?,
+        }
         self.note_link(to);
         self.doubt_path(id);
+        Ok(Answer::Done)
+    }
+
+    /// A copy of a nameless file lies with the records or an undo log, which may be on another file system than its original.
+    /// So the ranks move to a copy at `place`.
+    fn link_across(&mut self, id: FileId, place: &Place) -> Result<()> {
+        let is_copy = |it: &Opened| it.real_id != id && matches!(self.name_of(it), Ok(Name::None));
+        if !self.handles_of(id).all(is_copy) || self.is_found_elsewhere(id) == Some(true) {
+            return Err(Errno::XDEV);
+        }
+        let file = &self.handles_of(id).next().ok_or(Errno::NOENT)?.file.get();
+        let copy = copy_to(file, Mode::from_raw_mode(fs::fstat(file)?.st_mode), place, Naming::New)?;
+        self.replace_file(id, &copy)
+    }
+
+    /// For a link of an open file that the last launcher has made. If that was [`Self::link_across`], the ranks follow.
+    pub fn finish_link(&mut self, rank: u32, from: &[u8], to: &[u8]) -> Result<Answer> {
+        if let Some(id) = self.opened_as(rank, from).map(|it| it.id)
+            && self.found_at(to).is_some_and(|it| it.id != id)
+        {
+            let (linked, _) = self.paths.open(to, OFlags::PATH | OFlags::NOFOLLOW, Mode::empty())?;
+            self.replace_file(id, &linked.into())?;
+        }
         Ok(Answer::Done)
     }
 
@@ -124,7 +181,7 @@ impl OpenFiles {
     pub fn find_lost_names(&mut self, changed: Option<FileId>) {
         let changing = self.handles.values().filter(|it| it.writable || Some(it.id) == changed);
         let lost = changing.filter(|it| matches!(self.name_of(it), Ok(Name::Unknown)));
-        let lost: std::collections::HashMap<_, _> = lost.map(|opened| (opened.real_id, opened.path())).collect();
+        let lost: HashMap<_, _> = lost.map(|opened| (opened.real_id, opened.path())).collect();
         for (id, old) in lost {
             if self.part_from_logs(self.aliases.id(id)).is_some() {
                 continue;
@@ -134,6 +191,18 @@ impl OpenFiles {
         }
     }
 
+    /// Whether a copy would part the ranks from no other process. Where no lease can prove that, the file must be just made.
+    fn may_copy(&mut self, id: FileId) -> bool {
+        self.is_found_elsewhere(id).map_or_else(|| self.is_just_made(id), |is_found| !is_found)
+    }
+
+    fn is_just_made(&self, id: FileId) -> bool {
+        self.just_made.0.iter().any(|(rank, (handle, at))| {
+            let key = (*rank, *handle);
+            at.elapsed() < AT_ONCE && self.handles.get(&key).is_some_and(|it| it.id == id) && self.size(key) == Some(0)
+        })
+    }
+
     /// If an open file has no names and no descriptors but the launcher's, leaves it to the undo logs, and gives the ranks a copy.
     fn part_from_logs(&mut self, id: FileId) -> Option<()> {
         let (log, opened) = (self.undo_log.as_ref()?, self.handles_of(id).max_by_key(|it| it.writable)?);
@@ -141,9 +210,10 @@ impl OpenFiles {
         let is_ours = || own.nlink() == log.links_to(opened.real_id) + u64::from(self.kept.contains(&id));
         (matches!(self.name_of(opened), Ok(Name::Unknown)) && is_ours()).then_some(())?;
         let place = Place::of(&kept.clone().unwrap_or_else(|| log.folder().join(PREFIX))).ok()?;
-        (self.is_found_elsewhere(id) != Some(true)).then_some(())?;
-        let file = &self.handles_of(id).max_by_key(|it| it.writable)?.file;
-        let copy = self.copy_to(file, Mode::from_raw_mode(own.mode()), &place, kept.is_some()).ok()?;
+        self.may_copy(id).then_some(())?;
+        let file = &self.handles_of(id).max_by_key(|it| it.writable)?.file.get();
+        let naming = if kept.is_some() { Naming::Replacing } else { Naming::None };
+        let copy = copy_to(file, Mode::from_raw_mode(own.mode()), &place, naming).ok()?;
         // The copy has taken its name among the records, which must stay.
         self.kept.remove(&id);
         let replaced = self.replace_file(id, &copy);
@@ -185,15 +255,13 @@ impl OpenFiles {
         let named = |files: &Self| files.found_at(path).map(|it| it.id);
         let Some(id) = named(self).filter(|id| self.files.contains_key(id)) else { return act(self) };
         let was_kept = self.kept.contains(&id);
-        let may_copy = |files: &mut Self| !files.is_found_elsewhere(id).unwrap_or_else(|| files.has_had_children());
-        let copy = if self.leave_to_other_name(id, 1) { None } else { self.link_or_copy(id, may_copy)? };
+        // Another process that has it open would count a link.
+        let needs_no_link = self.leave_to_other_name(id, 1) || self.is_open_elsewhere(id) == Some(true) && self.pin(id);
+        let copy = if needs_no_link { None } else { self.link_or_copy(id, |files| files.may_copy(id))? };
         let outcome = act(self);
         self.doubt_path(id);
         match copy {
-            Some((_, mode)) if named(self) == Some(id) => {
-                self.handles_of(id).take(1).for_each(|opened| _ = fs::fchmod(&opened.file, mode));
-                self.kept_path(id).map(std::fs::remove_file);
-            }
+            Some(_) if named(self) == Some(id) => _ = self.kept_path(id).map(std::fs::remove_file),
             // Other programs would count the link.
             None if !was_kept && self.handles_of(id).all(|it| self.has_own_name(it)) => {
                 self.kept_path(id).filter(|_| self.kept.remove(&id)).map(std::fs::remove_file);
@@ -208,7 +276,7 @@ impl OpenFiles {
 
     /// For a file that no other process has open. Fails only for want of room.
     pub fn keep_if_nameless(&mut self, id: FileId) -> Result<()> {
-        if self.handles_of(id).take(1).any(|opened| is_nameless(&opened.file)) {
+        if self.handles_of(id).take(1).any(|opened| is_nameless(&opened.file.get())) {
             let copy = self.link_or_copy(id, |_| true)?;
             self.use_copy(id, copy)?;
         }
@@ -220,7 +288,7 @@ impl OpenFiles {
     pub(super) fn leave_to_other_name(&mut self, id: FileId, leaving: u64) -> bool {
         let stays_named = |opened: &Opened| {
             let logs = self.undo_log.as_ref().map_or(0, |log| log.links_to(opened.real_id));
-            opened.file.metadata().is_ok_and(|it| it.nlink() > leaving + logs && born(&it).is_some())
+            opened.file.metadata().is_ok_and(|it| it.nlink() > leaving + logs)
         };
         self.handles_of(id).take(1).any(stays_named) && self.pin(id)
     }
@@ -236,9 +304,10 @@ impl OpenFiles {
     }
 
     /// The file and its place among the records, if it may be kept and is not yet.
-    pub(super) fn to_keep(&self, id: FileId) -> Option<(&File, PathBuf)> {
-        let opened = self.handles_of(id).find(|it| it.changeable && !self.kept.contains(&id) && is_regular(&it.file));
-        opened.map(|it| &it.file).zip(self.kept_path(id))
+    pub(super) fn to_keep(&self, id: FileId) -> Option<(Rc<File>, PathBuf)> {
+        let opened =
+            self.handles_of(id).find(|it| it.changeable && !self.kept.contains(&id) && is_regular(&it.file.get()));
+        opened.map(|it| it.file.get()).zip(self.kept_path(id))
     }
 
     /// Whether it has got a link among the records, which are not synced yet.
@@ -264,11 +333,10 @@ impl OpenFiles {
         let Some((file, path)) = self.to_keep(id) else { return Ok(None) };
         let copy = || {
             // A copy would part it from its other names.
-            (fs::fstat(file)?.st_nlink <= 1).then_some(()).ok_or(Errno::XDEV)?;
-            let mode = end_grants(file)?;
-            let copy = Place::of(&path).and_then(|place| self.copy_to(file, mode, &place, true));
-            copy.and_then(|copy| self.sync_records().map(|()| Some((copy, mode))))
-                .inspect_err(|_| _ = fs::fchmod(file, mode))
+            let status = fs::fstat(&file)?;
+            (status.st_nlink <= 1).then_some(()).ok_or(Errno::XDEV)?;
+            let copy = copy_to(&file, Mode::from_raw_mode(status.st_mode), &Place::of(&path)?, Naming::Replacing)?;
+            self.sync_records().map(|()| Some(copy))
         };
         match copy() {
             Err(error) if !matches!(error, Errno::NOSPC | Errno::DQUOT) => {
@@ -285,7 +353,7 @@ impl OpenFiles {
     }
 
     fn use_copy(&mut self, id: FileId, copy: Copy) -> Result<()> {
-        if let Some((copy, _)) = copy {
+        if let Some(copy) = copy {
             self.replace_file(id, &copy)?;
             self.kept.insert(id);
         }

@@ -11,7 +11,7 @@ impl FileService {
     pub(super) fn may_have_unseen_reader(&mut self, rank: u32) -> bool {
         let mut errands =
             self.streams.values().filter_map(|it| postcard::from_bytes(wire::first_frame(&it.errand)?).ok());
-        errands.any(|it| !matches!(it, Request::Input | Request::PreviewInput | Request::Persist { .. }))
+        errands.any(|it| !matches!(it, Request::Input { .. } | Request::PreviewInput | Request::Persist { .. }))
             || !self.errands.filters.is_empty()
             || self.errands.has_background() == Some(true)
             || self.lent.has_other_parent(rank)

@@ -14,6 +14,7 @@ use holdfast_sandbox::{Access, Policy, data_folders_in_use, resolved};
 use rustix::fs::{self, AtFlags, CWD, FileType, Mode, OFlags, ResolveFlags, Stat};
 use rustix::io::{Errno, Result};
 
+use super::handover::Receipt;
 use crate::wire::DEVICES;
 
 /// As in the kernel.
@@ -147,9 +148,23 @@ pub(super) struct Paths {
     pub policy: Policy,
     /// What to tell the user of the last refusal.
     pub refusal: Option<String>,
+    /// That of the request which is being carried out, if it needs one.
+    pub receipt: Option<Receipt>,
 }
 
 impl Paths {
+    pub fn new(policy: Policy) -> Paths {
+        Paths { policy, refusal: None, receipt: None }
+    }
+
+    /// Makes a `call` that may make, remove or rename a name.
+    pub fn change<T>(&mut self, call: impl FnOnce() -> Result<T>) -> Result<T> {
+        match &mut self.receipt {
+            Some(receipt) => receipt.give_for(call),
+            None => call(),
+        }
+    }
+
     /// Where `path` leads, if it may be put to that use.
     pub fn admit(&mut self, path: &[u8], follow: bool, usage: Use) -> Result<Place> {
         let place = self.locate(path, follow || names_folder(path) && usage == Use::Inspect)?;
@@ -191,7 +206,7 @@ impl Paths {
                 return Err(Errno::NXIO);
             }
         }
-        Ok((place.open(flags, mode)?, self.access(&place.path) == Access::Write))
+        Ok((self.change(|| place.open(flags, mode))?, self.access(&place.path) == Access::Write))
     }
 
     pub fn check(&mut self, place: &Place, usage: Use) -> Result<()> {
@@ -251,4 +266,9 @@ pub(super) fn names_folder(path: &[u8]) -> bool {
 /// A sandbox has these, but opened here they would be the launcher's own memory, descriptors and terminal.
 pub(super) fn is_the_launchers(path: &Path) -> bool {
     path.starts_with("/proc") || path.starts_with("/dev") && !path.starts_with("/dev/shm")
+}
+
+/// Whether the flags of an `open` have this access mode, and leave the file's contents.
+pub(super) fn opens_for(flags: u32, mode: OFlags) -> bool {
+    OFlags::from_bits_retain(flags) & (OFlags::ACCMODE | OFlags::TRUNC) == mode
 }

@@ -54,7 +54,9 @@ impl RankFolders<'_> {
             Status { path, follow }
             | SetMode { target: Target::Path { path, follow }, .. }
             | SetTimes { target: Target::Path { path, follow }, .. } => vec![(path, Last::followed_if(*follow))],
-            Access { path, .. } | ResolveFolder { path } | Space { path } => vec![(path, Last::Followed)],
+            Access { path, .. } | ResolveFolder { path } | Space { path } | Watch { path, .. } => {
+                vec![(path, Last::Followed)]
+            }
             ReadLink { path } | Remove { path, .. } => vec![(path, Last::Kept)],
             MakeFolder { path, .. } | Symlink { path, .. } => vec![(path, Last::Made)],
             Rename { from, to, .. } => vec![(from, Last::Kept), (to, Last::Made)],
@@ -75,6 +77,7 @@ impl RankFolders<'_> {
         match change {
             Change::Open(path, flags) => *path = self.locate(path, Last::of_open(*flags)),
             Change::Truncate(path, _) | Change::SetMode(path) => *path = self.locate(path, Last::Followed),
+            Change::SetStatus(path, follows, _) => *path = self.locate(path, Last::followed_if(*follows)),
             Change::Make(path) => *path = self.locate(path, Last::Made),
             Change::Remove(path) => *path = self.locate(path, Last::Kept),
             Change::Rename(from, to, _) => (*from, *to) = (self.locate(from, Last::Kept), self.locate(to, Last::Made)),

@@ -34,7 +34,7 @@ impl OpenFiles {
     }
 
     fn copy_or_pin_nameless(&mut self) {
-        let nameless = self.handles.values().filter(|opened| self.records.is_some() && is_nameless(&opened.file));
+        let nameless = self.handles.values().filter(|opened| self.records.is_some() && is_nameless(&opened.file.get()));
         for id in HashSet::<_>::from_iter(nameless.map(|opened| opened.id)) {
             if self.to_keep(id).is_some() && self.is_open_elsewhere(id) == Some(false) {
                 self.keep_if_nameless(id).unwrap_or_else(|error| self.warn_of_unkept(error));

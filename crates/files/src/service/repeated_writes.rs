@@ -16,7 +16,7 @@ use rustix::io::Result;
 use twox_hash::XxHash3_64;
 
 use super::paths::errno;
-use crate::wire::supervisor::DISCARDED_MAX;
+use crate::wire::supervisor::{DISCARDED, DISCARDED_MAX};
 
 /// All replicas keep the checksums in memory. A discarded write to any further file stops the job.
 const FILES_MAX: usize = 1 << 14;
@@ -82,7 +82,7 @@ impl RepeatedWrites {
 
     /// What it then gets in place of that file.
     pub fn discard(&mut self, path: Option<&Path>, flags: OFlags) -> Result<OwnedFd> {
-        let new = memfd_create(c"discarded", MemfdFlags::CLOEXEC)?;
+        let new = memfd_create(DISCARDED, MemfdFlags::CLOEXEC)?;
         let Some(written) = path.and_then(|it| self.files.get_mut(it)) else {
             return Ok(new);
         };

@@ -20,8 +20,7 @@ use rustix::process::{self, Pid, PidfdFlags, WaitId, WaitIdOptions};
 use serde_bytes::ByteBuf;
 
 use super::commands::Commands;
-use super::commands::setup::own_limit;
-use super::script_processes::{ScriptProcesses, is_under_timeout, parent_of};
+use super::script_processes::{ScriptProcesses, parent_of};
 use super::{disk, supervisor};
 use crate::wire::command_setup::Limit;
 use crate::wire::script::{self, Cue, Greeting, Inherited, Origin, Progress, Reached, SOCKET_VARIABLE, Setting};
@@ -39,6 +38,8 @@ pub(super) struct Script {
     /// Its stdout and stderr, until their ends, and what has come on each since the last cue.
     output: [(Option<OwnedFd>, Vec<u8>); 2],
     stand_in: Option<UnixStream>,
+    /// A thread takes its output between cues until this is dropped.
+    pub drainer: Option<io::PipeWriter>,
 }
 
 /// A script reaches only sockets that were made in its sandbox. So `command` makes the launcher's as it starts, and sends it
@@ -81,13 +82,14 @@ impl Script {
             streams.push(Some(disk::status(rustix::fs::fstat(pipe)?).id));
         }
         let pidfd = process::pidfd_open(Pid::from_child(&child), PidfdFlags::empty())?;
-        let mut script =
-            Script { name, child, groups, folder, pidfd, output: pipes.map(|pipe| (pipe, Vec::new())), stand_in: None };
+        let output = pipes.map(|pipe| (pipe, Vec::new()));
+        let mut script = Script { name, child, groups, folder, pidfd, output, stand_in: None, drainer: None };
         let mut locks = Vec::new();
         let gather = |pid, descriptors: &mut [_]| locks = super::script_locks::gather(pid, descriptors);
-        let reached = script.await_program(listener, &streams, gather, |signals, pid| {
-            commands.signals.follow(signals, rank, is_under_timeout(pid))
-        })?;
+        let reached =
+            script.await_program(listener, (&streams, &commands.limits_of_launch()), gather, |signals, pid| {
+                commands.signals.follow(signals, rank, pid)
+            })?;
         match script.is_waiting() {
             true => commands.locks.add_of_waiting(rank, locks),
             false => commands.locks.add(rank, locks, script.has_processes()),
@@ -152,9 +154,9 @@ impl Script {
     fn await_program(
         &mut self,
         listener: UnixListener,
-        streams: &[Option<FileId>],
+        (streams, of_launch): (&[Option<FileId>], &[Limit]),
         gather_locks: impl FnOnce(Pid, &mut [(i32, Origin)]),
-        relay: impl FnOnce([OwnedFd; 2], Pid) -> io::Result<()>,
+        relay: impl FnOnce(OwnedFd, Pid) -> io::Result<()>,
     ) -> io::Result<Reached> {
         let ended = self.pidfd.try_clone()?;
         let (stand_in, pid) = loop {
@@ -169,14 +171,13 @@ impl Script {
         };
         drop(listener);
         self.await_any(&[stand_in.as_fd()])?;
-        let receive = || supervisor::receive(stand_in.as_fd(), RecvFlags::empty());
-        let signals = [receive()?, receive()?];
+        let signals = supervisor::receive(stand_in.as_fd(), RecvFlags::empty())?;
         let Greeting { mut invocation, folder, descriptors, limits, late, read_ahead } = script::receive(&stand_in)?;
         let others =
             LazyCell::new(|| ScriptProcesses::beside(pid, Pid::from_child(&self.child), &self.name, &self.groups));
         let is_file = descriptors.iter().any(|it| it.number == 0 && matches!(it.origin, Origin::File { .. }));
         let streams = [streams[0].filter(|_| !is_file || shares_input(pid)), streams[1], streams[2]];
-        invocation.environment.extend(changed_limits(limits));
+        invocation.environment.extend(changed_limits(limits, of_launch));
         let mut descriptors = origins(&descriptors, &streams, |file| others.may_write(file));
         let masks =
             disk::mask_of(pid.as_raw_pid()).ok().zip(disk::mask_of("self").ok()).filter(|(own, ours)| own != ours);
@@ -185,7 +186,7 @@ impl Script {
         let has_other_end = |flags| flags != OFlags::RDONLY.bits() || others.has_any();
         let has_pipes = descriptors.iter().any(|(_, it)| matches!(*it, Origin::Pipe { flags } if has_other_end(flags)));
         let is_replaced = pid == Pid::from_child(&self.child);
-        let awaited = is_needed || !is_replaced;
+        let awaited = is_needed || !is_replaced || super::script_locks::must_wait(pid);
         self.stand_in = Some(stand_in);
         if awaited {
             // The script may unlock them, so the rank does not take them for its own.
@@ -261,11 +262,10 @@ impl Script {
     }
 }
 
-/// The variable for those of a program's `limits` that are not the launcher's.
-fn changed_limits(limits: Vec<Limit>) -> Option<ByteBuf> {
-    let changed = limits.into_iter().filter(|(resource, limit)| *limit != own_limit(*resource));
-    let words = Vec::from_iter(changed.map(|(resource, [soft, hard])| format!("{resource} {soft} {hard}")));
-    (!words.is_empty()).then(|| format!("{}={}", script::LIMITS_VARIABLE, words.join(" ")).into_bytes().into())
+/// The variable for those of a program's `limits` that its script has changed.
+fn changed_limits(limits: Vec<Limit>, of_launch: &[Limit]) -> Option<ByteBuf> {
+    let text = script::text_of_limits(limits.into_iter().filter(|limit| !of_launch.contains(limit)));
+    (!text.is_empty()).then(|| format!("{}={text}", script::LIMITS_VARIABLE).into_bytes().into())
 }
 
 /// Whether the last line of a shell script does nothing but start `program`. In doubt it is not so.

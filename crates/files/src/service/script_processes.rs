@@ -17,7 +17,7 @@ pub(super) struct ScriptProcesses {
     active: BTreeSet<i32>,
 }
 
-fn numbers_in(folder: &str) -> impl Iterator<Item = i32> + use<> {
+pub(super) fn numbers_in(folder: &str) -> impl Iterator<Item = i32> + use<> {
     std::fs::read_dir(folder).into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
 }
 
@@ -29,11 +29,6 @@ fn children_of(process: i32) -> Vec<i32> {
 pub(super) fn parent_of(process: i32) -> Option<i32> {
     let status = std::fs::read_to_string(format!("/proc/{process}/status")).ok()?;
     status.lines().find_map(|line| line.strip_prefix("PPid:"))?.trim().parse().ok()
-}
-
-pub(super) fn is_under_timeout(process: Pid) -> bool {
-    let name = parent_of(process.as_raw_pid()).and_then(|parent| std::fs::read(format!("/proc/{parent}/comm")).ok());
-    name.is_some_and(|name| name == b"timeout\n")
 }
 
 /// None for the kernel's threads.

@@ -1,6 +1,5 @@
 //! What a call finds at one of the job's names, in a form that a second run's call can be compared with.
 
-use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::Metadata;
 use std::hash::{BuildHasher, BuildHasherDefault, Hash};
@@ -15,7 +14,7 @@ use twox_hash::XxHash3_64;
 
 use super::paths::LINKS_MAX;
 use super::system_calls::{Change, NATIVE, is_look, name_read_by};
-use crate::wire::supervisor::{INSTALLED, MACHINE, Sight, is_bytecode, is_shared_memory};
+use crate::wire::supervisor::{FOR_IMPORT, INSTALLED, MACHINE, Sight, is_bytecode, is_shared_memory};
 
 pub(super) fn hash(value: impl Hash) -> u64 {
     BuildHasherDefault::<XxHash3_64>::new().hash_one(value)
@@ -48,64 +47,18 @@ pub(super) fn sight(name: &[u8], path: &Path, opens: bool) -> Sight {
     [hash((name, opens)), hash((found.as_ref().map(stamp), path.read_link().ok(), names))]
 }
 
-/// Tells Python's search for modules from other listings. Only the files that it then opens depend on that.
-#[derive(Default)]
-pub(super) struct ModuleSearches {
-    /// By the first thread of each program. Other threads and children of `fork` find its folders searched.
-    programs: HashMap<u32, Searches>,
+/// Whether the call opens a folder that Python's `import` is about to list.
+pub(super) fn is_import(call: &seccomp_notif) -> bool {
+    call.data.arch == NATIVE && i64::from(call.data.nr) == libc::SYS_open && call.data.args[2] == FOR_IMPORT as u64
 }
 
-#[derive(Default)]
-struct Searches {
-    /// The last name whose status it has asked for, and how often in a row.
-    last: Option<(Vec<u8>, u32)>,
-    /// Python keeps a finder for each, so a later listing cannot be told from the program's own.
-    folders: HashSet<Vec<u8>>,
-}
-
-impl ModuleSearches {
-    /// Python asks so often before it first lists a folder of `sys.path`: for its two hooks, and for its finder.
-    const LOOKS_BEFORE: u32 = 3;
-    const SWEEP_EVERY: usize = 1024;
-
-    pub fn before_exec(&mut self, thread: u32) {
-        if self.programs.len().is_multiple_of(Self::SWEEP_EVERY) {
-            self.programs.retain(|thread, _| Path::new(&format!("/proc/{thread}")).exists());
-        }
-        self.programs.insert(thread, Searches::default());
-    }
-
-    /// Takes each look in turn.
-    pub fn is_search(&mut self, thread: u32, name: &[u8], opens: bool) -> bool {
-        let Some(Searches { last, folders }) = self.programs.get_mut(&thread) else { return false };
-        let looks = last.take().filter(|it| it.0 == name).map_or(0, |it| it.1);
-        *last = (!opens).then(|| (name.into(), looks + 1));
-        opens
-            && looks >= Self::LOOKS_BEFORE
-            && module_folders(thread).into_iter().flatten().any(|it| it.as_os_str().as_bytes() == name)
-            && folders.insert(name.into())
-    }
-}
-
-/// `sys.path[0]` and those of `PYTHONPATH`, if the process is a Python that is still in its first working directory.
-fn module_folders(process: u32) -> Option<Vec<PathBuf>> {
-    let own = PathBuf::from(format!("/proc/{process}"));
-    own.join("exe").read_link().ok()?.file_name().filter(|it| it.as_bytes().starts_with(b"python"))?;
-    let [words, variables] = ["cmdline", "environ"].map(|it| std::fs::read(own.join(it)).unwrap_or_default());
-    let (mut words, here) = (words.split(|byte| *byte == 0).skip(1), own.join("cwd").read_link().ok()?);
-    let first = loop {
-        match words.next() {
-            Some(b"-W" | b"-X") => _ = words.next(),
-            Some([b'-', b'W' | b'X', ..]) => {}
-            None | Some([] | [b'-'] | [b'-', .., b'c' | b'm']) => break here.clone(),
-            Some([b'-', ..]) => {}
-            Some(script) => break here.join(OsStr::from_bytes(script)).canonicalize().ok()?.parent()?.into(),
-        }
-    };
-    let listed = variables.split(|byte| *byte == 0).filter_map(|it| it.strip_prefix(b"PYTHONPATH="));
-    let listed = listed.flat_map(|it| std::env::split_paths(OsStr::from_bytes(it))).map(|it| here.join(it));
-    let spellings = listed.flat_map(|it| [it.canonicalize().ok(), Some(it.components().collect())]).flatten();
-    Some(spellings.chain([first]).collect())
+/// As [`sight`], for such a listing. It depends only on the names that can be imported.
+pub(super) fn sight_of_modules(name: &[u8], path: &Path) -> Sight {
+    let entries = |folder: &Path| folder.read_dir().into_iter().flatten().flatten().map(|it| it.path());
+    let is_module = |path: &Path| path.extension().is_some_and(|it| matches!(it.as_bytes(), b"py" | b"pyc" | b"so"));
+    let is_package = |path: &Path| !is_bytecode(path.as_os_str().as_bytes()) && entries(path).any(|it| is_module(&it));
+    let found = entries(path).filter(|it| is_module(it) || it.is_dir() && is_package(it));
+    [hash((name, "import")), found.map(|it| hash(it.file_name())).fold(0, u64::wrapping_add)]
 }
 
 fn changed(status: &Metadata) -> Duration {

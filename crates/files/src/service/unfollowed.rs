@@ -5,7 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::ffi::OsString;
 use std::mem::MaybeUninit;
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::os::unix::ffi::OsStrExt;
 
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
@@ -113,13 +113,13 @@ impl OpenFiles {
     pub(super) fn add_unfollowed(&mut self, key: Key, copied: Option<(u64, Timestamp)>) -> Result<Answer> {
         let opened = self.handles.get(&key).ok_or(Errno::BADF)?;
         let (id, mapping) = (opened.id, (key.0, copied.is_none()));
-        let now = disk::status(rustix::fs::fstat(&opened.file)?);
+        let now = disk::status(rustix::fs::fstat(opened.file.get())?);
         let is_stale = copied.is_some_and(|it| it != (now.size, now.modified));
         if let Some(file) = self.unfollowed.files.get_mut(&id) {
             file.mappings.push(mapping);
         } else {
             let file = MappedFile { path: opened.path().into(), state: None, mappings: vec![mapping] };
-            self.unfollowed.insert(id, file, Some(format!("/proc/self/fd/{}", opened.file.as_raw_fd()).into()));
+            self.unfollowed.insert(id, file, Some(opened.file.link().into()));
         }
         // A writer may have come and gone while the copy was made.
         self.unfollowed.changed = self.unfollowed.changed.or(is_stale.then_some(id));

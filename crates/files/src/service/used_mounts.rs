@@ -38,8 +38,23 @@ struct Uses {
     opener: Option<Opener>,
 }
 
-/// Adds a root, and then drops the sender that has come with it.
-type Opener = Sender<(PathBuf, Sender<()>)>;
+/// Opens and closes the roots, since the threads that hear of commands' changes may have tables of descriptors of their own.
+type Opener = Sender<Box<dyn FnOnce() + Send>>;
+
+fn start_opener() -> Opener {
+    let (opener, tasks): (Opener, _) = channel();
+    std::thread::Builder::new().spawn(move || tasks.into_iter().for_each(|task| task())).ok();
+    opener
+}
+
+impl Drop for Uses {
+    fn drop(&mut self) {
+        let roots = std::mem::take(&mut self.roots);
+        if let Some(opener) = &self.opener {
+            opener.send(Box::new(move || drop(roots))).ok();
+        }
+    }
+}
 
 impl Uses {
     /// Tells the next launcher. Without a record, that takes all mounts for used.
@@ -121,21 +136,16 @@ impl UsedMounts {
             return;
         };
         let is_on_it = |path: &&Path| path.metadata().is_ok_and(|it| it.dev() == device);
-        let (opener, (done, wait)) = (self.uses().opener.clone(), channel());
+        let (opener, (done, wait)) = (self.uses().opener.clone(), channel::<()>());
         if let Some((opener, root)) = opener.zip(place.ancestors().take_while(is_on_it).last()) {
-            opener.send((root.into(), done)).ok();
+            let (own, root) = (self.clone(), root.to_owned());
+            let open = move || {
+                own.keep_open(open_folder(&root));
+                drop(done);
+            };
+            opener.send(Box::new(open)).ok();
             wait.recv().ok();
         }
-    }
-
-    /// The threads that hear of commands' changes may have tables of descriptors of their own.
-    fn start_opener(&self) -> Opener {
-        let ((opener, roots), uses) = (channel::<(PathBuf, _)>(), Arc::downgrade(&self.0));
-        let open = move |(root, _done): (PathBuf, _)| {
-            uses.upgrade().into_iter().for_each(|uses| UsedMounts(uses).keep_open(open_folder(&root)))
-        };
-        std::thread::Builder::new().spawn(move || roots.into_iter().for_each(open)).ok();
-        opener
     }
 
     pub fn keep_open(&self, roots: impl IntoIterator<Item = File>) {
@@ -165,7 +175,7 @@ impl UsedMounts {
     /// Learns from a command's events, and passes them on to `report`.
     pub fn before(&self, report: Report) -> Report {
         self.update(|uses| uses.commands += 1);
-        self.uses().opener.get_or_insert_with(|| self.start_opener());
+        self.uses().opener.get_or_insert_with(start_opener);
         let counted = Counted(self.clone());
         Arc::new(move |event| {
             let Counted(mounts) = &counted;
@@ -177,7 +187,7 @@ impl UsedMounts {
                     }
                 }
                 Event::Unseen => mounts.add_all(),
-                Event::Returned | Event::Ended | Event::Refused(_) | Event::NoRoom(_) => {}
+                Event::Returned | Event::Ended | Event::Refused(_) | Event::NoRoom(_) | Event::Kills(_) => {}
             }
             report(event)
         })

@@ -27,14 +27,18 @@ use rustix::process::{self, Pid, PidfdFlags, WaitOptions};
 use super::background::{self, Background, Watch, is_gone, is_locked};
 use super::capture::Capture;
 use super::command_input::taken;
+use super::commands::loans::Loan;
+use super::commands::loans::relay::Relay;
 use super::disk;
 use super::supervisor::{self, check, close_all_but, close_range};
 use crate::wire::Answer;
+use crate::wire::command_setup::{Outlet, Position};
 use crate::wire::script::TERMINATING;
 
 /// Among the job's records.
 pub const COMMANDS_FOLDER: &str = "commands";
-/// A record has one of these, the boot's id, the wait status, the length of stdout, and then stdout and stderr.
+/// A record has one of these, the boot's id, the wait status, the lengths of stdout and stderr, and then those two and the
+/// positions of the command's files.
 const NEW: u8 = b'n';
 const WITHDRAWN: u8 = b'w';
 const BEGUN: u8 = b'b';
@@ -45,21 +49,26 @@ const TAKEN_AT: u64 = 40;
 const ACCEPTED_AT: u64 = 52;
 /// The process id of the latest launcher to wait for the command, unless that is the first.
 const HEIR_AT: u64 = 56;
+/// This byte is set if it has run a program without the tracer that it needs.
+const UNTRACED_AT: u64 = 61;
 /// This byte is set if such a launcher does not follow the command's calls.
 const UNFOLLOWED_AT: u64 = 62;
 /// And this once the command has gone on to change a file without a launcher.
 const UNSERVED_AT: u64 = 63;
 const STATUS_AT: u64 = 64;
-const OUTPUT_AT: u64 = STATUS_AT + 16;
+const OUTPUT_AT: u64 = STATUS_AT + 24;
+/// The extension of the file that a waiter has locked while it stays for what its command has left running.
+pub(super) const LEASH: &str = "left";
 // SAFETY: it is used only by a waiter, which keeps it open then.
 const INPUT: BorrowedFd = unsafe { BorrowedFd::borrow_raw(0) };
+const OWN_DESCRIPTORS: usize = 12;
 const LOOK_AGAIN: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// How long the end of a command whose record has been removed is waited for. Its waiter may be stopped.
 const END_TIME: Duration = Duration::from_secs(5);
 
 /// Where the end of one command is written down.
 #[derive(Clone)]
-pub(super) struct Record(PathBuf);
+pub(super) struct Record(pub PathBuf);
 
 /// What a record tells a later launcher.
 #[derive(Clone, Copy, PartialEq)]
@@ -74,6 +83,19 @@ pub(super) enum Fate {
 impl Record {
     pub fn at(records: &Path, id: u64) -> Record {
         Record(records.join(COMMANDS_FOLDER).join(format!("{id:016x}")))
+    }
+
+    pub fn of(path: PathBuf) -> Record {
+        Record(path)
+    }
+
+    /// See [`LEASH`]. A later launcher calls the waiter by it, as it calls a supervisor by the record.
+    pub fn leash(&self) -> Record {
+        Record(self.0.with_extension(LEASH))
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.open().is_ok_and(|it| is_locked(&it))
     }
 
     /// Fails if there can be no waiter, as before Linux 5.9. Returns its id.
@@ -155,6 +177,10 @@ impl Record {
         self.open().and_then(|file| file.write_all_at(&[1], UNFOLLOWED_AT)).ok();
     }
 
+    pub fn has_run_untraced(&self) -> bool {
+        self.open().is_ok_and(|file| is_set(&file, UNTRACED_AT))
+    }
+
     /// Waits for the command's end. Fails if that has not been recorded.
     pub fn await_end(&self) -> io::Result<Answer> {
         let file = self.open()?;
@@ -162,10 +188,22 @@ impl Record {
         let bytes = disk::read(&file, 0, file.metadata()?.len())?;
         let parse = || {
             let word = |at: u64| Some(u64::from_ne_bytes(*bytes.get(at as usize..)?.first_chunk()?));
-            let (stdout, stderr) = bytes.get(OUTPUT_AT as usize..)?.split_at_checked(word(STATUS_AT + 8)? as usize)?;
+            let (stdout, rest) = bytes.get(OUTPUT_AT as usize..)?.split_at_checked(word(STATUS_AT + 8)? as usize)?;
+            let (stderr, mut rest) = rest.split_at_checked(word(STATUS_AT + 16)? as usize)?;
+            let mut positions = Vec::new();
+            while let Ok((position, after)) = postcard::take_from_bytes(rest) {
+                positions.push(position);
+                rest = after;
+            }
             let (stdout, stderr) = (stdout.to_vec().into(), stderr.to_vec().into());
             let taken = postcard::from_bytes(&bytes[TAKEN_AT as usize..]).ok()?;
-            (bytes[0] == ENDED).then_some(Answer::Ran { wait_status: word(STATUS_AT)? as i32, stdout, stderr, taken })
+            (bytes[0] == ENDED).then_some(Answer::Ran {
+                wait_status: word(STATUS_AT)? as i32,
+                stdout,
+                stderr,
+                taken,
+                positions,
+            })
         };
         parse().ok_or(Errno::SRCH.into())
     }
@@ -195,6 +233,10 @@ pub(super) fn accept_heir(socket: &OwnedFd, record: &File) -> Option<OwnedFd> {
     unsafe { libc::getsockopt(heir.as_raw_fd(), libc::SOL_SOCKET, libc::SO_PEERCRED, place, &raw mut size) };
     let is_named = peer.pid != 0 && peer.pid == i32::from_ne_bytes(id) && peer.uid == process::geteuid().as_raw();
     (is_named && record.write_all_at(&id, ACCEPTED_AT).is_ok()).then_some(heir)
+}
+
+pub(super) fn note_untraced(record: &File) {
+    record.write_all_at(&[1], UNTRACED_AT).ok();
 }
 
 pub(super) fn note_unserved(record: &File) {
@@ -232,7 +274,7 @@ pub(super) struct Orders {
 }
 
 /// The launcher's connection to a waiter.
-pub(super) struct Waiter(UnixStream);
+pub(super) struct Waiter(UnixStream, pub Record);
 
 /// What a waiter has.
 struct Post {
@@ -243,6 +285,8 @@ struct Post {
     output: [File; 2],
     capture: Capture,
     watch: Watch,
+    /// Room for the numbers of all its descriptors.
+    kept: Vec<u32>,
     is_inheritable: bool,
     needs_launcher: bool,
 }
@@ -253,15 +297,17 @@ impl Waiter {
     pub fn interpose(
         command: &mut Command,
         orders: &Orders,
-        (output, places): (&[File; 2], &[background::Place; 2]),
+        (output, outlets, loans): (&[File; 2], &[Outlet; 2], &[Option<Loan>]),
         capture: &mut Option<Capture>,
     ) -> io::Result<Waiter> {
         let ((ours, launcher), record) = (UnixStream::pair()?, &orders.record);
         let name = CString::new(record.name().as_encoded_bytes())?;
+        let relay = Relay::new(record, loans, &orders.text)?;
         let mut post = Post {
+            kept: relay.descriptors().chain([0; OWN_DESCRIPTORS]).collect(),
             launcher,
             folder: File::open(record.0.with_file_name(""))?,
-            watch: Watch::new(&orders.background, &name, &orders.text, places)?,
+            watch: Watch::new(&orders.background, &name, &orders.text, outlets)?.with(relay),
             name,
             is_inheritable: orders.is_inheritable,
             needs_launcher: orders.needs_launcher,
@@ -271,7 +317,7 @@ impl Waiter {
         };
         // SAFETY: the closure only makes system calls, and neither allocates nor locks.
         unsafe { command.pre_exec(move || post.fork()) };
-        Ok(Waiter(ours))
+        Ok(Waiter(ours, record.leash()))
     }
 
     /// The command's process and a pidfd of it, for when the `Command` has been spawned and dropped.
@@ -327,7 +373,7 @@ impl Post {
         let [folder, record, background] = [&self.folder, &self.record, &self.watch.folder].map(AsFd::as_fd);
         // A filter's pipe must break when that ends.
         let input = if self.is_inheritable { INPUT } else { a };
-        let kept = [
+        let kept: [_; OWN_DESCRIPTORS] = [
             self.launcher.as_fd(),
             folder,
             record,
@@ -341,7 +387,8 @@ impl Post {
             c,
             d,
         ];
-        close_all_but(kept.map(|it| it.as_raw_fd() as u32));
+        self.kept.iter_mut().rev().zip(kept).for_each(|(number, it)| *number = it.as_raw_fd() as u32);
+        close_all_but(&mut self.kept[..]);
         process::chdir(c"/").ok();
         let mut ended = None;
         while ended.is_none() && !self.capture.wait(watched, &LOOK_AGAIN) {
@@ -362,16 +409,19 @@ impl Post {
         if has_left_any && files.is_none() && is_gone(&self.folder, &self.name) {
             return background::end_group(command);
         }
+        self.watch.relay.iter_mut().for_each(Relay::note_return);
         // Such a signal may be a shutdown's, which the rank must not hear of as the command's result.
         if self.is_inheritable && !status.terminating_signal().is_some_and(|signal| TERMINATING.contains(&signal)) {
-            self.write_end(status.as_raw()).ok();
+            self.write_end(status.as_raw(), has_left_any).ok();
         }
+        self.watch.relay.iter().for_each(Relay::close_those_of_script);
         flock(&self.record, FlockOperation::Unlock).ok();
         let told = self.output.each_ref().map(|file| rustix::fs::fstat(file).map_or(0, |it| it.st_size as u64));
         self.tell(
             [status.as_raw() as u64, files.is_some().into(), told[0], told[1]].map(u64::to_ne_bytes).as_flattened(),
         );
-        let has_failed = || self.needs_launcher && is_set(&self.record, UNSERVED_AT);
+        let has_failed =
+            || self.needs_launcher && is_set(&self.record, UNSERVED_AT) || is_set(&self.record, UNTRACED_AT);
         if let Some(files) = files {
             self.watch.keep(files, (command, &self.output, &mut self.capture), told, &self.folder, has_failed);
         }
@@ -381,7 +431,7 @@ impl Post {
         net::send(&self.launcher, bytes, SendFlags::NOSIGNAL).ok();
     }
 
-    fn write_end(&self, status: i32) -> io::Result<()> {
+    fn write_end(&self, status: i32, has_left_any: bool) -> io::Result<()> {
         let (mut at, mut buffer) = (OUTPUT_AT, [0; 1 << 15]);
         let mut copy = |file: &File| {
             let size = rustix::fs::fstat(file)?.st_size as u64;
@@ -392,8 +442,14 @@ impl Post {
             }
             io::Result::Ok(size)
         };
-        let (length, _) = (copy(&self.output[0])?, copy(&self.output[1])?);
-        self.record.write_all_at([status as u64, length].map(u64::to_ne_bytes).as_flattened(), STATUS_AT)?;
+        let words = [status as u64, copy(&self.output[0])?, copy(&self.output[1])?];
+        self.record.write_all_at(words.map(u64::to_ne_bytes).as_flattened(), STATUS_AT)?;
+        for loan in self.watch.relay.iter().flat_map(|it| &it.loans) {
+            let position: Option<Position> = loan.as_ref().map(|it| it.position(has_left_any));
+            let bytes = postcard::to_slice(&position, &mut buffer).map_err(|_| Errno::INVAL)?;
+            self.record.write_all_at(bytes, at)?;
+            at += bytes.len() as u64;
+        }
         let taken = postcard::to_slice(&taken(INPUT), &mut buffer).map_err(|_| Errno::INVAL)?;
         self.record.write_all_at(taken, TAKEN_AT)?;
         self.record.write_all_at(&[ENDED], 0)
@@ -414,41 +470,5 @@ fn take_default_signals() {
     }
 }
 
-#[test]
-fn a_later_launcher_follows_the_supervisor_and_no_stranger_that_has_its_name() {
-    use rustix::event::{PollFd, PollFlags, poll};
-    let records = tempfile::tempdir().unwrap();
-    let Ok(id) = Record::create(records.path()) else { return };
-    let record = Record::at(records.path(), id);
-    let (door, file) = (record.listen().unwrap(), record.open().unwrap());
-    for is_supervisor in [true, false] {
-        let mut call = [0; 4];
-        std::thread::scope(|scope| {
-            scope.spawn(|| {
-                retry_on_intr(|| poll(&mut [PollFd::new(&door, PollFlags::IN)], None)).unwrap();
-                let heir = if is_supervisor { accept_heir(&door, &file) } else { net::accept(&door).ok() };
-                net::send(heir.unwrap(), b"call", SendFlags::NOSIGNAL).unwrap();
-            });
-            record.adopt(|socket| _ = rustix::io::read(socket, &mut call)).unwrap();
-        });
-        assert_eq!(&call == b"call", is_supervisor);
-    }
-}
-
-#[test]
-fn another_user_who_has_got_a_launchers_process_id_is_no_heir() {
-    let records = tempfile::tempdir().unwrap();
-    let Ok(id) = Record::create(records.path()) else { return };
-    let record = Record::at(records.path(), id);
-    let (door, file, own) = (record.listen().unwrap(), record.open().unwrap(), process::geteuid());
-    for user in [own.as_raw()].into_iter().chain(own.is_root().then_some(65534)) {
-        let (mut command, address) = (Command::new("/bin/true"), record.address().unwrap());
-        // SAFETY: the closure only makes system calls.
-        unsafe { command.uid(user).pre_exec(move || Ok(net::connect(socket(SocketFlags::empty())?, &address)?)) };
-        // A container may have no other user.
-        let Ok(mut child) = command.spawn() else { continue };
-        file.write_all_at(&child.id().to_ne_bytes(), HEIR_AT).unwrap();
-        assert_eq!(accept_heir(&door, &file).is_some(), user == own.as_raw());
-        child.wait().unwrap();
-    }
-}
+#[cfg(test)]
+mod tests;

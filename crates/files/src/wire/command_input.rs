@@ -3,20 +3,16 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::Handle;
-
 /// What the rank has yet to read.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub enum CommandInput {
-    /// It is at its end, or is none of the job's files.
+    /// It is at its end, or the command gets the descriptor itself.
     #[default]
     Nothing,
     /// All of it.
     Bytes(ByteBuf),
     /// These bytes, which it has read ahead, and then the launcher's standard input.
     Standard(ByteBuf),
-    /// One of its open files, from this position on.
-    File(Handle, u64),
     /// A pipe that is too long, or has not ended.
     Unknown,
     /// One that has not ended, and is empty.

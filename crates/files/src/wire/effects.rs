@@ -8,9 +8,16 @@ use super::{HEADER, Handle, LockMode, Request, Target, first_frame};
 impl Request<'_> {
     /// Whether the launcher sends no [`super::Reply`] to this.
     pub fn is_one_way(&self) -> bool {
-        use Request::{AfterOthers, Close, Release, Report, Resize, SharedAppend, Write, Writer};
+        use Request::{AfterOthers, Close, Report, Resize, SharedAppend, Write, Writer};
         matches!(self, Write { .. } | SharedAppend { .. } | Resize { .. })
-            || matches!(self, Close { .. } | Release { .. } | Report { .. } | Writer(_) | AfterOthers)
+            || matches!(self, Close { .. } | Report { .. } | Writer(_) | AfterOthers)
+    }
+
+    /// Whether it comes after all that any rank has written before it, to whichever file.
+    pub(crate) fn follows_all_writes(&self) -> bool {
+        use Request::{AfterOthers, BeforeChild, CloseFilter, Feed, OpenFilter, Run, Script, Settle, Sync};
+        matches!(self, Run { .. } | OpenFilter { .. } | Feed { .. } | CloseFilter { .. } | Script(Cue::Exit { .. }))
+            || matches!(self, Sync | BeforeChild | Settle | AfterOthers)
     }
 
     /// The paths that it looks up.
@@ -86,6 +93,9 @@ impl Request<'_> {
     /// Whether it may do so, now or later, or tell a command anything.
     pub(crate) fn has_effect(&self) -> bool {
         use Request::{Feed, Offer, OpenFilter, Run, Script};
-        self.changes_file() || matches!(self, Offer { .. } | Run { .. } | OpenFilter { .. } | Feed { .. } | Script(_))
+        match self {
+            Script(cue) => !matches!(cue, super::script::Cue::Read { .. }),
+            _ => self.changes_file() || matches!(self, Offer { .. } | Run { .. } | OpenFilter { .. } | Feed { .. }),
+        }
     }
 }

@@ -4,13 +4,14 @@ pub mod command_input;
 pub mod command_setup;
 mod effects;
 mod framing;
+pub mod objects;
 pub mod script;
 pub mod supervisor;
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-pub use framing::{HEADER, first_frame, frame};
+pub use framing::{HEADER, digest, first_frame, frame};
 
 /// A rank's own number for something that it has open. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -125,15 +126,6 @@ pub enum Request<'a> {
     Close {
         handle: Handle,
     },
-    /// Answered by a [`Grant`], which lasts until the next request.
-    Grant {
-        handle: Handle,
-    },
-    /// One-way: ends a grant. With `fence`, an earlier process of the rank may still write to that inode.
-    Release {
-        handle: Handle,
-        fence: Option<Inode>,
-    },
     /// `fsync`.
     Persist {
         handle: Handle,
@@ -196,7 +188,14 @@ pub enum Request<'a> {
         modified: Timestamp,
     },
     /// The next bytes of the launcher's standard input; none at its end.
-    Input,
+    Input {
+        /// So many has the program asked for.
+        wanted: u32,
+    },
+    /// Leaves the last `unread` of those in their pipe, for the rank's script. Fails with `ESPIPE` if they have been taken.
+    LeaveInput {
+        unread: u32,
+    },
     /// Fails with `EAGAIN` if [`Request::Input`] would wait.
     PollInput,
     /// `system(3)`, answered by [`Answer::Ran`].
@@ -291,6 +290,26 @@ pub enum Request<'a> {
     AfterOthers,
     /// Answered by all that [`Request::Input`] has yet to give, which stays. Fails if that is too much, or its end has not come.
     PreviewInput,
+    /// Answered by the [`supervisor::Reach`] of a mapped file, for a rank that has children.
+    Reach {
+        handle: Handle,
+    },
+    /// Before `inotify_add_watch`; or without `events`, once the rank has no watch left. Fails if none can be judged.
+    Watch {
+        path: &'a [u8],
+        /// The id of the rank's kernel, if that finds the launcher's file under this name.
+        boot: Option<&'a [u8]>,
+        events: u32,
+    },
+    /// For a file whose position a command's processes may share, and of which the rank has `last` seen this. Answered by
+    /// [`Answer::Position`], with that before the turn. Fails with `ERANGE` if it is not known whether an earlier launcher has taken the turn.
+    Turn {
+        handle: Handle,
+        /// No other turn of the rank's has it.
+        serial: u64,
+        last: command_setup::Position,
+        turn: command_setup::Turn,
+    },
 }
 
 /// What only the rank knows of its writes.
@@ -372,6 +391,7 @@ impl Request<'_> {
             | Request::Write { handle, .. }
             | Request::Offer { handle, .. }
             | Request::Lend { handle, .. }
+            | Request::Turn { handle, .. }
             | Request::SharedAppend { handle, .. }
             | Request::Withdraw { handle }
             | Request::Resize { handle, .. }
@@ -379,8 +399,6 @@ impl Request<'_> {
             | Request::TestLock { handle, .. }
             | Request::Unlock { handle }
             | Request::Close { handle }
-            | Request::Grant { handle }
-            | Request::Release { handle, .. }
             | Request::Persist { handle }
             | Request::List { handle, .. }
             | Request::SetMode { target: Target::Open(handle), .. }
@@ -390,7 +408,7 @@ impl Request<'_> {
     }
 }
 
-/// An answer or an `errno`. In its frame a `bool` follows: whether a file that is [`MAPPED`] may have changed.
+/// An answer or an `errno`. In its frame follow whether a [`MAPPED`] file may have changed, and the request's [`digest`].
 pub type Reply = Result<Answer, i32>;
 
 /// What a request that succeeded gives.
@@ -403,10 +421,17 @@ pub enum Answer {
     Bytes(ByteBuf),
     Entries(Vec<Entry>),
     Space(Space),
-    Grant(Grant),
     Lock(Option<Lock>),
     Withdrawn(usize),
-    Ran { wait_status: i32, stdout: ByteBuf, stderr: ByteBuf, taken: command_input::Taken },
+    Ran {
+        wait_status: i32,
+        stdout: ByteBuf,
+        stderr: ByteBuf,
+        taken: command_input::Taken,
+        /// For each of the setup's files, unless the command has not had it.
+        positions: Vec<Option<command_setup::Position>>,
+    },
+    Position(command_setup::Position),
     Script(script::Progress),
 }
 
@@ -438,28 +463,6 @@ pub enum Stores {
     InPlace,
     /// To another, on the rank's machine.
     Elsewhere,
-}
-
-/// A file on any computer that has it. Its number alone could be used again.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Inode {
-    /// `st_ino`.
-    pub number: u64,
-    /// Zero if the file system does not say.
-    pub born: Timestamp,
-}
-
-/// Leave for a rank to write a file itself.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Grant {
-    /// Without links.
-    pub path: ByteBuf,
-    /// What must be there.
-    pub inode: Inode,
-    /// Of the launcher's kernel.
-    pub boot_id: ByteBuf,
-    /// Each write must be durable.
-    pub sync: bool,
 }
 
 /// One name in a folder.

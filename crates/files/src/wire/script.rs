@@ -6,12 +6,24 @@ use serde_bytes::ByteBuf;
 use std::io::Read;
 
 use super::FileId;
+use super::command_setup::Limit;
 
 /// The variable that names the abstract socket on which the launcher waits for a script's stand-in.
 pub const SOCKET_VARIABLE: &str = "HOLDFAST_SCRIPT_SOCKET";
 
 /// The one that has the limits which the script has changed, as numbers with spaces between them.
 pub const LIMITS_VARIABLE: &str = "HOLDFAST_LIMITS";
+
+/// The value of [`LIMITS_VARIABLE`] for these.
+pub fn text_of_limits(limits: impl IntoIterator<Item = Limit>) -> String {
+    Vec::from_iter(limits.into_iter().map(|(resource, [soft, hard])| format!("{resource} {soft} {hard}"))).join(" ")
+}
+
+/// The reverse.
+pub fn limits_in(text: &str) -> Vec<Limit> {
+    let numbers = Vec::from_iter(text.split(' ').map_while(|word| word.parse::<u64>().ok()));
+    numbers.as_chunks().0.iter().map(|&[resource, soft, hard]| (resource as u32, [soft, hard])).collect()
+}
 
 /// The signals by which a script ends its program, and a shutdown ends both.
 pub const TERMINATING: [i32; 4] = [libc::SIGHUP, libc::SIGINT, libc::SIGTERM, libc::SIGKILL];
@@ -24,6 +36,8 @@ pub enum Cue {
     /// The next bytes of an [`Origin::Pipe`].
     Read {
         descriptor: i32,
+        /// So many has the program asked for.
+        wanted: u32,
     },
     Write {
         descriptor: i32,
@@ -154,7 +168,7 @@ pub struct Greeting {
     pub invocation: Invocation,
     pub folder: ByteBuf,
     pub descriptors: Vec<Inherited>,
-    pub limits: Vec<super::command_setup::Limit>,
+    pub limits: Vec<Limit>,
     pub late: bool,
     pub read_ahead: Vec<(i32, ByteBuf)>,
 }

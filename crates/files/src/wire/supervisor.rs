@@ -3,7 +3,7 @@
 //! A request is an operation of `seccomp` that the kernel does not have, so it fails with `EINVAL` where there is no supervisor.
 
 use holdfast_image_format::supervision;
-use rustix::fs::{FileType, Mode, Stat};
+use rustix::fs::{AtFlags, FileType, Mode, Stat, StatxFlags};
 use serde::{Deserialize, Serialize};
 
 /// From a child that runs again, once it has set its [`GUARD_MARK`]. It gets a socket, which it passes to its guard. That is
@@ -49,14 +49,24 @@ pub const DIFFERS: u32 = BEGIN + 4;
 pub const WITHHOLD: u32 = BEGIN + 5;
 /// From a rank that has got bytes by such a pipe. The result is 1 if any child of this episode has looked at the file.
 pub const WAS_SOUGHT: u32 = BEGIN + 6;
+/// From a rank that is about to lend a file again, with a descriptor from which to read its name. The first run may still have
+/// that open, so a copy takes its place if that is safe.
+pub const LEND_AGAIN: u32 = BEGIN + 7;
 /// From a rank that may be about to pass on a message to its children. It returns once the files have all that ranks have written.
 pub const SETTLE: u32 = BEGIN + 10;
 /// From a rank that is about to start a child for the first time, with the time by which [`JOIN`] will name that.
 pub const NEW_CHILD: u32 = BEGIN + 13;
 /// As [`READS`], for what its children have found among the job's files. An entry is a [`Sight`] in hexadecimal, and a zero.
 pub const SIGHTS: u32 = READS + 1;
-/// Likewise, for the paths of the logs to which it may have appended a second time, without libc.
-pub const REPEATED_LOGS: u32 = READS + 2;
+/// From a rank, with a descriptor from which to read an [`super::objects::ObjectUse`]. It never returns if the job must stop.
+pub const OBJECT: u32 = READS + 2;
+/// From a rank, with a descriptor from which to read a [`Mapping`]. It never returns if the job must stop.
+pub const MAPPING: u32 = READS + 3;
+/// From a child that is about to speak to a network peer. It fails with `ECONNABORTED` if the child runs again, and the job stops.
+pub const SPEAKS: u32 = JOIN + 48;
+
+/// The mode with which a child opens a folder for Python's `import`. The kernel ignores it.
+pub const FOR_IMPORT: usize = u64::from_be_bytes(*b"imported") as usize;
 
 /// The hashes of a look at a name, and of what that finds.
 pub type Sight = [u64; 2];
@@ -91,6 +101,29 @@ pub struct LentFile {
     pub boot: Vec<u8>,
     pub has_other_writer: bool,
     pub has_other_rank: bool,
+    pub supervises_commands: bool,
+}
+
+/// Who else can write a file that a rank has mapped.
+#[derive(Serialize, Deserialize)]
+pub struct Reach {
+    /// By this the rank knows the file on its own machine.
+    pub file: LentFile,
+    /// It has no name, and the kernel says that no other process has it open.
+    pub is_private: bool,
+}
+
+/// A rank's shared mapping of a job's file, which may not show its children's writes at once.
+#[derive(Serialize, Deserialize)]
+pub struct Mapping {
+    /// The inode of the copy.
+    pub copy: u64,
+    /// Those that the file may have on this machine.
+    pub inodes: [u64; 2],
+    /// If it shows the real file, the rank's descriptor of that.
+    pub shown: Option<i32>,
+    /// What is mapped there is not the program's.
+    pub runtime: std::ops::Range<usize>,
 }
 
 impl LentFile {
@@ -104,6 +137,12 @@ impl LentFile {
     pub fn is_local(&self) -> bool {
         self.boot == crate::boot_id()
     }
+}
+
+/// Asks the file's server, since another file may have taken the name that it goes by.
+pub fn has_inode_now(file: impl std::os::fd::AsFd, inode: u64) -> bool {
+    let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC;
+    rustix::fs::statx(file, c"", flags, StatxFlags::BASIC_STATS).is_ok_and(|it| it.stx_ino == inode)
 }
 
 /// The file systems that no other kernel has: ext4, XFS, Btrfs, F2FS, ZFS, bcachefs, tmpfs and overlayfs.
@@ -128,8 +167,10 @@ pub const F_GETSIG: i32 = supervision::F_GETSIG;
 /// What a lent file has for its signal, which all its descriptors share and nothing sends. It is cleared once children may seek.
 #[derive(Clone, Copy, PartialEq)]
 pub enum LoanMark {
+    /// It is in append mode for a command's sake, which would misplace their writes at any other position.
+    BesideCommand = 60,
     /// They have only written at its position.
-    Sequential = 61,
+    Sequential,
     /// One waits to do more.
     Asked,
     /// They run again, and only their writes at the position can be compared.
@@ -139,7 +180,7 @@ pub enum LoanMark {
 impl LoanMark {
     /// From the result of [`F_GETSIG`].
     pub fn of(signal: i32) -> Option<LoanMark> {
-        [Self::Sequential, Self::Asked, Self::Repeated].into_iter().find(|it| *it as i32 == signal)
+        [Self::BesideCommand, Self::Sequential, Self::Asked, Self::Repeated].into_iter().find(|it| *it as i32 == signal)
     }
 }
 
@@ -156,6 +197,8 @@ pub const DISCARD: u8 = 1;
 pub const DISCARD_UNTIL_EXEC: u8 = 2;
 /// What is written in place of a file is kept in memory.
 pub const DISCARDED_MAX: u64 = 1 << 30;
+/// The name of the memory file that such a child gets in place of the real one.
+pub const DISCARDED: &std::ffi::CStr = c"discarded";
 
 /// The mode of a pipe that a child has in place of its rank's file.
 pub const PIPE_FOR_FILE: Mode = Mode::from_raw_mode(supervision::PIPE_FOR_FILE);
@@ -164,6 +207,9 @@ pub const PIPE_HAS_REFUSED: Mode = PIPE_FOR_FILE.union(Mode::XUSR);
 
 /// That of a rank's stderr, which tells it from its stdout under any descriptor.
 pub const PIPE_FOR_STDERR: Mode = Mode::RUSR.union(Mode::WUSR).union(Mode::XOTH);
+
+/// That of its stdout, which tells it from a pipe to another process.
+pub const PIPE_FOR_STDOUT: Mode = PIPE_FOR_STDERR.union(Mode::XGRP);
 
 /// Whether this is a pipe with that mode.
 pub fn is_pipe_with(status: &Stat, mode: Mode) -> bool {

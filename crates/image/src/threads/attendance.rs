@@ -1,6 +1,6 @@
 //! The list of threads in a snapshot, shared with their signal handlers and so made of atomics alone.
 
-use std::sync::atomic::{AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
 use holdfast_image_format::Resume;
@@ -11,7 +11,7 @@ const STAGE_BITS: u32 = 3;
 
 #[derive(Clone, Copy)]
 pub enum Stage {
-    /// It has been sent the signal.
+    /// It is to be sent the signal, or has been.
     Asked,
     /// It is in the handler.
     Stopping,
@@ -30,6 +30,7 @@ pub struct Entry {
     resume: [AtomicU64; 3],
     /// The signals that wait for this thread.
     pub pending: AtomicU64,
+    pub is_signalled: AtomicBool,
 }
 
 pub struct Attendance {
@@ -50,6 +51,7 @@ pub static ATTENDANCE: Attendance = Attendance {
             tid: AtomicI32::new(0),
             resume: [const { AtomicU64::new(0) }; 3],
             pending: AtomicU64::new(0),
+            is_signalled: AtomicBool::new(false),
         }
     }; THREADS_MAX],
 };
@@ -87,14 +89,21 @@ impl Attendance {
         }
     }
 
-    /// Gives a thread an entry. Returns the index and round with which to claim it.
-    pub fn add(&self, tid: i32) -> Option<(u32, u32)> {
+    /// Gives a thread an entry, if there is room.
+    pub fn add(&self, tid: i32) -> Option<()> {
         let index = self.count.load(SeqCst);
         let entry = self.entries.get(index)?;
         entry.tid.store(tid, SeqCst);
+        entry.is_signalled.store(false, SeqCst);
         entry.state.store(this_round(Stage::Asked), SeqCst);
         self.count.store(index + 1, SeqCst);
-        Some((index as u32, self.round.load(SeqCst)))
+        Some(())
+    }
+
+    /// The other threads that have yet to be sent the signal, each with the index and round with which to claim its entry.
+    pub fn unsignalled(&self) -> impl Iterator<Item = (&Entry, u32, u32)> {
+        let others = self.entries[..self.count.load(SeqCst)].iter().zip(0..).skip(1);
+        others.filter(|(it, _)| !it.is_signalled.load(SeqCst)).map(|(it, index)| (it, index, self.round.load(SeqCst)))
     }
 
     pub fn claim(&self, index: u32, round: u32) -> Option<&Entry> {

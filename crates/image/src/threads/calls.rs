@@ -1,7 +1,8 @@
 //! Which system call a signal has made fail.
 //!
-//! Its sender has looked. Only for a thread that has lain down since is the number sought in the code, or else taken from its
-//! last wait, if all registers are as then.
+//! The signal says so, and for certain if its thread could be [traced](super::brief_trace). Otherwise its sender has looked just
+//! before. For a thread that has lain down since, the number is sought in the code, or else taken from its last wait, if all
+//! registers are as then.
 
 use std::cell::Cell;
 use std::ffi::{CStr, c_int, c_void};
@@ -28,10 +29,19 @@ thread_local! {
     static LAST: Cell<Sighting> = const { Cell::new(Sighting::NONE) };
 }
 
-/// One that mostly sleeps is seldom awake for several looks.
 pub fn look_at(tid: i32) -> Sighting {
-    let look = |_| Sighting::parse(procfs::read(NumberedPath::of_thread(tid, "syscall").get(), &mut [0; 256]).ok()?);
+    look_in(NumberedPath::of_thread(tid, "syscall"))
+}
+
+/// A thread that mostly sleeps is seldom awake for several looks in its `file`.
+pub fn look_in(file: NumberedPath) -> Sighting {
+    let look = |_| Sighting::parse(procfs::read(file.get(), &mut [0; 256]).ok()?);
     (0..4).find_map(look).map_or(Sighting::NONE, |(seen, _)| seen)
+}
+
+/// What tells one call from another, in a [`Sighting`].
+pub fn words(registers: &Registers) -> [i64; 8] {
+    [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RSP, REG_RIP].map(|it| registers[it as usize])
 }
 
 /// The number of the call that the calling thread has just left.
@@ -39,7 +49,7 @@ pub fn look_at(tid: i32) -> Sighting {
 /// # Safety
 /// The registers must be those with which it did.
 pub unsafe fn number(seen: Sighting, registers: &Registers) -> Option<i64> {
-    let words = [REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9, REG_RSP, REG_RIP].map(|it| registers[it as usize]);
+    let words = words(registers);
     let last = LAST.get().number_if_same(words);
     // SAFETY: the caller's promise.
     let in_code = || unsafe { number_in_code(registers) };
@@ -108,6 +118,13 @@ pub fn find_known_code() {
 }
 
 /// Elsewhere a call has its number in the code, or is made again if it is interrupted.
-fn is_programs_code(address: i64) -> bool {
+pub fn is_programs_code(address: i64) -> bool {
     KNOWN_CODE.get().is_some_and(|known| !known.iter().any(|code| code.contains(&(address as u64))))
+}
+
+/// Whether it lies in this library, which makes the calls of libc's `syscall` for the program.
+pub fn is_own_code(address: i64) -> bool {
+    let own =
+        KNOWN_CODE.get().and_then(|known| known.iter().find(|code| code.contains(&(is_own_code as *const () as u64))));
+    own.is_some_and(|code| code.contains(&(address as u64)))
 }

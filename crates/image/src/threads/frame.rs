@@ -61,6 +61,21 @@ pub unsafe fn saved_components(registers: *const u8) -> Option<u64> {
     is_xsave.then(|| u64::from_ne_bytes(word(legacy, DESCRIPTION + 8)))
 }
 
+/// Whether [`return_on_this_processor`] keeps all the registers that are in use. It would drop those of AMX or APX.
+///
+/// # Safety
+/// `interrupted` must be the context of the handler that is running.
+pub unsafe fn is_portable(interrupted: *mut libc::ucontext_t) -> bool {
+    /// Those of MPX and of protection keys may be marked as in use for any thread.
+    const UNUSED: u64 = 1 << 3 | 1 << 4 | 1 << 9;
+    let kept = VECTOR_COMPONENTS.iter().fold(X87_AND_SSE | UNUSED, |all, component| all | 1 << component);
+    // SAFETY: the caller's promise, and a frame of `xsave` has a header.
+    unsafe {
+        let registers = (*interrupted).uc_mcontext.fpregs.cast::<u8>();
+        saved_components(registers).is_none() || registers.add(HEADER).cast::<u64>().read() & !kept == 0
+    }
+}
+
 fn convert(old: &[u8], from: Layout, to: Layout) -> Frame {
     let mut new = Frame([0; _]);
     new.0[..DESCRIPTION].copy_from_slice(&old[..DESCRIPTION]);

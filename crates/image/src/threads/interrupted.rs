@@ -13,6 +13,14 @@ use super::calls::{self, Registers, SYSCALL};
 use super::frame;
 use super::mask::swap_mask;
 use super::time_limit::{self, Limit};
+use super::transfers::{Indivisible, Transfer, may_be_cut};
+
+const UNKNOWN_WAIT: &str = "has a thread that waits by the program's own system call instruction, and a checkpoint or a handover has cut \
+    that wait short. It cannot be resumed, since `ptrace` is refused here or a debugger has taken it. The job is stopped, since its \
+    answer could be wrong; wait through libc, or allow `ptrace`";
+const INDIVISIBLE: &str = "has a thread that peeks at a socket, or transfers a batch or control data, by a raw system \
+    call, and a checkpoint or pause has ended that call after a part. The job is stopped, since its answer could be wrong; use \
+    libc's function for that call";
 
 /// How many threads are in the stop signal's handler.
 static IN_HANDLER: AtomicU32 = AtomicU32::new(0);
@@ -60,27 +68,75 @@ pub struct Failed {
     was_resumed: bool,
 }
 
-impl Failed {
-    /// The handler must end in [`begin_again`] or [`carry_on`].
+/// What the signal has done to the call that its thread was in.
+#[derive(Clone, Copy)]
+pub enum Cut {
+    Failed(Failed),
+    Partial(Transfer),
+    /// It cannot go on, for this reason, which follows the rank's name.
+    Spoilt(&'static str),
+}
+
+impl Cut {
+    /// The handler must end in [`begin_again`], [`carry_on`] or [`finish`].
     ///
     /// # Safety
     /// `interrupted` must be the context of the handler that is running.
-    pub unsafe fn find(interrupted: *mut libc::ucontext_t, seen: Sighting) -> Option<Failed> {
+    pub unsafe fn find(interrupted: *mut libc::ucontext_t, seen: Sighting) -> Option<Cut> {
         // SAFETY: the caller's promise.
         let registers = unsafe { &mut (*interrupted).uc_mcontext.gregs };
         let [result, after_call, next] = [REG_RAX, REG_RCX, REG_RIP].map(|name| registers[name as usize]);
         time_limit::stop_clock();
         // The instruction leaves its return address in rcx.
-        if result != -i64::from(libc::EINTR) || after_call != next {
+        if after_call != next || seen.is_outside_calls(calls::words(registers)) {
             return None;
         }
-        if let Some(number) = time_limit::take_back(registers) {
-            return Some(Failed { number, was_resumed: true });
+        if result != -i64::from(libc::EINTR) {
+            // SAFETY: the thread has just left a call.
+            return unsafe { Cut::of_transfer(registers, seen) };
         }
-        // SAFETY: the thread has just left a call.
-        Some(Failed { number: unsafe { calls::number(seen, registers) }?, was_resumed: false })
+        if let Some(number) = time_limit::take_back(registers) {
+            return Some(Cut::Failed(Failed { number, was_resumed: true }));
+        }
+        // SAFETY: likewise.
+        match unsafe { calls::number(seen, registers) } {
+            Some(number) => Some(Cut::Failed(Failed { number, was_resumed: false })),
+            // SAFETY: the caller's promise.
+            None if unsafe { is_handler_due(interrupted) } => None,
+            None => calls::is_programs_code(next).then_some(Cut::Spoilt(UNKNOWN_WAIT)),
+        }
     }
 
+    /// # Safety
+    /// The registers must be those with which the calling thread has just left a call.
+    unsafe fn of_transfer(registers: &mut Registers, seen: Sighting) -> Option<Cut> {
+        // One that has been resumed after an earlier signal is in a stub of ours.
+        let resumed = if registers[REG_RAX as usize] > 0 { time_limit::take_back(registers) } else { None };
+        let Some(number) = resumed.or_else(|| seen.number_if_same(calls::words(registers))) else {
+            let is_in_doubt = calls::is_programs_code(registers[REG_RIP as usize]) && may_be_cut(registers);
+            return is_in_doubt.then_some(Cut::Spoilt(UNKNOWN_WAIT));
+        };
+        let (place, is_write) = (
+            registers[REG_RIP as usize],
+            matches!(number, libc::SYS_write | libc::SYS_writev | libc::SYS_pwritev2 | libc::SYS_sendfile),
+        );
+        // `holdfast_intercept` finishes those of libc's wrappers, and the writes that it makes itself.
+        if !calls::is_programs_code(place) && (is_write || !calls::is_own_code(place)) {
+            return None;
+        }
+        // SAFETY: the caller's promise.
+        Some(
+            unsafe { Transfer::find(number, registers) }?
+                .map_or_else(|Indivisible| Cut::Spoilt(INDIVISIBLE), Cut::Partial),
+        )
+    }
+
+    pub fn failed(cut: Option<Cut>) -> Option<Failed> {
+        if let Some(Cut::Failed(failed)) = cut { Some(failed) } else { None }
+    }
+}
+
+impl Failed {
     /// Whether the kernel has resumed it after a `SIGSTOP`, before it was ever seen. It can go on, but not begin again.
     pub fn is_nameless(self) -> bool {
         self.number == libc::SYS_restart_syscall
@@ -151,6 +207,19 @@ pub unsafe fn begin_again(interrupted: *mut libc::ucontext_t, failed: Option<Fai
             Some(_) => rewind(registers, number),
             None => {}
         }
+    }
+}
+
+/// Makes the rest of a `transfer`, and gives the program's call the count in all.
+///
+/// # Safety
+/// `interrupted` must be the context of the handler that is running.
+pub unsafe fn finish(interrupted: *mut libc::ucontext_t, transfer: Transfer) {
+    time_limit::start_clock();
+    // SAFETY: the caller's promise.
+    unsafe {
+        let mask = (&raw const (*interrupted).uc_sigmask).cast::<u64>().read();
+        (*interrupted).uc_mcontext.gregs[REG_RAX as usize] = transfer.finish(mask) as i64;
     }
 }
 

@@ -3,30 +3,37 @@
 use std::ffi::c_int;
 use std::sync::OnceLock;
 
-use holdfast_image_format::stop_signal::Sighting;
+use holdfast_image_format::stop_signal::Request;
 use holdfast_image_format::syscall;
 
-use super::interrupted::{self, Failed, InHandler};
+use super::interrupted::{self, Cut, InHandler};
+use super::{STOP_JOB, calls};
 use crate::attributes::Action;
+use crate::procfs::NumberedPath;
 
 /// glibc keeps this one for `pthread_cancel`, so no program can block, ignore or handle it.
 const SIGNAL: c_int = 32;
 
 type Handler = unsafe extern "C" fn(c_int, *mut libc::siginfo_t, *mut libc::ucontext_t);
 
-/// With the handler that glibc had.
-static SERVICE: OnceLock<(fn(bool), usize)> = OnceLock::new();
+/// It is told whether the thread was waiting in a system call, and says whether it may itself have slept.
+type Service = fn(is_waiting: bool) -> bool;
 
-/// Has each [`request`] call `serve` in a signal handler. It is told whether the thread was waiting in a system call.
-pub fn serve_requests(serve: fn(is_waiting: bool)) {
+/// With the handler that glibc had.
+static SERVICE: OnceLock<(Service, usize)> = OnceLock::new();
+
+/// Has each [`request`] call `serve` in a signal handler.
+pub fn serve_requests(serve: Service) {
     SERVICE.get_or_init(|| (serve, Action::get(SIGNAL).handler));
     super::handle_signal(SIGNAL, on_request as *const () as usize, 0);
 }
 
 /// For a `process` that has called [`serve_requests`]. Any other would die of it.
 pub fn request(process: i32) {
-    // SAFETY: touches no memory.
-    let _ = unsafe { syscall!(libc::SYS_kill, process, SIGNAL) };
+    // The kernel gives the signal to the first thread if it can, whose handler must know which call to resume.
+    let request = Request::new(SIGNAL, calls::look_in(NumberedPath::of_process(process, "syscall")));
+    // SAFETY: the kernel reads one `siginfo_t`.
+    let _ = unsafe { syscall!(libc::SYS_rt_sigqueueinfo, process, SIGNAL, &raw const request) };
 }
 
 /// # Safety
@@ -37,9 +44,15 @@ unsafe extern "C" fn on_request(signal: c_int, details: *mut libc::siginfo_t, co
     unsafe {
         if (*details).si_code != libc::SI_TKILL {
             let errno = *libc::__errno_location();
-            serve(interrupted::is_waiting(context));
+            let has_slept = serve(interrupted::is_waiting(context));
             *libc::__errno_location() = errno;
-            interrupted::carry_on(context, Failed::find(context, Sighting::NONE), InHandler::enter());
+            match Cut::find(context, (*details.cast::<Request>()).seen) {
+                Some(Cut::Spoilt(reason)) if let Some(stop_job) = STOP_JOB.get() => stop_job(reason),
+                Some(Cut::Partial(transfer)) => interrupted::finish(context, transfer),
+                // A sleep makes the kernel forget the deadline of the program's wait.
+                cut if has_slept => interrupted::begin_again(context, Cut::failed(cut)),
+                cut => interrupted::carry_on(context, Cut::failed(cut), InHandler::enter()),
+            }
         } else if glibcs > libc::SIG_IGN {
             std::mem::transmute::<usize, Handler>(glibcs)(signal, details, context);
         }

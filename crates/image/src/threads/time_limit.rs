@@ -34,7 +34,7 @@ impl Limit {
     }
 }
 
-fn socket_option(descriptor: i64, option: i32) -> Option<[i64; 2]> {
+pub fn socket_option(descriptor: i64, option: i32) -> Option<[i64; 2]> {
     let (mut value, mut length) = ([0_i64; 2], 16_u32);
     // SAFETY: the kernel writes no more than that.
     unsafe {
@@ -76,7 +76,7 @@ pub fn start_clock() {
     DETOUR.with(|it| it.since.set(now()));
 }
 
-/// If the call that has failed is the stub's, gives its number, and makes it look like the program's.
+/// If the call that has just ended is the stub's, gives its number, and makes it look like the program's.
 pub fn take_back(registers: &mut Registers) -> Option<i64> {
     (registers[REG_RIP as usize] as usize == stub as *const () as usize + SYSCALL.len()).then_some(())?;
     let (borrowed, number) = DETOUR.with(|it| (it.borrowed.get(), it.number.take()));

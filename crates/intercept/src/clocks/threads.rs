@@ -90,5 +90,12 @@ fn to_kernel(clock: clockid_t) -> clockid_t {
 }
 
 interpose! {
-    fn clock_getres(clock: clockid_t, into: usize) -> c_int = |real| real(to_kernel(clock), into);
+    fn clock_getres(clock: clockid_t, into: *mut libc::timespec) -> c_int = |real| {
+        let result = real(to_kernel(clock), into);
+        if let Some(into) = into.as_mut().filter(|_| result == 0) {
+            let tick = (holdfast_rank::clock_tick() * 1e9).round() as i64;
+            *into = super::to_timespec(super::from_timespec(*into).max(tick));
+        }
+        result
+    };
 }

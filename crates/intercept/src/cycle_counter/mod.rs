@@ -8,7 +8,7 @@ mod sites;
 mod trampolines;
 
 use holdfast_rank::{entry_point, unnoticed};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
 use crate::loaded::{self, _r_debug, Object};
@@ -43,7 +43,8 @@ fn patch_new_objects() {
     // A child may have been forked while another thread was here.
     let Ok(mut searched) = SEARCHED.try_lock() else { return };
     let objects = loaded::objects();
-    searched.retain(|start, _| objects.iter().any(|object| object.span().start == *start));
+    let starts = BTreeSet::from_iter(objects.iter().map(|object| object.span().start));
+    searched.retain(|start, _| starts.contains(start));
     for object in objects.iter().filter(|object| !is_beneath_us(object) && !has_no_reads(object) && !only_spins(object))
     {
         searched.entry(object.span().start).or_insert_with(|| Trampolines::install(object, &sites::find(object)));

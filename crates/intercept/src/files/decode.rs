@@ -7,7 +7,7 @@ use std::ffi::CStr;
 use std::ops::RangeInclusive;
 
 use super::descriptors::{Operation, is_ours};
-use super::locks::{LOCK_COMMANDS, LockCall};
+use super::locks::LockCall;
 use super::names::{Name, NameOperation};
 use super::structures::StatusInto;
 use crate::kernel::Arguments;
@@ -49,9 +49,11 @@ pub(super) unsafe fn decode<'a>(number: c_long, arguments: Arguments) -> Option<
             libc::SYS_close_range if c as u32 & libc::CLOSE_RANGE_CLOEXEC == 0 => {
                 Some(Call::Replacing(a as u32..=b as u32))
             }
-            libc::SYS_flock if ours(a) => Some(Call::Lock(a as c_int, LockCall::Whole(b as c_int))),
-            libc::SYS_fcntl if ours(a) && LOCK_COMMANDS.contains(&(b as c_int)) => {
-                Some(Call::Lock(a as c_int, LockCall::Range(b as c_int, &mut *(c as *mut libc::flock))))
+            libc::SYS_flock | libc::SYS_fcntl
+                if ours(a)
+                    && let Some(call) = LockCall::decode(number, arguments) =>
+            {
+                Some(Call::Lock(a as c_int, call))
             }
             libc::SYS_umask => Some(Call::Mask(a as u32)),
             libc::SYS_sync => Some(Call::Sync),

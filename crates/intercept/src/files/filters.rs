@@ -32,21 +32,27 @@ struct Filter {
     command: String,
     /// Stdio uses it until the stream is closed.
     buffer: Vec<u8>,
-    /// Duplicates of the stdout and stderr that it has started with, unless descriptors are short.
+    /// Duplicates of the descriptors for which its two streams are captured, unless descriptors are short.
     output: [Option<c_int>; 2],
 }
 
 /// `popen` for writing. None if the caller is not the program.
 pub(crate) fn open(command: &[u8]) -> Option<*mut FILE> {
     let mut files = enter_for_command(command)?;
-    let (command, setup) = (&files.under_mask(command), files.setup_for_command());
+    let (command, given) = (&files.under_mask(command), files.inheritance(false));
+    let setup = given.setup.clone();
     files.filters.opened += 1;
-    let (filter, folder, variables) = (files.filters.opened, files.folder.clone(), files.environment.changes());
+    let (filter, folder, variables) = (files.filters.opened, files.folder_for_command(), files.environment.changes());
     let mut buffer = Vec::with_capacity(BUFFER);
     let room = buffer.as_mut_ptr();
     let started = files.client.request(&Request::OpenFilter { filter, command, folder: &folder, variables, setup });
+    if started.is_err() {
+        files.follow_command(&given, []);
+    }
     let descriptor = started.and_then(|_| {
-        let output = [1, 2].map(|stream| files.keep_stream(stream));
+        files.share_with_filter(&given);
+        // A duplicate of a pipe that the command has itself would keep that from ending.
+        let output = [0, 1].map(|stream| given.printer(stream).and_then(|it| files.keep_stream(it)));
         files
             .filters
             .running

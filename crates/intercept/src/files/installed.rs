@@ -13,8 +13,15 @@ use super::places::{self, Place, Places};
 use crate::loaded;
 use crate::staged::is_staged;
 
-/// Installed, but each machine has its own settings and caches there.
-const SETTINGS: [&[u8]; 3] = [b"/etc/", b"/var/", b"/boot/"];
+/// How those names begin that say which machine this is, or belong to its loader and its name services. No two machines agree on them.
+#[rustfmt::skip]
+const MACHINES_OWN: [&str; 29] = [
+    "/etc/ld.so.", "/var/cache/ldconfig/", "/etc/hostname", "/etc/hostid", "/etc/machine-id", "/var/lib/dbus/machine-id",
+    "/etc/mtab", "/etc/fstab", "/etc/nsswitch.conf", "/etc/passwd", "/etc/group", "/etc/shadow", "/etc/gshadow", "/etc/netgroup",
+    "/etc/hosts", "/etc/host.conf", "/etc/resolv.conf", "/etc/gai.conf", "/etc/networks", "/etc/ethers", "/etc/userdb",
+    "/var/lib/sss/", "/var/lib/samba/", "/var/lib/extrausers/", "/var/db/nscd/", "/var/cache/nscd/", "/var/db/passwd.db",
+    "/var/db/group.db", "/var/db/netgroup.db",
+];
 
 /// The libraries that need no record: those that the process joined with or `dlopen` has named, which a replay gets as they
 /// first were, and with a `false` the others, while they stay loaded.
@@ -31,7 +38,9 @@ pub(crate) fn is_jobs(path: &[u8]) -> bool {
 }
 
 fn is_software(path: &[u8]) -> bool {
-    path.starts_with(b"/") && PLACES.of(path) == Place::Installed && !SETTINGS.iter().any(|it| path.starts_with(it))
+    path.starts_with(b"/")
+        && PLACES.of(path) == Place::Installed
+        && !MACHINES_OWN.iter().any(|it| path.starts_with(it.as_bytes()))
 }
 
 /// `pkg/name.py` for `pkg/__pycache__/name.cpython-311.pyc`. Bytecode has its machine's times in it, and may be missing.

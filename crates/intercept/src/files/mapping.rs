@@ -5,13 +5,16 @@
 //!
 //! The copy is a nameless file. Anonymous memory would turn to zeros when the program gives its pages back.
 
+pub(super) mod holds;
+pub(crate) mod moved_locks;
+pub(crate) mod overlay;
+
 use holdfast_files::wire::{FileId, Handle, MAPPED, OPEN_FILES, Request, Status};
 use libc::c_int;
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::Result;
-use std::fs::File;
 use std::ops::Range;
-use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::Files;
@@ -41,11 +44,16 @@ pub(super) type Unfollowed = Vec<(Range<usize>, FileId)>;
 
 interpose! {
     fn munmap(start: usize, length: usize) -> c_int = |real| {
-        if HAS_UNFOLLOWED.load(Relaxed) && start.is_multiple_of(PAGE) {
-            before_unmapping(start..start.saturating_add(length.checked_next_multiple_of(PAGE).unwrap_or(0)));
+        if start.is_multiple_of(PAGE) && HAS_UNFOLLOWED.load(Relaxed) {
+            before_unmapping(holds::pages(start, length));
         }
+        holds::before_unmapping(start, length);
         crate::mapped_segments::before_unmapping(start..start.saturating_add(length));
         real(start, length)
+    };
+    fn mremap(old: usize, old_length: usize, length: usize, flags: c_int, target: usize) -> isize = |real| {
+        let call = || usize::try_from(real(old, old_length, length, flags, target)).map_err(|_| kernel::last_error());
+        kernel::returned(holds::remap([old, old_length, length, flags as _, target, 0], call))
     };
 }
 
@@ -63,7 +71,7 @@ pub(super) struct Followed {
     path: Vec<u8>,
     /// None if the rank's machine lacked the file when it was mapped.
     inode_here: Option<u64>,
-    /// It has been without a name while the rank had no child, so none can have it.
+    /// It has been without a name while the rank had no child, so none can have it; nor had any other process at a child's start.
     is_out_of_reach: bool,
     range: Range<u64>,
     copy: OwnedFd,
@@ -119,7 +127,13 @@ pub(super) fn map_copy(
 }
 
 /// As `mmap`, of a file that a rank has as shared memory.
-pub(super) fn map_shared(at: Range<usize>, access: c_int, flags: c_int, file: &File, offset: u64) -> Result<usize> {
+pub(super) fn map_shared(
+    at: Range<usize>,
+    access: c_int,
+    flags: c_int,
+    file: BorrowedFd,
+    offset: u64,
+) -> Result<usize> {
     let arguments = [at.start, at.len(), access as _, flags as _, file.as_raw_fd() as _, offset as _];
     crate::sharing::note_passed(file.as_raw_fd());
     // SAFETY: the program has asked for a mapping of this file here.
@@ -127,15 +141,27 @@ pub(super) fn map_shared(at: Range<usize>, access: c_int, flags: c_int, file: &F
         .inspect(|at| crate::mapped_segments::note_mapping(*at, arguments))
 }
 
-/// The addresses, rights and offset in a line of `/proc/self/maps`, if it is of the copy with this inode.
-fn piece_of_copy(line: &str, inode: u64) -> Option<(Range<usize>, c_int, u64)> {
-    let [addresses, rights, offset, _, number, name, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
-        return None;
+/// A mapping's addresses, rights and offset.
+type Piece = (Range<usize>, c_int, u64);
+
+/// The shared mappings of a copy, or else of a real file, that has this inode.
+fn pieces_of(inode: u64, is_copy: bool) -> Vec<Piece> {
+    let piece = |line: &str| {
+        let [addresses, rights, offset, _, number, name, ..] = line.split_whitespace().collect::<Vec<_>>()[..] else {
+            return None;
+        };
+        let is_kind = name.starts_with("/memfd:") == is_copy && rights.ends_with('s') && !rights.contains('w');
+        (is_kind && number.parse() == Ok(inode)).then_some(())?;
+        let (hexadecimal, (start, end)) = (|text| usize::from_str_radix(text, 16).ok(), addresses.split_once('-')?);
+        let access = [('r', libc::PROT_READ), ('x', libc::PROT_EXEC)].into_iter().filter(|it| rights.contains(it.0));
+        Some((hexadecimal(start)?..hexadecimal(end)?, access.map(|it| it.1).sum(), hexadecimal(offset)? as u64))
     };
-    (name.starts_with("/memfd:") && number.parse() == Ok(inode)).then_some(())?;
-    let (hexadecimal, (start, end)) = (|text| usize::from_str_radix(text, 16).ok(), addresses.split_once('-')?);
-    let access = [('r', libc::PROT_READ), ('x', libc::PROT_EXEC)].into_iter().filter(|it| rights.contains(it.0));
-    Some((hexadecimal(start)?..hexadecimal(end)?, access.map(|it| it.1).sum(), hexadecimal(offset)? as u64))
+    let maps = holdfast_rank::open(c"/proc/self/maps", OFlags::CLOEXEC, Mode::empty());
+    let (mut text, mut part) = (Vec::new(), [0; PAGE]);
+    while let Ok(Ok(length @ 1..)) = maps.as_ref().map(|maps| rustix::io::read(maps, &mut part)) {
+        text.extend_from_slice(&part[..length]);
+    }
+    String::from_utf8_lossy(&text).lines().filter_map(piece).collect()
 }
 
 fn is_beyond_children(status: Status) -> bool {
@@ -149,12 +175,11 @@ fn has_folder_of(path: &[u8]) -> bool {
 
 impl Files {
     /// Makes the shared mappings of the launcher's file show the machine's `file`.
-    pub(super) fn replace_copies(&mut self, id: FileId, file: &File) {
+    pub(super) fn replace_copies(&mut self, id: FileId, file: BorrowedFd) {
+        self.mappings.iter().filter(|it| it.id == id).for_each(Followed::lift_overlay);
         for Followed { range, copy, watched, .. } in Vec::from_iter(self.mappings.extract_if(.., |it| it.id == id)) {
-            let maps = std::fs::read("/proc/self/maps").unwrap_or_default();
             let inode = rustix::fs::fstat(&copy).map_or(0, |it| it.st_ino);
-            for (at, access, offset) in String::from_utf8_lossy(&maps).lines().filter_map(|it| piece_of_copy(it, inode))
-            {
+            for (at, access, offset) in pieces_of(inode, true) {
                 map_shared(at, access, libc::MAP_SHARED | libc::MAP_FIXED, file, range.start + offset)
                     .expect("it takes the place of a mapping as large");
             }
@@ -188,7 +213,11 @@ impl Files {
             HAS_UNFOLLOWED.store(true, Relaxed);
         }
         HAS_FOLLOWED.fetch_or(followed.is_some(), Relaxed);
+        let first = self.mappings.len();
         self.mappings.extend(followed);
+        if self.client.has_children() {
+            self.expose_mappings(first, super::children::present_run());
+        }
     }
 
     /// Tells the launcher of those that are gone.
@@ -257,17 +286,23 @@ impl Files {
         let copies = maps.lines().filter(|line| line.contains("/memfd:"));
         let inodes: Vec<u64> = copies.filter_map(|line| line.split_whitespace().nth(4)?.parse().ok()).collect();
         let is_gone = |it: &Followed| {
-            !maps.is_empty() && rustix::fs::fstat(&it.copy).is_ok_and(|it| !inodes.contains(&it.st_ino))
+            !maps.is_empty()
+                && rustix::fs::fstat(&it.copy).is_ok_and(|it| !inodes.contains(&it.st_ino))
+                && !it.is_overlaid()
         };
         let live = || self.mappings.iter().map(|it| is_gone(it).into()).collect();
         let mut gone = holdfast_rank::outcome_bytes(Kind::Unmapped as u8, live).into_iter();
-        for (handle, _) in self.mappings.extract_if(.., |_| gone.next() == Some(1)).filter_map(|it| it.watched) {
-            self.client.close_own(handle);
+        for mapping in self.mappings.extract_if(.., |_| gone.next() == Some(1)) {
+            mapping.lift_overlay();
+            mapping.watched.into_iter().for_each(|(handle, _)| self.client.close_own(handle));
         }
     }
 
     pub(super) fn stop_following(&mut self) {
         self.end_unfollowed(|_| true);
+        self.end_moved_locks(0..=c_int::MAX);
+        self.end_holds(&(0..usize::MAX));
+        overlay::lift_all();
         self.mappings.drain(..).filter_map(|it| it.watched).for_each(|(handle, _)| self.client.close_own(handle));
     }
 
@@ -282,7 +317,8 @@ impl Files {
             return;
         }
         let id = self.client.id_of(handle);
-        for Followed { range, copy, .. } in self.mappings.iter().filter(|it| it.id == id) {
+        for mapping @ Followed { range, copy, .. } in self.mappings.iter().filter(|it| it.id == id) {
+            mapping.renew_overlay();
             let offset = offset.unwrap_or_else(|| {
                 let size = self.client.status(handle).map_or(range.end, |it| it.size);
                 holdfast_rank::marked::ftruncate(copy, size.clamp(range.start, range.end) - range.start).ok();
@@ -304,7 +340,7 @@ impl Files {
     /// Whether this machine may have any with such a status. That of one which has left its name is unknown.
     pub(super) fn may_have_mapped_file(&self, is_wanted: impl Fn(&rustix::fs::Stat) -> bool) -> bool {
         self.mappings.iter().filter(|it| !it.is_out_of_reach).any(|it| {
-            match holdfast_rank::marked::stat(&it.path[..]) {
+            match holdfast_rank::marked::stat_anew(&it.path[..]) {
                 Ok(status) => it.inode_here.is_some_and(|inode| inode != status.st_ino) || is_wanted(&status),
                 Err(_) => it.inode_here.is_some(),
             }
@@ -340,7 +376,8 @@ impl Files {
         if is_recorded && self.mappings.iter().any(|it| it.watched.is_some() && (it.looks + 1).is_power_of_two()) {
             self.forget_unmapped();
         }
-        for Followed { range, copy, watched, is_polled, is_due, looks, is_out_of_reach, .. } in &mut self.mappings {
+        for mapping in &mut self.mappings {
+            let Followed { range, copy, watched, is_polled, is_due, looks, is_out_of_reach, .. } = mapping;
             let Some((handle, seen)) = *watched else { continue };
             *looks += u64::from(is_recorded);
             if !(*is_due || may_have_changed || and_polled && *is_polled) {
@@ -362,6 +399,9 @@ impl Files {
             }
             *is_due = has_writer || self.client.stores_to(handle).is_some();
             *watched = Some((handle, changes));
+            if changes != seen {
+                mapping.renew_overlay_if_different();
+            }
             holdfast_rank::arm_after_receive();
         }
         self.join_shared_memory();
@@ -381,7 +421,7 @@ impl Files {
             if let Some((handle, path)) = watched.filter(|it| self.client.stores_to(it.0).is_some())
                 && let Some(file) = self.shared_in_place_of(handle, &path)
             {
-                self.replace_copies(id, &file);
+                self.replace_copies(id, file.as_fd());
             }
         }
     }

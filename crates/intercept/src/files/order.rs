@@ -103,6 +103,12 @@ fn hash(value: impl Hash) -> u64 {
 }
 
 impl Files {
+    /// The launcher answers only once all earlier records are stable. It also shows the `notice`.
+    pub(crate) fn await_stable_records(&mut self, notice: String) {
+        self.report(notice);
+        self.client.request(&holdfast_files::wire::Request::Settle).ok();
+    }
+
     fn must_order(&self, call: &Call) -> bool {
         match call {
             Call::OnName(_, NameOperation::Enter) if self.entered.is_some() => true,

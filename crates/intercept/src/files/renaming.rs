@@ -1,15 +1,31 @@
 //! Requests name files by their paths. So a descriptor that stands for a path must follow its file when that is renamed.
 
+use holdfast_files::removed_folder::{FolderCalls, RemovedFolder};
+use holdfast_files::wire::command_setup::REMOVED;
 use holdfast_files::wire::{AS_ENTERED, Handle, Request};
+use holdfast_rank::marked;
 use libc::c_int;
 use rustix::io::{Errno, Result};
+use std::ffi::CStr;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use super::Files;
 use super::names::{Name, NameOperation};
 use super::places::{Place, is_within, tidy};
+use crate::kernel;
 
 impl Files {
+    /// `fstatfs` of a file that was opened at this `path`. If it has left that, it is still on its folder's file system.
+    pub(super) fn space_around(&mut self, mut path: &[u8], into: &mut libc::statfs) -> Result<usize> {
+        loop {
+            let result = self.at_launcher(path, NameOperation::Space(into));
+            match path.iter().rposition(|byte| *byte == b'/') {
+                Some(end @ 1..) if result == Err(Errno::NOENT) => path = &path[..end],
+                _ => return result,
+            }
+        }
+    }
+
     /// Whether this thread's `getcwd` asks the launcher. A thread without MPI may call that as often as timing has it, which a
     /// replay could not repeat. So it asks only once the rank has had a process of its own, which may rename the folder,
     /// or if its machine shows that somebody has.
@@ -21,7 +37,7 @@ impl Files {
     fn finds_renamed(&self, entered: Handle) -> bool {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 58);
         let (key, own) = (NEXT_KEY.fetch_add(1, Relaxed), self.client.id_of(entered).inode);
-        let is_own = |path: &[u8]| holdfast_rank::marked::stat(path).is_ok_and(|it| it.st_ino == own);
+        let is_own = |path: &[u8]| marked::stat(path).is_ok_and(|it| it.st_ino == own);
         let is_renamed = !is_own(&self.folder) && is_own(b".");
         crate::supervisor::finding(key, is_renamed, || !holdfast_rank::may_be_repeating())
     }
@@ -72,19 +88,34 @@ impl Files {
         self.is_folder_removed = path.is_err();
         let Ok(path) = path else { return false };
         if path != self.folder {
-            holdfast_rank::marked::chdir(&path[..]).ok();
+            marked::chdir(&path[..]).ok();
             self.folder = path;
         }
         true
     }
 
+    /// Another folder may have the path of one that has been removed.
+    pub(super) fn folder_for_command(&self) -> Vec<u8> {
+        if self.is_folder_removed { [REMOVED, &tidy(&self.folder)].concat() } else { self.folder.clone() }
+    }
+
     /// For a child. A restore enters the working directory by a path, which may have been another folder's by then.
     pub(super) fn reenter_working_folder(&mut self) {
-        if let Some(handle) = self.entered
-            && let Ok(path) = self.request_bytes(&Request::Path { handle })
-            && !holdfast_rank::marked::stat(c".").is_ok_and(|it| it.st_ino == self.client.id_of(handle).inode)
-        {
-            holdfast_rank::marked::chdir(&path[..]).ok();
+        let Some(handle) = self.entered else { return };
+        let (path, here) = (self.request_bytes(&Request::Path { handle }), marked::stat(c"."));
+        match path {
+            Ok(path) if !here.is_ok_and(|it| it.st_ino == self.client.id_of(handle).inode) => {
+                _ = marked::chdir(&path[..])
+            }
+            Err(_) if here.is_ok_and(|it| it.st_nlink > 0) => {
+                let rmdir = |path: &CStr| {
+                    // SAFETY: the kernel only reads the path.
+                    unsafe { kernel::call(libc::SYS_rmdir, [path.as_ptr() as _, 0, 0, 0, 0, 0]) }.map(drop)
+                };
+                let calls: FolderCalls = (|path, mode| marked::mkdir(path, mode), |path| marked::chdir(path), rmdir);
+                RemovedFolder::new(&tidy(&self.folder), self.rank).enter(calls).ok();
+            }
+            _ => {}
         }
     }
 

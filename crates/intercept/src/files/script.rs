@@ -1,7 +1,8 @@
 //! The program's side of a script at the launcher: the descriptors that it was given, and the script's last part.
 
-mod pipes;
+pub(super) mod pipes;
 
+use holdfast_files::preview::READ_TWICE;
 use holdfast_files::wire::script::{Cue, HAS_EXCLUSIVE_LOCK, HAS_SHARED_LOCK, Origin, Reached, Setting};
 use holdfast_files::wire::{Lock, LockFamily, LockMode};
 use libc::c_int;
@@ -12,22 +13,36 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::rc::Rc;
 
 use super::Files;
-use super::descriptors::shared_position::SharedPosition;
+use super::descriptors::shared_position::{ScriptsPosition, SharedPosition};
 use super::descriptors::{Backing, Description, Operation, borrowed, on_placeholder};
 use super::names::{NameOperation, shown};
-use crate::stand_in::pipes::READ_TWICE;
 
 /// Above those that a script can name, and those that the agent gives.
 pub(super) const OUTPUT_FROM: c_int = 1010;
 const LOST: &str = "its script is gone, as it is after a launcher has been replaced";
+
+fn stop_for_second_reader() -> ! {
+    let problem = "a rank and another process of its script have read the same bytes of a pipe";
+    holdfast_rank::abort(
+        1,
+        &format!("{problem}. The job is stopped; let them share a named pipe (mkfifo) in the script"),
+    )
+}
 
 /// A script that waits for the program to end.
 pub(super) struct Awaiting {
     /// The rank's own stdout and stderr, which the script prints to.
     output: [OwnedFd; 2],
     is_last: bool,
-    /// What it has given the program to read, each with its number there and, unless it may be written, its first position.
-    inputs: Vec<(c_int, Option<u64>, Rc<RefCell<Description>>)>,
+    /// What it has given the program, each with its number there and, if it is only read, its first position.
+    given: Vec<(c_int, Option<u64>, Rc<RefCell<Description>>)>,
+}
+
+impl Description {
+    /// Whether children or appends may have taken the position further than the rank knows. The stand-in then seeks the end.
+    fn is_beyond_rank(&self) -> bool {
+        self.loan.is_some() && self.flags & libc::O_ACCMODE == libc::O_WRONLY || self.flags & libc::O_APPEND != 0
+    }
 }
 
 impl Files {
@@ -40,6 +55,10 @@ impl Files {
                 let name = if let Origin::File { path, .. } = origin { shown(path) } else { "a descriptor".into() };
                 holdfast_rank::abort(1, &format!("cannot pass {name} from a script to its rank: {error}"));
             }
+        }
+        let is_closed = |number: &c_int| setting.descriptors.iter().all(|(open, _)| open != number);
+        for number in (0..3).filter(is_closed) {
+            self.operate(number, Operation::Close).ok();
         }
         if setting.late {
             self.report(
@@ -60,18 +79,17 @@ impl Files {
                 waiting.extend(bytes.iter());
             }
         }
-        let inputs = setting.descriptors.iter().filter_map(|(number, origin)| {
+        let given = setting.descriptors.iter().filter_map(|(number, origin)| {
             let first = match *origin {
-                Origin::File { flags, .. } if flags as c_int == libc::O_RDWR => None,
                 Origin::File { flags, position, .. } if flags as c_int == libc::O_RDONLY => Some(position),
+                Origin::File { .. } | Origin::SharedFile { .. } => None,
                 Origin::Copy { position, .. } => Some(position),
                 Origin::Pipe { .. } | Origin::Standard(0) => Some(0),
                 _ => return None,
             };
             Some((*number, first, self.descriptors.get(number)?.clone()))
         });
-        self.script =
-            setting.awaited.then_some(Awaiting { output, is_last: setting.is_last, inputs: inputs.collect() });
+        self.script = setting.awaited.then_some(Awaiting { output, is_last: setting.is_last, given: given.collect() });
     }
 
     fn inherit(&mut self, number: c_int, origin: &Origin, output: &[OwnedFd; 2]) -> Result<()> {
@@ -96,7 +114,8 @@ impl Files {
                 let opened = self.open_inherited(path, flags)?;
                 self.operate(opened, Operation::Seek { offset: position as i64, from: libc::SEEK_SET })?;
                 if let Origin::SharedFile { is_at_end, .. } = *origin {
-                    let shared = SharedPosition { descriptor: number, is_at_end };
+                    let with_script = Some(ScriptsPosition { descriptor: number, is_at_end });
+                    let shared = SharedPosition { with_script, ..SharedPosition::default() };
                     self.descriptors[&opened].borrow_mut().shared_position = Some(shared);
                 }
                 opened
@@ -114,11 +133,9 @@ impl Files {
         let locked = flags & (HAS_SHARED_LOCK | HAS_EXCLUSIVE_LOCK);
         let opened =
             self.at_launcher(path, NameOperation::Open { flags: (flags - locked) as c_int, mode: 0 })? as c_int;
-        let Some(handle) = self.handle_of(opened) else { return Ok(opened) };
-        self.client.mark_inherited(handle);
-        if locked != 0 {
+        if locked != 0 && self.handle_of(opened).is_some() {
             let mode = if locked == HAS_SHARED_LOCK { LockMode::Shared } else { LockMode::Exclusive };
-            self.client.lock(handle, Lock { family: LockFamily::Flock, mode, start: 0, end: u64::MAX }, false)?;
+            self.set_lock(opened, Lock { family: LockFamily::Flock, mode, start: 0, end: u64::MAX }, false)?;
         }
         Ok(opened)
     }
@@ -137,24 +154,27 @@ impl Files {
         transfer.map(|bytes| bytes.into_vec()).map_err(Errno::from_raw_os_error)
     }
 
+    /// The stand-in's number for a `description`, if the script waits and has given it to the program.
+    pub(super) fn number_in_script(&self, description: &Rc<RefCell<Description>>) -> Option<c_int> {
+        self.script.as_ref()?.given.iter().find(|(.., it)| Rc::ptr_eq(it, description)).map(|(number, ..)| *number)
+    }
+
     /// Has the script go on in its files where the program has ended.
     fn return_positions(&mut self) {
         for (descriptor, first, input) in
-            self.script.as_mut().map(|it| std::mem::take(&mut it.inputs)).unwrap_or_default()
+            self.script.as_mut().map(|it| std::mem::take(&mut it.given)).unwrap_or_default()
         {
             let input = &mut *input.borrow_mut();
             if input.is_stream() {
-                let is_followed = self.script.as_ref().is_some_and(|script| !script.is_last);
                 self.follow_children(input, 0);
-                if is_followed
-                    && input.position != first
-                    && self.return_unread(descriptor, input).is_none()
-                    && input.has_read_ahead()
-                {
-                    let advice = "redirect the program's input from a file if the script needs that";
-                    self.report(format!("has read ahead in a pipe, so its script does not get the rest; {advice}"));
+                if input.position != first && self.script.as_ref().is_some_and(|script| !script.is_last) {
+                    self.return_unread(descriptor, input);
                 }
-            } else if let Some(position) = input.position.filter(|_| input.position != first) {
+            } else if input.shared_position.is_some() {
+                // The script's own description has the position already.
+                self.cue(Cue::Seek { descriptor, offset: 0, is_relative: true });
+            } else if let Some(position) = input.position.filter(|_| input.position != first && !input.is_beyond_rank())
+            {
                 self.cue(Cue::Seek { descriptor, offset: position as i64, is_relative: false });
             }
         }
@@ -182,8 +202,7 @@ impl Files {
             super::write_all(stream, bytes).ok();
         }
         if matches!(progress.reached, Reached::Transferred(Err(error)) if error == READ_TWICE.raw_os_error()) {
-            let problem = "a rank and another process of its script have read the same bytes of a pipe";
-            holdfast_rank::abort(1, &format!("{problem}. The job is stopped; let them share a named pipe (mkfifo)"));
+            stop_for_second_reader();
         }
         Some(progress.reached)
     }

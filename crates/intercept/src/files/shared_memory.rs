@@ -4,20 +4,31 @@
 //! is mapped shared and writable moves to the machine, where `shm_open` and children make theirs. A name that the launcher
 //! lacks is sought there, and a rank that has mapped the file only to read gets the machine's too.
 
+use holdfast_files::wire::objects::Act;
 use holdfast_files::wire::{Handle, Request, Stores, Target, WriterFact};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
 use rustix::io::{Errno, Result};
 use std::ffi::{CString, OsStr};
 use std::fs::File;
+use std::os::fd::BorrowedFd;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use super::names::{Verdict, shown};
+use super::places::tidy;
 use super::{Files, SHARED_MEMORY_NOTICE, recorded};
 use crate::Kind;
+use crate::objects::before_file;
 
 const PIECE: usize = 1 << 20;
+
+/// What the launcher has yet to hear of a file that has moved.
+pub(super) struct Move {
+    to: Stores,
+    /// The name that its own file is to lose.
+    replaced: Option<Vec<u8>>,
+}
 
 fn is_on_machine(path: &[u8]) -> bool {
     recorded(holdfast_rank::marked::lstat(path).is_ok())
@@ -25,7 +36,7 @@ fn is_on_machine(path: &[u8]) -> bool {
 
 impl Files {
     /// The machine's file that takes the place of `handle`. With `is_new`, the program made or emptied that as it opened it.
-    pub(super) fn move_to_machine(&mut self, handle: Handle, given: &[u8], is_new: bool) -> Result<File> {
+    pub(super) fn move_to_machine(&mut self, handle: Handle, given: &[u8], is_new: bool) -> Result<(File, Move)> {
         self.report(SHARED_MEMORY_NOTICE.into());
         if is_new {
             // The launcher will see none of its stores.
@@ -36,7 +47,9 @@ impl Files {
         let pieces = self.read_pieces(handle, status.size)?;
         let has_name = named.is_ok_and(|named| named.id == status.id);
         // Another rank may have moved it here.
-        let (file, is_made) = if has_name || named.is_err() && is_on_machine(&path) {
+        let is_named_here = has_name || named.is_err() && is_on_machine(&path);
+        before_file(&tidy(given), if is_named_here { Act::Write } else { Act::Look }, (!is_new).then_some(&path));
+        let (file, is_made) = if is_named_here {
             open_or_make(&path, Mode::from_bits_truncate(status.mode))?
         } else {
             (rustix::fs::memfd_create(c"shared", MemfdFlags::CLOEXEC)?.into(), true)
@@ -54,12 +67,16 @@ impl Files {
         let is_replaced =
             has_name && recorded(is_made || (own.st_dev, own.st_ino) != (status.id.device, status.id.inode));
         let to = if has_name && !is_replaced { Stores::InPlace } else { Stores::Elsewhere };
+        Ok((file, Move { to, replaced: is_replaced.then_some(path) }))
+    }
+
+    /// Leads other ranks to that `file`, which must have its locks by now.
+    pub(super) fn announce_move(&mut self, handle: Handle, Move { to, replaced }: Move, file: BorrowedFd) {
         self.client.request(&Request::Stores { target: Target::Open(handle), to }).ok();
-        if is_replaced {
+        if let Some(path) = replaced {
             self.client.request(&Request::Remove { path: &path, folder: false }).ok();
         }
-        self.replace_copies(status.id, &file);
-        Ok(file)
+        self.replace_copies(self.client.id_of(handle), file);
     }
 
     /// What a mapping of `handle` must show in place of a copy, if a rank has that as shared memory.
@@ -73,6 +90,7 @@ impl Files {
         // The copy of such a one is made anew at each look.
         (was_here || to == Stores::Elsewhere).then_some(())?;
         self.report(SHARED_MEMORY_NOTICE.into());
+        before_file(&tidy(given), Act::Read, Some(&path));
         file.filter(|_| was_here).map(File::from).or_else(|| {
             let cause = "which a rank has mapped for writing, but its machine has no such name; share data by MPI";
             holdfast_rank::abort(1, &format!("rank {} maps {}, {cause}", self.rank, shown(given)))
@@ -81,7 +99,7 @@ impl Files {
 
     /// For a segment of `shm_open`, which is a file of the launcher's if that shares the computer.
     pub(crate) fn announce_segment(&mut self, name: &[u8]) {
-        let path = super::places::tidy(&[b"/dev/shm/", name].concat());
+        let path = tidy(&[b"/dev/shm/", name].concat());
         let target = Target::Path { path: &path, follow: false };
         self.client.request(&Request::Stores { target, to: Stores::InPlace }).ok();
     }
@@ -141,10 +159,9 @@ impl Files {
             self.client.request(&Request::Settle)?;
             let (rank, name) = (self.rank, shown(given));
             return here.ok().filter(|_| is_first && is_same).ok_or_else(|| {
-                holdfast_rank::abort(
-                    1,
-                    &format!("rank {rank} cannot map {name} again for writing, since it is not protected"),
-                )
+                holdfast_rank::refuse_replay(&format!(
+                    "rank {rank} cannot map {name} again for writing, since it is not protected"
+                ))
             });
         }
         if status.links == 0 {
@@ -155,10 +172,11 @@ impl Files {
             Ok(file) if is_same && !holdfast_rank::may_be_repeating() => return Ok(file),
             Ok(file) if is_usable => file,
             _ if !self.places.is_in_directory(&path) => open_or_make(&path, Mode::from_bits_truncate(status.mode))?.0,
-            _ => holdfast_rank::abort(
-                1,
-                &format!("rank {} cannot replay: its machine lacks {}", self.rank, shown(given)),
-            ),
+            _ => holdfast_rank::refuse_replay(&format!(
+                "rank {} cannot replay: its machine lacks {}",
+                self.rank,
+                shown(given)
+            )),
         };
         self.rewound.extend(is_same.then_some(path));
         // A replay must not find the stores of an earlier process.
@@ -171,21 +189,22 @@ impl Files {
     /// For a file that is about to be opened for writing. The launcher would not make again the writes that a replay has undone.
     pub(super) fn check_not_rewound(&self, path: &[u8]) {
         if self.rewound.contains(path) && holdfast_rank::may_be_repeating() {
-            holdfast_rank::abort(
-                1,
-                &format!(
-                    "rank {} cannot replay: it has mapped {} for writing, and then opened it again",
-                    self.rank,
-                    shown(path)
-                ),
-            );
+            holdfast_rank::refuse_replay(&format!(
+                "rank {} cannot replay: it has mapped {} for writing, and then opened it again",
+                self.rank,
+                shown(path)
+            ));
         }
     }
 
     /// For a call on a name in `/dev/shm` that the launcher does not have.
-    pub(super) fn seek_on_machine(&mut self, given: &[u8], argument: usize) -> Result<Verdict> {
+    pub(super) fn seek_on_machine(&mut self, given: &[u8], argument: usize, act: Act) -> Result<Verdict> {
         let path = CString::new(self.launchers_name(given)).expect("made of C strings");
-        if !is_on_machine(path.as_bytes()) {
+        let is_here = is_on_machine(path.as_bytes());
+        if act != Act::Remove {
+            before_file(&tidy(given), if is_here { act } else { Act::Look }, Some(path.as_bytes()));
+        }
+        if !is_here {
             return Err(Errno::NOENT);
         }
         self.report(SHARED_MEMORY_NOTICE.into());

@@ -1,7 +1,7 @@
 //! Reads a script's pipes for the rank, which reads ahead. The bytes leave a pipe only once the rank has used them, since
 //! the script or a command may read on.
 
-use holdfast_files::preview::{has_ended, peek, rest_of_pipe};
+use holdfast_files::preview::{READ_TWICE, ROOM, has_ended, peek, rest_of_pipe};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::OFlags;
 use rustix::io::{Errno, Result, ioctl_fionread, retry_on_intr};
@@ -11,11 +11,7 @@ use std::os::fd::BorrowedFd;
 
 use crate::files::borrowed;
 
-/// What a transfer fails with if another process has taken bytes that the rank has too.
-pub(crate) const READ_TWICE: Errno = Errno::STALE;
 const READ_MAX: usize = 1 << 20;
-/// What a pipe holds by default. Its writer keeps that much room besides the bytes that the rank has.
-const ROOM: usize = 1 << 16;
 const PIPEFS_MAGIC: rustix::fs::FsWord = 0x5049_5045;
 
 /// By descriptor, the bytes that the rank has been given, and that are still in the pipe.
@@ -23,10 +19,13 @@ const PIPEFS_MAGIC: rustix::fs::FsWord = 0x5049_5045;
 pub(super) struct Pipes(BTreeMap<i32, Vec<u8>>);
 
 impl Pipes {
-    pub fn read(&mut self, descriptor: i32) -> Result<Vec<u8>> {
+    /// What cannot be copied or moved back is read only as far as the program has `wanted`.
+    pub fn read(&mut self, descriptor: i32, wanted: usize) -> Result<Vec<u8>> {
         self.leave(descriptor, 0)?;
         let pipe = borrowed(descriptor)?;
-        let Some(bytes) = peek_next(pipe) else { return take(pipe, READ_MAX) };
+        let Some(bytes) = peek_next(pipe) else {
+            return take(pipe, if holdfast_rank::marked::tell(pipe).is_ok() { READ_MAX } else { wanted.min(READ_MAX) });
+        };
         self.0.insert(descriptor, bytes.clone());
         Ok(bytes)
     }

@@ -45,9 +45,14 @@ impl Session {
     }
 
     pub(super) fn take_arrivals(&mut self) {
-        let arrivals = std::mem::take(&mut self.tapes.arrivals);
+        let arrivals = self.tapes.take_arrivals();
         arrivals.iter().for_each(|(stream, bytes)| *self.arrived.entry(*stream).or_default() += bytes.len() as u64);
-        for (stream, bytes) in std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals) {
+        let mut all = std::mem::take(&mut self.shortage.requests).into_iter().chain(arrivals).peekable();
+        while let Some((stream, mut bytes)) = all.next() {
+            // Those that have waited for room have come in several turns.
+            while let Some((_, more)) = all.next_if(|(next, _)| *next == stream && stream.lane == Lane::Files) {
+                bytes.extend(more);
+            }
             match stream.lane {
                 _ if !self.is_on_record() => self.shortage.requests.push((stream, bytes)),
                 Lane::Files if self.files.no_room().is_some() || self.writing.is_none() => {

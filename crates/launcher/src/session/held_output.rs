@@ -46,15 +46,15 @@ impl Session {
         let runs = |rank| self.launcher.job().is_some_and(|(_, job)| job.locate(rank).is_some());
         // The user must see what survivors print while a rank replays, a disk is full or the job fails.
         let is_troubled = self.exits.is_aborted() || self.launcher.ending().is_some() || self.files.no_room().is_some();
-        let mut owners = self.files.owners();
-        owners.retain(|it| !is_troubled && runs(Rank(*it)) && !self.chronicle.is_replaying(Rank(*it)));
+        let counts = |owner| !is_troubled && runs(Rank(owner)) && !self.chronicle.is_replaying(Rank(owner));
         if held.round.is_none() {
-            if !owners.is_empty() && held.next_round.is_some_and(|it| now < it) {
+            let mut owners = self.files.owners().filter(|it| counts(*it)).peekable();
+            if owners.peek().is_some() && held.next_round.is_some_and(|it| now < it) {
                 return None;
             }
-            held.next_round = Some(now + (REST_FOR_AN_OWNER * owners.len() as u32).min(REST_MAX));
+            held.next_round = Some(now + (REST_FOR_AN_OWNER * owners.count() as u32).min(REST_MAX));
             held.round = Some((self.files.new_moment(), held.chunks.len()));
         }
-        held.round.take_if(|(moment, _)| self.files.has_writes_before(owners, *moment)).map(|(_, count)| count)
+        held.round.take_if(|(moment, _)| self.files.has_writes_before(*moment, counts)).map(|(_, count)| count)
     }
 }

@@ -1,20 +1,57 @@
 //! Serves the ranks' file requests, and lets no rank hear of one before the diary has it.
 
+use std::io;
+use std::path::Path;
 use std::time::Instant;
 
-use holdfast_files::Action;
+use holdfast_files::{Action, CommandHooks, FileService, Policy};
 use holdfast_protocol::cluster::Ending;
 use holdfast_protocol::io::frame::ChildRequest;
-use holdfast_protocol::{Lane, Rank, Stream};
+use holdfast_protocol::{Lane, MachineId, Rank, Stream};
+use holdfast_wire::Program;
 
 use super::Session;
 use crate::diary::{Uncommitted, take_served};
 use crate::lease::Writing;
+use crate::mailbox::Remote;
+
+/// A service that wakes the session when it has work for it.
+pub(super) fn file_service(
+    policy: Policy,
+    keeper: Option<Vec<u8>>,
+    hooks: CommandHooks,
+    session: Remote,
+) -> FileService {
+    crate::tapes::keep_freed_memory();
+    let mut files = FileService::new(policy, move || session.wake());
+    files.set_keeper(keeper);
+    files.set_fence(crate::fence::run_guarded);
+    files.set_command_hooks(hooks);
+    files
+}
+
+/// Gives the service the job's directory and temporary folders, and the folder of its `records`.
+pub(super) fn tell_of_folders(
+    files: &mut FileService,
+    program: Option<Program>,
+    records: Option<&Path>,
+    syncs: bool,
+) -> io::Result<()> {
+    if let Some(records) = records {
+        files.keep_child_outputs(records, syncs);
+        files.keep_last_writes_record(records);
+    }
+    let Some(program) = program else { return Ok(()) };
+    files.set_job_directory(&program.directory);
+    files.find_silent_writers(&program.directory, records);
+    files.set_temporary_folders(program.temporary)
+}
 
 impl Session {
     /// What the last launcher left unanswered has nowhere to go before the job is ours. After its end, its files may be another's.
     pub(super) fn begin_writing(&mut self) {
-        self.writing = self.launcher.job().filter(|(_, job)| job.ending.is_none()).and_then(|_| Writing::begin());
+        let is_running = self.launcher.job().is_some_and(|(_, job)| job.ending.is_none());
+        self.writing = if is_running && self.may_use_files() { Writing::begin() } else { None };
     }
 
     /// Returns the ranks whose scripts are to be started.
@@ -34,7 +71,15 @@ impl Session {
         if !self.exits.done.is_empty() {
             (&self.files.unflushed() & &self.exits.done).into_iter().for_each(|rank| self.files.flushed(rank));
         }
+        self.follow_files(&mut scripts);
+        // The writes that output waits for have been made by now, and it may need more flushes.
         self.release_output();
+        self.follow_files(&mut scripts);
+        self.commit();
+        scripts
+    }
+
+    fn follow_files(&mut self, scripts: &mut Vec<u32>) {
         while self.is_on_record()
             && self.writing.is_some()
             && let Some(action) = self.files.poll()
@@ -46,11 +91,10 @@ impl Session {
                 Action::Commit => self.commit(),
                 Action::Notice(text) => self.chronicle.warn(text),
                 Action::Stop(reason) => self.exits.fail(Ending::failure(reason), Instant::now()),
+                Action::StopReplay(reason) => self.exits.fail(Ending::failed_replay(reason), Instant::now()),
                 Action::Failed(reason) => self.give_up(reason),
             }
         }
-        self.commit();
-        scripts
     }
 
     /// Judges, logs and answers what ranks' children ask, except for their starts, which it gives.
@@ -58,9 +102,16 @@ impl Session {
         let (now, mut starts, waiting) = (self.millis(), Vec::new(), &mut self.replies.to_children);
         let before = waiting.len();
         self.files.identify_child_outputs();
+        self.files.check_unfenced_updates(None);
+        self.files.list_child_outputs(|it| !self.launcher.pool().members.live.contains_key(&MachineId(it)));
+        let pool = self.launcher.pool();
+        let runs = |submitter| pool.running().any(|(_, job)| job.spec.submitter.0 == submitter);
+        self.files.follow_neighbours(runs, pool.members.live.keys().map(|it| it.0));
         while let Some(request) = self.launcher.next_child_request() {
-            if let Some((_, machine)) = self.launcher.job().and_then(|(_, job)| job.locate(request.rank)) {
-                self.files.note_child_outputs((machine.0, request.rank.0), &request.bytes);
+            if let Some((id, job)) = self.launcher.job()
+                && let Some((_, machine)) = job.locate(request.rank)
+            {
+                self.files.note_child_outputs(id.0, (machine.0, request.rank.0), &request.bytes);
             }
             let is_start = self.files.follow_children(request.rank.0, &request.bytes);
             if is_start { starts.push(request) } else { waiting.push(request) }
@@ -91,7 +142,7 @@ impl Session {
     /// Also tries again what the diary has had no room for.
     pub(super) fn note_relied_on(&mut self) {
         if let Some(diary) = self.diary.as_mut().filter(|_| self.trouble.is_none()) {
-            let noted = diary.note_arrivals(&self.launcher, self.tapes.arrivals.iter().map(|(stream, _)| *stream));
+            let noted = diary.note_arrivals(&self.launcher, self.tapes.arrivals().iter().map(|(stream, _)| *stream));
             self.follow_diary(noted);
         }
     }
@@ -103,6 +154,10 @@ impl Session {
         // A sync changes nothing, and may outlast the lease.
         self.writing = None;
         let served = take_served(&mut self.files, &self.tapes);
+        // The last writes of a job that has ended are noted as a whole.
+        if self.launcher.job().is_some_and(|(_, job)| job.ending.is_none()) {
+            self.files.note_served(served.iter().map(|(stream, offset)| (stream.from.0, *offset)));
+        }
         if let Some(diary) = &mut self.diary {
             let committed =
                 diary.commit(&served, &mut self.files, &mut self.tapes, &|it| self.launcher.checksums(it).cloned());

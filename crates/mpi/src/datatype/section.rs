@@ -37,12 +37,15 @@ impl Section {
 
     /// gfortran describes a `class(t)` array of an extended type as it does a pointer to a component of type `t`.
     /// Only the items tell them apart: by their extent, or by a `reach` from the start that no such component holds.
-    pub fn for_items_of(self, extent: isize, reach: &Range<isize>) -> Section {
+    /// None if they do not, and the two readings differ.
+    pub fn for_items_of(self, extent: isize, reach: &Range<isize>) -> Option<Section> {
         let overflows = reach.start == 0 && reach.end as usize > self.bytes();
-        if self.whole_element > 0 && (extent as usize == self.whole_element || overflows) {
-            Section { run: self.whole_element, ..self }
+        if self.whole_element == 0 {
+            Some(self)
+        } else if extent as usize == self.whole_element || overflows {
+            Some(Section { run: self.whole_element, ..self })
         } else {
-            self
+            (extent as usize == self.run || reach.end as usize <= self.run).then_some(self)
         }
     }
 

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use rustix::fs::SealFlags;
 use rustix::mm::{MapFlags, ProtFlags};
 
+use super::direct::HUGE_PAGE;
+
 /// A view of a memfd, which spares its transfers a copy. Making one costs as much as that copy, so it is worth keeping
 /// for as long as the memfd is reused.
 #[derive(Clone, Debug)]
@@ -17,11 +19,34 @@ pub struct Mapping {
 }
 
 #[derive(Debug)]
-struct View {
+pub(super) struct View {
     file: File,
-    address: usize,
+    pub address: usize,
     /// It may reach beyond the file's end.
     room: usize,
+    /// Where the addresses begin that were set aside for it, which are a huge page more.
+    around: usize,
+}
+
+impl View {
+    /// It begins on a huge page, so that the kernel maps each that the file has in one fault.
+    pub fn new(file: File, room: usize) -> io::Result<Self> {
+        // SAFETY: a new mapping, wherever there is room; and then one within it, which goes with it.
+        unsafe {
+            let (anywhere, flags) = (std::ptr::null_mut(), MapFlags::PRIVATE);
+            let around = rustix::mm::mmap_anonymous(anywhere, room + HUGE_PAGE, ProtFlags::empty(), flags)? as usize;
+            let view = Self { file, address: around.next_multiple_of(HUGE_PAGE), room, around };
+            rustix::mm::mmap(
+                view.address as _,
+                room,
+                ProtFlags::READ,
+                MapFlags::SHARED | MapFlags::FIXED,
+                &view.file,
+                0,
+            )?;
+            Ok(view)
+        }
+    }
 }
 
 impl Mapping {
@@ -39,10 +64,7 @@ impl Mapping {
             return Ok(Self { view: view.clone(), length });
         }
         let (file, room) = (File::from(file.as_fd().try_clone_to_owned()?), 2 * length + 1);
-        // SAFETY: a new mapping, wherever there is room.
-        let address =
-            unsafe { rustix::mm::mmap(std::ptr::null_mut(), room, ProtFlags::READ, MapFlags::SHARED, &file, 0) }?;
-        Ok(Self { view: Arc::new(View { file, address: address as usize, room }), length })
+        Ok(Self { view: Arc::new(View::new(file, room)?), length })
     }
 
     pub(super) fn file(&self) -> &File {
@@ -59,6 +81,6 @@ impl Mapping {
 impl Drop for View {
     fn drop(&mut self) {
         // SAFETY: the mapping is ours, and nothing borrows it any more.
-        let _ = unsafe { rustix::mm::munmap(self.address as _, self.room) };
+        let _ = unsafe { rustix::mm::munmap(self.around as _, self.room + HUGE_PAGE) };
     }
 }

@@ -10,7 +10,7 @@ use super::Base;
 pub enum Origin {
     /// The blob store of the agent at this "host:port".
     Address(String),
-    /// This blob store: what it publishes, or else what it stores.
+    /// This blob store: what it keeps or publishes, or else what it stores.
     Local,
 }
 
@@ -23,8 +23,10 @@ pub enum Place {
     Memory,
     /// Likewise, but into a file without a name if the disk has room.
     Scratch,
-    /// Into memory, as a [`Base`] for [`BlobStore::pull_over`](super::Blob store::pull_over).
+    /// Into memory, as a [`Base`] for [`BlobStore::pull_over`](super::BlobStore::pull_over).
     Base,
+    /// Into the blob store's memory, from where it is served until it is [released](super::BlobStore::release).
+    Kept,
 }
 
 /// The end of a pull.

@@ -35,6 +35,7 @@ pub enum Source {
 type IsSound = Box<dyn Fn(&[u8]) -> bool + Send + Sync>;
 
 /// A 64-bit CRC that starts with the name, so that one parcel cannot pass for another.
+#[derive(Clone)]
 pub struct Checksum(Digest);
 
 impl Checksum {
@@ -64,11 +65,11 @@ enum Contents {
     Ranges(Vec<(u64, Bytes)>, IsSound),
 }
 
-/// A parcel that can be read: a published one, or an open stored one.
+/// A parcel that can be read: a published one, a kept one, or an open stored one.
 pub(super) struct Parcel {
     contents: Contents,
     pub length: u64,
-    /// Read with a stored parcel. For a published one, the first transfer to finish works it out on the way.
+    /// It comes with a stored or a kept parcel. For a published one, the first transfer to finish works it out on the way.
     checksum: OnceLock<u64>,
     withdrawn: AtomicBool,
 }
@@ -92,6 +93,10 @@ impl Parcel {
             }
         };
         Self { contents, length, checksum: OnceLock::new(), withdrawn: AtomicBool::new(false) }
+    }
+
+    pub fn kept(ranges: Vec<Bytes>, checksum: u64) -> Self {
+        Self { checksum: checksum.into(), ..Self::published(Source::Ranges(ranges)) }
     }
 
     pub fn stored(file: File, reads: Arc<Reads>, length: u64, checksum: u64) -> Self {

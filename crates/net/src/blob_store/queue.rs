@@ -4,9 +4,11 @@
 //! and one that has nothing else to pull takes the rest from the other (journal/bulk-transfer.md).
 
 use std::collections::HashMap;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Instant;
+
+use holdfast_protocol::types::priority::Priority;
 
 use super::bases::Bases;
 use super::delta::Base;
@@ -14,14 +16,15 @@ use super::outcome::{Delivery, Origin, Place, PullError, Pulled};
 use super::pace::TRIFLE;
 use super::parcel::Parcel;
 
-/// Pulls that are not urgent and run at once: in all, and from one origin, so that a dead one cannot hold up the rest.
-/// Pressed pulls are counted apart, since the others may be standing still.
+/// Pulls that run at once: in all, and from one origin, so that a dead one cannot hold up the rest. Each priority is counted
+/// apart, since the others may be standing still. So are parcels that are to be kept, which must not wait for a disk.
 const PULLING_MAX: usize = 4;
 const PULLING_PER_ORIGIN_MAX: usize = 2;
 
 #[derive(Default)]
 pub(super) struct State {
     pub published: HashMap<String, Arc<Parcel>>,
+    pub kept: HashMap<String, Arc<Parcel>>,
     /// The parcels that are durable, with their sizes.
     pub stored: HashMap<String, u64>,
     pub bases: Bases,
@@ -37,11 +40,11 @@ pub(super) struct Pull {
     pub from: Origin,
     pub peer: OnceLock<Peer>,
     pub into: Place,
-    pub urgent: bool,
+    /// As an index of [`Priority::ALL`].
+    priority: AtomicUsize,
     pub asked: Instant,
     /// The caller's, until the pull starts.
     pub base: Mutex<Option<Base>>,
-    pub pressed: AtomicBool,
     /// Set under the state's lock.
     pub cancelled: AtomicBool,
     /// Whether its file has taken the parcel's name. Set under the naming lock.
@@ -77,14 +80,22 @@ impl State {
         self.running.iter().filter(|pull| matches(pull)).for_each(|pull| pull.cancelled.store(true, Ordering::Relaxed));
     }
 
+    /// The pulls of `name` to this place that have neither ended nor been cancelled.
+    pub fn pulls<'a>(&'a self, name: &'a str, into: Place) -> impl Iterator<Item = &'a Arc<Pull>> {
+        let pulls = self.waiting.iter().chain(&self.running).filter(|pull| !pull.cancelled.load(Ordering::Relaxed));
+        pulls.filter(move |pull| pull.name == name && pull.into == into)
+    }
+
     /// Moves the first pull that may start to `running`.
     pub fn next_pull(&mut self) -> Option<Arc<Pull>> {
         let has_room = |pull: &Pull, from: &Origin| {
-            let rivals = || self.running.iter().filter(|it| !it.urgent && (it.is_pressed() || !pull.is_pressed()));
+            let class = |it: &Pull| (it.priority(), it.into == Place::Kept);
+            let rivals = || self.running.iter().filter(|it| !it.is_awaited() && class(it) == class(pull));
             rivals().count() < PULLING_MAX && rivals().filter(|it| it.source() == from).count() < PULLING_PER_ORIGIN_MAX
         };
-        let startable = self.waiting.iter().enumerate().filter(|(_, pull)| pull.urgent || has_room(pull, &pull.from));
-        let direct = startable.min_by_key(|(_, pull)| (!pull.is_pressed(), pull.peer.get().is_some()));
+        let startable =
+            self.waiting.iter().enumerate().filter(|(_, pull)| pull.is_awaited() || has_room(pull, &pull.from));
+        let direct = startable.min_by_key(|(_, pull)| (pull.priority(), pull.peer.get().is_some()));
         let index = direct.map(|(index, _)| index).or_else(|| {
             let mut shared = self.waiting.iter().enumerate().filter_map(|(at, it)| Some((at, it, it.peer.get()?)));
             let (index, _, peer) =
@@ -134,13 +145,28 @@ impl State {
 }
 
 impl Pull {
+    pub fn new(name: &str, from: Origin, into: Place, priority: Priority, base: Option<Base>) -> Self {
+        let (name, asked, base) = (name.to_owned(), Instant::now(), Mutex::new(base));
+        let (peer, cancelled, named, has_draft) = Default::default();
+        Self { name, from, peer, into, priority: (priority as usize).into(), asked, base, cancelled, named, has_draft }
+    }
+
     /// Where it is being pulled from just now.
     pub fn source(&self) -> &Origin {
         self.peer.get().filter(|peer| peer.is_asked.load(Ordering::Relaxed)).map_or(&self.from, |peer| &peer.origin)
     }
 
-    pub fn is_pressed(&self) -> bool {
-        self.pressed.load(Ordering::Relaxed)
+    pub fn priority(&self) -> Priority {
+        Priority::ALL[self.priority.load(Ordering::Relaxed)]
+    }
+
+    pub fn set_priority(&self, priority: Priority) {
+        self.priority.store(priority as usize, Ordering::Relaxed);
+    }
+
+    /// Whether a rank stands still for it, so that it starts at once.
+    pub fn is_awaited(&self) -> bool {
+        self.priority().is_urgent() && self.into != Place::Disk
     }
 
     pub fn outcome(&self, result: Result<Delivery, PullError>) -> Pulled {

@@ -1,22 +1,27 @@
 //! A peer's address. Names are resolved on a thread of their own, since a resolver can block for seconds.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::SocketAddr;
 use std::sync::mpsc::{self, Receiver, TryRecvError};
 use std::time::{Duration, Instant};
+
+use crate::handshake::Key;
+use crate::relay::Routes;
 
 /// How long an answer, or the lack of one, is used before the name is looked up again.
 const ANSWER_LIFE: Duration = Duration::from_secs(2);
 
-pub(super) struct Address {
+pub(crate) struct Address {
     pub text: String,
     known: Vec<SocketAddr>,
     lookup: Option<Receiver<Vec<SocketAddr>>>,
     answered: Option<Instant>,
+    routes: Routes,
+    key: Key,
 }
 
 impl Address {
-    pub fn new(text: &str) -> Self {
-        Self { text: text.to_owned(), known: Vec::new(), lookup: None, answered: None }
+    pub fn new(text: &str, routes: Routes, key: Key) -> Self {
+        Self { text: text.to_owned(), known: Vec::new(), lookup: None, answered: None, routes, key }
     }
 
     /// One thing that it has stood for. It is looked up only if it never was.
@@ -38,11 +43,11 @@ impl Address {
             (self.lookup, self.answered) = (None, Some(now));
         } else if self.answered.is_none_or(|answered| now >= answered + ANSWER_LIFE) {
             let (sender, receiver) = mpsc::channel();
-            let text = self.text.clone();
+            let (text, routes, key) = (self.text.clone(), self.routes.clone(), self.key.clone());
             self.lookup = Some(receiver);
             crate::worker::spawn(c"resolve", move || {
-                if let Ok(answer) = text.to_socket_addrs() {
-                    let _ = sender.send(answer.collect());
+                if let Ok(answer) = routes.resolve(&text, &key) {
+                    let _ = sender.send(answer);
                 }
             });
         }

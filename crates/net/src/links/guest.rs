@@ -30,6 +30,8 @@ pub(super) enum Visit {
     Link(Note),
     Relay(Note),
     Direct(u64),
+    Resolve(u64),
+    Heartbeat(u64),
     Bulk,
     Request(Bytes),
     Over,
@@ -136,6 +138,8 @@ impl Guest {
         let kind = match hello {
             Some(hello @ Note { kind: Kind::Link | Kind::RelayedLink, .. }) => return Ok(Some(Visit::Link(hello))),
             Some(hello @ Note { kind: Kind::Relay, .. }) => return Ok(Some(Visit::Relay(hello))),
+            Some(Note { kind: Kind::Resolve, to: name, .. }) => return Ok(Some(Visit::Resolve(name))),
+            Some(Note { kind: Kind::Heartbeat, from, .. }) => return Ok(Some(Visit::Heartbeat(from))),
             Some(Note { kind: Kind::Direct, to: id, .. }) => {
                 return self.welcome(key).map(|()| Some(Visit::Direct(id)));
             }

@@ -116,6 +116,19 @@ fn a_slow_connection_is_kept_and_heard_while_one_frame_crawls_over_it() {
 }
 
 #[test]
+fn handshakes_over_a_path_that_drops_large_packets_do_not_count_as_hearing() {
+    let (mut a, mut b, [proxy, _]) = proxied_pair();
+    proxy.faults().mtu = Some(1400);
+    a.links.send(2, noise(1, 4_000));
+    drive(&mut a, &mut b, |_, _| proxy.faults().oversized >= 2);
+    (a.heard, b.heard) = Default::default();
+    drive(&mut a, &mut b, |_, _| proxy.faults().oversized >= 3);
+    assert!(a.heard.is_empty() && b.heard.is_empty());
+    proxy.faults().mtu = None;
+    drive(&mut a, &mut b, |a, b| !a.heard.is_empty() && !b.heard.is_empty() && !b.frames.is_empty());
+}
+
+#[test]
 fn a_path_slower_than_the_redials_still_connects() {
     let (mut a, mut b, [proxy, _]) = proxied_pair();
     proxy.faults().throttle = Some((Duration::from_millis(800), 1000));

@@ -1,7 +1,9 @@
 //! The crate through its public interface, over real sockets on loopback and real files.
 
 mod blob_store;
+mod kept;
 mod links;
+mod machine;
 mod node;
 mod port;
 mod proxy;

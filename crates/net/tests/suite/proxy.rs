@@ -15,8 +15,14 @@ pub struct Faults {
     overheard: Vec<u8>,
     /// Connections below these numbers silently lose all that goes to, and comes from, the target, even its end.
     pub mute_below: [usize; 2],
+    /// A direction of a connection falls silent at its first read of more than this.
+    pub mtu: Option<usize>,
+    /// How often that has happened.
+    pub oversized: usize,
     /// A connection is closed once it has carried a random number of bytes up to this in one direction.
     pub cut_within: Option<usize>,
+    /// The first connection to have carried this much from the target is closed.
+    pub cut_once_at: Option<usize>,
     /// The pause before each read is passed on, and the most that a read takes.
     pub throttle: Option<(Duration, usize)>,
     /// Nothing more is passed on, for now, once this many bytes have been.
@@ -77,7 +83,7 @@ fn pump(mut from: TcpStream, mut to: TcpStream, number: usize, direction: usize,
     let mut random = fastrand::Rng::with_seed((2 * number + direction) as u64);
     // Cubed, so that some cuts fall inside the handshake.
     let cut_at = faults().cut_within.map_or(usize::MAX, |limit| (random.f64().powi(3) * limit as f64) as usize);
-    let (mut buffer, mut offset) = (vec![0; 64 << 10], 0);
+    let (mut buffer, mut offset, mut is_stuck) = (vec![0; 64 << 10], 0, false);
     while offset < cut_at {
         let (pause, most) = faults().throttle.unwrap_or((Duration::ZERO, buffer.len()));
         let count = from.read(&mut buffer[..most.min(cut_at - offset)]).unwrap_or(0);
@@ -86,7 +92,11 @@ fn pump(mut from: TcpStream, mut to: TcpStream, number: usize, direction: usize,
             let faults = faults();
             faults.hold_at.is_none_or(|limit| faults.forwarded < limit)
         });
-        if number < faults().mute_below[direction] {
+        if !is_stuck && faults().mtu.is_some_and(|mtu| count > mtu) {
+            is_stuck = true;
+            faults().oversized += 1;
+        }
+        if is_stuck || number < faults().mute_below[direction] {
             if count > 0 {
                 continue;
             }
@@ -99,7 +109,12 @@ fn pump(mut from: TcpStream, mut to: TcpStream, number: usize, direction: usize,
         if faults().overheard.len() < 100_000 {
             faults().overheard.extend(&buffer[..count]);
         }
-        if count == 0 || to.write_all(&buffer[..count]).is_err() {
+        if count == 0 {
+            // The other direction stays open, as on a real network. A late ask would otherwise reset the last answers.
+            return drop(to.shutdown(Shutdown::Write));
+        }
+        let is_cut = faults().cut_once_at.take_if(|at| direction == 1 && offset >= *at).is_some();
+        if is_cut || to.write_all(&buffer[..count]).is_err() {
             break;
         }
         offset += count;

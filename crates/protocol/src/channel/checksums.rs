@@ -122,7 +122,7 @@ impl Streams {
         for at in (first..end).step_by(step as usize) {
             if inbound.checksums.has(at) {
                 continue;
-            } else if *budget == 0 || *budget <= BYTES_A_TURN && tapes.load_log(stream, at - 1) < at {
+            } else if *budget == 0 || *budget <= BYTES_A_TURN && tapes.load_log(stream, last.reads_from(at)) < at {
                 return false;
             }
             (last, *budget) = (last.advanced(tapes, stream, at), budget.saturating_sub(step));

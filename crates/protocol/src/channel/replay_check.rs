@@ -52,7 +52,7 @@ impl ReplayCheck {
     pub fn advance(&mut self, tapes: &mut dyn Tapes, stream: Stream, end: Offset) -> Result<bool, ReplayFailure> {
         let mut checked = 0;
         while let Some(&expected) = self.expected.front().filter(|next| next.at <= end) {
-            if checked >= BYTES_A_TURN {
+            if checked >= BYTES_A_TURN || tapes.load_log(stream, self.matched.reads_from(expected.at)) < expected.at {
                 return Ok(false);
             }
             let start = self.matched.at.max(expected.at.saturating_sub(SEGMENT));
@@ -91,6 +91,7 @@ impl Streams {
     pub fn fail(&mut self, sender: Rank, failure: ReplayFailure) {
         match failure {
             ReplayFailure::Differs(how) if sender != Rank::LAUNCHER => _ = self.differing.entry(sender).or_insert(how),
+            ReplayFailure::Outdated(receivers) if self.gaps.ask(sender, &receivers) => {}
             failure => _ = self.failure.get_or_insert(failure),
         }
     }

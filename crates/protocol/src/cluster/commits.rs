@@ -80,7 +80,7 @@ impl Job {
 
     /// Whether a generation may yet be committed.
     pub(crate) fn is_open(&self, generation: Generation) -> bool {
-        generation > self.generation && self.commits.left_out.keys().all(|other| *other <= generation)
+        generation > self.newest_generation() && self.commits.left_out.keys().all(|other| *other <= generation)
     }
 
     /// Whether a generation may go on without some ranks. A global rollback must find all in the same one, and a job that
@@ -121,7 +121,17 @@ impl Job {
         true
     }
 
-    pub(super) fn commit(&mut self, generation: Generation, below: (Stamp, Stamp), images: &ImageSizes, view: View) {
+    /// True if the layout changed.
+    pub(super) fn commit(
+        &mut self,
+        generation: Generation,
+        below: (Stamp, Stamp),
+        images: &ImageSizes,
+        view: View,
+    ) -> bool {
+        if !self.is_open(generation) && self.in_memory.saving != Some(generation) {
+            return false;
+        }
         let behind = BTreeMap::from_iter(self.left_out_of(generation).map(|it| (it, self.committed_generation(it))));
         let needed = BTreeSet::from_iter(behind.values().copied().chain([generation]));
         self.commits.left_out.retain(|other, _| needed.contains(other));
@@ -133,6 +143,8 @@ impl Job {
         }
         (self.generation, self.committed_below, self.images) = (generation, below, images.clone());
         (self.commits.view, self.commits.behind) = (view, behind);
+        self.in_memory.saved();
+        self.secure_committed()
     }
 }
 

@@ -3,6 +3,9 @@
 use super::{Job, LauncherState, Members, Stall};
 use crate::types::ids::*;
 
+/// Why a job waits that has done nothing but recover for some time.
+pub const LONG_RECOVERY: &str = "no rank computes or sends anything new, and a restore, replay or move has yet to end";
+
 impl Stall {
     /// The other machine that is waited for.
     fn blames(self) -> Option<MachineId> {
@@ -65,9 +68,7 @@ impl Job {
             (_, Stall::LaunchersStorage) => {
                 "the launcher waits for its storage, which is busy or does not answer".into()
             }
-            (_, Stall::Recovery | Stall::SlowRecovery) => {
-                "no rank computes or sends anything new, and a restore or replay has yet to end".into()
-            }
+            (_, Stall::Recovery | Stall::SlowRecovery) => LONG_RECOVERY.into(),
             (by, Stall::Spawn) => {
                 format!("{by} is still starting a rank; if a mount hangs there, repair that or stop the machine")
             }

@@ -17,6 +17,8 @@ pub(super) struct Pledge {
     pub replica_set_version: u32,
     /// The checkpoint is at its holders.
     pub is_kept: bool,
+    /// It is the rank's last one, and no new snapshot.
+    pub stands_by: bool,
 }
 
 impl LocalRank {
@@ -85,6 +87,7 @@ impl LocalRank {
     pub(super) fn is_recovering(&self, around: &mut ShardContext) -> bool {
         matches!(self.life, Life::Starting(..) | Life::Crashed(..))
             || self.moving.is_some()
+            || self.is_in_deferred_replay()
             || around.keep.is_storing_fetched(self.rank)
             || self.is_unreplayed(around)
     }
@@ -94,7 +97,9 @@ impl LocalRank {
         let pledge = self.standing_pledge(context, around);
         if let Some(order) = around.call.order.filter(|order| order.is_late) {
             let cannot_join = order.layout != context.job.layout || self.is_recovering(around);
-            if !context.post(self.rank).is_secure() || pledge.is_none() && cannot_join {
+            let is_insecure = !context.post(self.rank).is_secure() && !self.needs_generation(context, around);
+            let cannot_owe = around.streams.owes_gap_to_left_out(context.job, self.rank, order.generation);
+            if is_insecure || cannot_owe || pledge.is_none() && cannot_join {
                 return RoundReply {
                     absent: order.absent(context.job, [self.rank].into_iter()),
                     ..RoundReply::default()

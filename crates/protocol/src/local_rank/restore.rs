@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::cluster::{Job, JobLogEntry};
-use crate::io::frame::{HostFrame, JobFrame};
+use super::doomed::choose_leaving_source;
+use super::memory_search::MemorySearch;
+use crate::cluster::{Job, JobLogEntry, Origin};
+use crate::io::frame::{Handover, HostFrame, JobFrame};
 use crate::io::host::{Storage, TransferError};
 use crate::marks::mark;
 use crate::membership::context::Context;
@@ -12,6 +14,8 @@ use crate::replica::read_repair::ReadRepair;
 use crate::types::determinant_log::Journal;
 use crate::types::ids::*;
 use crate::types::manifest::Manifest;
+use crate::types::memory_checkpoint::MemoryCheckpoints;
+use crate::types::priority::Priority;
 
 /// A holder is given up after this many unsound answers. One may only mean that it had just replaced its checkpoint.
 const TRIES: u32 = 2;
@@ -27,12 +31,17 @@ enum Step {
     /// It starts once its determinant log is stable.
     Fetched(Box<(Manifest, Journal)>),
     Unfit(String),
+    /// It will not start here.
+    HandedBack,
 }
 
 pub(crate) struct Restore {
     rank: Rank,
     pub epoch: Epoch,
     step: Step,
+    /// It is for a second run, whose rank is parked here.
+    pub is_parked: bool,
+    memory: MemorySearch,
     /// By holder: all failures, and those that were unsound answers.
     failures: BTreeMap<MachineId, (u32, u32)>,
     /// When each holder has first failed a read.
@@ -45,6 +54,8 @@ impl Restore {
             rank,
             epoch,
             step: Step::Choosing { after: 0 },
+            is_parked: false,
+            memory: MemorySearch::default(),
             failures: BTreeMap::new(),
             unreadable_since: BTreeMap::new(),
         }
@@ -75,17 +86,16 @@ impl Restore {
     pub fn original(&self) -> Option<Original<'_>> {
         let (Step::Fetching(_, stored_replica) | Step::Fetched(stored_replica)) = &self.step else { return None };
         let (rank, epoch, (base, journal)) = (self.rank, self.epoch, &**stored_replica);
-        let (source, image, sealing) = (None, None, None);
         base.image.map(|_| Original {
             rank,
             epoch,
             journal,
             base,
-            source,
+            source: None,
             is_due: false,
-            is_overdue: false,
-            image,
-            sealing,
+            image: None,
+            sealing: None,
+            saved_from: None,
         })
     }
 
@@ -116,9 +126,11 @@ impl Restore {
         match (&self.step, stored_replica) {
             (Step::Asking(asked), Some(stored_replica)) if *asked == from => {
                 storage.discard(self.rank);
-                match context.is_seed(&stored_replica.0) {
+                let in_memory = self.memory.choose(context, &stored_replica.0, &stored_replica.1);
+                let (from, manifest) = in_memory.map_or((from, &stored_replica.0), |it| (it.keeper, &it.manifest));
+                match context.is_seed(manifest) {
                     true => storage.fetch_seed(self.rank),
-                    false => storage.fetch(self.rank, &stored_replica.0, &context.members.live[&from].spec, true),
+                    false => storage.fetch(self.rank, manifest, &context.members.live[&from].spec, Priority::Restore),
                 }
                 self.step = Step::Fetching(from, stored_replica);
             }
@@ -127,12 +139,20 @@ impl Restore {
         }
     }
 
+    pub fn handle_in_memory(&mut self, from: MachineId, checkpoints: MemoryCheckpoints) {
+        self.memory.handle_answer(from, checkpoints);
+    }
+
     pub fn handle_fetched(&mut self, result: Result<(), TransferError>, read_repair: &mut ReadRepair, now: Millis) {
         let Step::Fetching(holder, stored_replica) = &mut self.step else { return };
         let holder = *holder;
         match result {
             Ok(()) => self.step = Step::Fetched(std::mem::take(stored_replica)),
             Err(TransferError::Unfit(reason)) => self.step = Step::Unfit(reason),
+            Err(_) if self.memory.is_chosen => {
+                self.memory.failed();
+                self.step = Step::Choosing { after: now };
+            }
             Err(error @ (TransferError::Unsound | TransferError::Unreadable)) => {
                 read_repair.suspect(holder, self.rank, stored_replica.0.parcels().collect());
                 let may_pass = error == TransferError::Unreadable
@@ -144,13 +164,31 @@ impl Restore {
     }
 
     /// The checkpoint and journal, once both are here.
-    pub fn take_fetched(&mut self) -> Option<(Manifest, Journal)> {
-        if let Step::Fetched(stored_replica) = &mut self.step { Some(std::mem::take(stored_replica)) } else { None }
+    pub fn take_fetched(&mut self) -> Option<Handover> {
+        let Step::Fetched(stored_replica) = &mut self.step else { return None };
+        let (base, journal) = std::mem::take(&mut **stored_replica);
+        Some(self.memory.handover(base, journal))
+    }
+
+    /// Whether this machine would only have to pass the rank on, while its holders' time is running out.
+    fn is_better_elsewhere(&self, context: &Context) -> bool {
+        let post = context.post(self.rank);
+        matches!(self.step, Step::Choosing { .. } | Step::Asking(_) | Step::Fetching(..))
+            && post.origin != Origin::Launch
+            && !self.is_parked
+            && post.is_doomed(context.members)
+            && post.home.is_some_and(|home| home != context.me)
     }
 
     pub fn advance(&mut self, context: &mut Context, storage: &mut dyn Storage) {
         let (rank, epoch) = (self.rank, self.epoch);
+        if self.is_better_elsewhere(context) {
+            mark("a restore is handed back by a machine that is leaving");
+            storage.discard(rank);
+            self.step = Step::HandedBack;
+        }
         match &self.step {
+            Step::HandedBack => return context.propose(JobLogEntry::HandBack { rank, epoch }),
             Step::Unfit(reason) => {
                 let reason = reason.clone();
                 return context.propose(JobLogEntry::Unfit { machine: context.me, rank: Some((rank, epoch)), reason });
@@ -163,11 +201,24 @@ impl Restore {
             Step::Fetched(_) if context.post(rank).sources(context.members).next().is_none() => storage.discard(rank),
             _ => return,
         }
+        // A second run must write what came before that, and a disk recovery has gone by the saved checkpoint.
+        let may_be_in_memory = context.job.in_memory.latest >= context.job.generation.max(1)
+            && context.post(rank).origin == Origin::Failure
+            && !self.is_parked;
+        if may_be_in_memory && !self.memory.is_over(context, rank, epoch) {
+            return;
+        }
         let failures = |holder: &MachineId| self.failures.get(holder).copied().unwrap_or_default();
         let sources = context.post(rank).sources(context.members).filter(|holder| failures(holder).1 < TRIES);
-        // Neighbouring ranks ask different holders, which then share the work.
-        let preference =
-            |(turn, holder): &(u32, MachineId)| (failures(holder).0, *holder != context.me, (turn + rank.0) % 2);
+        let leaving = context.post(rank).sources(context.members).filter(|holder| context.members.is_leaving(*holder));
+        let chosen = choose_leaving_source(context, rank, &Vec::from_iter(leaving));
+        // Neighbouring ranks ask different holders, which then share the work. One that is leaving must send its own ranks too.
+        let preference = |&(turn, holder): &(u32, MachineId)| {
+            let place_if_leaving = context.members.is_leaving(holder).then_some(chosen != Some(holder));
+            // One broken connection does not turn it to a link that has its share already.
+            let failed = if chosen == Some(holder) && failures(&holder) == (1, 0) { 0 } else { failures(&holder).0 };
+            (failed, holder != context.me, place_if_leaving, (turn + rank.0) % 2)
+        };
         if let Some((_, holder)) = (0..).zip(sources).min_by_key(preference) {
             context.send(holder, JobFrame::FromHost { rank, epoch, frame: HostFrame::Query });
             self.step = Step::Asking(holder);

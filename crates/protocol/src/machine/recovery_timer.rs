@@ -1,4 +1,4 @@
-//! For how long a job has done nothing but recover, however many losses follow each other.
+//! For how long a job has done nothing but recover or move ranks, however many losses follow each other.
 //!
 //! Those may take every machine that has kept the time, so a recovery that lasts is noted in the cluster log. From then on a moment
 //! of progress does not begin the wait again either: ranks may be repeating work of which no survivor knows.

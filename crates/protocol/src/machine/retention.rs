@@ -133,7 +133,7 @@ pub(crate) mod tests {
 
     #[test]
     fn a_copy_is_deleted_only_when_its_own_job_has_ended() {
-        let end = LogEntry::Job(JobId(1), JobLogEntry::End(Ending { code: 0, reason: None }));
+        let end = LogEntry::Job(JobId(1), JobLogEntry::End(Ending::new(0, None)));
         let ended = |submitter| [history(submitter, 2), vec![end.clone()]].concat();
         assert!(fate(history(7, 2), 1, true).is_empty());
         assert_eq!(fate(ended(7), 1, true), ["deleted"]);

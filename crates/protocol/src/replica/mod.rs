@@ -4,6 +4,7 @@ pub(crate) mod arrivals;
 pub(crate) mod fetching;
 pub(crate) mod hints;
 pub(crate) mod histories;
+mod memory_copies;
 pub(crate) mod message_cache;
 pub(crate) mod own_copies;
 pub(crate) mod own_log;
@@ -25,6 +26,7 @@ use crate::types::determinant_log::{Journal, Mark, Piece};
 use crate::types::ids::*;
 use crate::types::manifest::{Manifest, Parcel};
 use crate::types::piggyback::Piggyback;
+use crate::types::priority::Priority;
 use fetching::Deferred;
 use hints::Handoff;
 pub(crate) use hints::SILENCE;
@@ -44,6 +46,7 @@ struct Seal {
     manifest: Manifest,
     source: MachineId,
     generation: Option<Generation>,
+    priority: Priority,
     /// Set once it has been applied, to the write that makes it durable.
     ticket: Option<u64>,
 }
@@ -125,6 +128,7 @@ pub(crate) struct ReplicaStore {
     /// The most that a roll call has settled here.
     settled: Stamp,
     handoff: Handoff,
+    memory_copies: memory_copies::MemoryCopies,
     pub read_repair: ReadRepair,
     /// The writes that those depend on.
     own_writes: Writes,
@@ -132,7 +136,7 @@ pub(crate) struct ReplicaStore {
     pub last_piggybacks: Vec<Piggyback>,
     lent: BTreeSet<Loan>,
     stored: BTreeSet<Parcel>,
-    storing: BTreeSet<Parcel>,
+    storing: BTreeMap<Parcel, Priority>,
     deferred: BTreeMap<Parcel, Deferred>,
     /// More has changed than journals growing, so the records must be written afresh.
     reshaped: bool,
@@ -217,6 +221,8 @@ impl ReplicaStore {
     /// This machine has been given up, and hears no more of the ranks that it held. It may be reinstated for one that has
     /// not run since it failed, so its disk is told first that the journal is whole up to that failure.
     pub fn stop_following(&mut self, context: &Context, storage: &mut dyn Storage) {
+        self.memory_copies.forget(|_| true);
+        self.memory_copies.release_unwanted(storage);
         let mut may_be_reinstated = false;
         for (&rank, stored_replica) in &mut self.stored_replicas {
             let is_me = |post: &Post, it: &Holder| it.machine == context.me && post.left_current(it, context.members);
@@ -299,6 +305,7 @@ impl ReplicaStore {
     pub fn conclude_global_rollback(&mut self, job: &Job, view: View, below: Stamp) {
         let is_revived = |post: &Post| post.origin == Origin::GlobalRollback && post.current_since == view;
         let is_revived = |rank: Rank| job.post(rank).is_some_and(is_revived);
+        self.memory_copies.forget(is_revived);
         // A batch may have been in flight from a machine that is still there.
         self.last_batches.values_mut().for_each(|(_, before)| before.retain(|(rank, ..)| !is_revived(*rank)));
         for (_, stored_replica) in self.stored_replicas.iter_mut().filter(|(rank, _)| is_revived(**rank)) {
@@ -311,6 +318,7 @@ impl ReplicaStore {
     }
 
     pub fn commit(&mut self, job: &Job) {
+        self.memory_copies.commit(job);
         let mut has_changed = false;
         let own = self.own_copies.iter_mut().map(|(rank, copy)| (rank, &mut copy.stored_replica));
         for (&rank, stored_replica) in own.chain(&mut self.stored_replicas) {
@@ -323,19 +331,12 @@ impl ReplicaStore {
         self.reshaped |= has_changed;
     }
 
-    /// Whether a checkpoint is on its way here that waits for no generation: a repair, or one that goes alone.
-    pub fn is_pressed(&self) -> bool {
-        self.stored_replicas
-            .values()
-            .any(|stored_replica| stored_replica.seal.as_ref().is_some_and(|seal| seal.generation.is_none()))
-    }
-
     pub fn handle_seal(
         &mut self,
         context: &Context,
         storage: &mut dyn Storage,
         rank: Rank,
-        (number, source): (u32, MachineId),
+        (number, source, priority): (u32, MachineId, Priority),
         manifest: Manifest,
         generation: Option<Generation>,
     ) {
@@ -344,9 +345,12 @@ impl ReplicaStore {
         {
             let parcels = manifest.parcels();
             self.tidy = false;
-            stored_replica.seal = Some(Seal { number, manifest, source, generation, ticket: None });
+            stored_replica.seal = Some(Seal { number, manifest, source, generation, priority, ticket: None });
             self.reshaped |= stored_replica.keep_to_two_images();
-            parcels.for_each(|parcel| self.store(context, storage, parcel, source, generation.is_none()));
+            for parcel in parcels {
+                self.redirect(context, storage, parcel, source);
+                self.store(context, storage, parcel, source, priority);
+            }
         }
     }
 
@@ -362,7 +366,7 @@ impl ReplicaStore {
 
     pub fn handle_stored(&mut self, context: &mut Context, parcel: Parcel, result: Result<(), TransferError>) {
         self.read_repair.handle_stored(context.me, parcel, &result);
-        if self.storing.remove(&parcel) && result.is_ok() {
+        if self.storing.remove(&parcel).is_some() && result.is_ok() {
             self.stored.insert(parcel);
         }
         let is_own = result.as_ref().is_err_and(|error| self.handle_own_failure(parcel, error, context.now));
@@ -424,12 +428,14 @@ impl ReplicaStore {
         self.make_unsynced_tails(context);
         self.offer_own_copies(context);
         self.offer_sound_parcels(context);
-        self.apply_seals();
-        self.advance_repairs(context);
+        self.apply_seals(context.job.in_memory.saving);
+        self.prioritize_seals(context, storage);
+        self.advance_repairs(context, storage);
         self.write_changes(context.now, storage);
         self.answer_seals(context);
         self.tidy_parcels(context, storage);
         self.advance_arrivals(context, storage);
+        self.advance_memory_copies(context, storage);
     }
 
     fn write_changes(&mut self, now: Millis, storage: &mut dyn Storage) {
@@ -440,7 +446,8 @@ impl ReplicaStore {
         }
     }
 
-    fn apply_seals(&mut self) {
+    /// A repair leaves a later checkpoint alone that is `saving` from memory.
+    fn apply_seals(&mut self, saving: Option<Generation>) {
         for stored_replica in self.stored_replicas.values_mut() {
             let arrived = |seal: &&mut Seal| {
                 seal.manifest.journal >= stored_replica.journal.start()
@@ -451,7 +458,10 @@ impl ReplicaStore {
             };
             (seal.ticket, self.reshaped) = (Some(self.issued + 1), true);
             let manifest = seal.manifest.clone();
-            stored_replica.checkpoints.provisional = seal.generation.map(|generation| (generation, manifest.clone()));
+            let provisional = &mut stored_replica.checkpoints.provisional;
+            let later =
+                provisional.take().filter(|(of, it)| Some(*of) == saving && it.generation > manifest.generation);
+            *provisional = seal.generation.map(|generation| (generation, manifest.clone())).or(later);
             if seal.generation.is_none() {
                 stored_replica.adopt(manifest);
             }
@@ -462,7 +472,7 @@ impl ReplicaStore {
         for (&rank, stored_replica) in &mut self.stored_replicas {
             let (Some(seal), Some((epoch, host))) = (&stored_replica.seal, stored_replica.host) else { continue };
             let coming =
-                |it| self.stored.contains(&it) || self.storing.contains(&it) || self.deferred.contains_key(&it);
+                |it| self.stored.contains(&it) || self.storing.contains_key(&it) || self.deferred.contains_key(&it);
             let done = match seal.ticket {
                 Some(ticket) if self.answered >= ticket => self.failed_at.is_none(),
                 // A checkpoint is of no use without the outcomes that follow it.

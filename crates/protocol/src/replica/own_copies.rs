@@ -6,13 +6,14 @@
 //! so becomes a former holder, whose disk a disk recovery or global rollback judges by its claim like any other.
 
 use super::{ReplicaStore, StoredReplica};
-use crate::cluster::JobLogEntry;
+use crate::cluster::{JobLogEntry, Origin};
 use crate::io::host::{Storage, TransferError};
 use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::types::determinant_log::Journal;
 use crate::types::ids::*;
 use crate::types::manifest::{Manifest, Parcel};
+use crate::types::priority::Priority;
 
 /// Stands for the generation of a checkpoint that goes alone, which no commit names.
 const ALONE: Generation = Generation::MAX;
@@ -32,11 +33,11 @@ pub(crate) struct Original<'a> {
     pub source: Option<MachineId>,
     /// That transfer may begin.
     pub is_due: bool,
-    /// It gives way to no other any more.
-    pub is_overdue: bool,
     /// The image of its next checkpoint; and the manifest once that is being sealed, with its generation unless it goes alone.
     pub image: Option<Parcel>,
     pub sealing: Option<(&'a Manifest, Option<Generation>)>,
+    /// Where that is to be had, if it is saved from a holder's memory and not from this machine's.
+    pub saved_from: Option<MachineId>,
 }
 
 #[derive(Default)]
@@ -117,13 +118,12 @@ impl ReplicaStore {
     }
 
     fn follow_original(&mut self, context: &Context, storage: &mut dyn Storage, original: Original) {
-        let Original { rank, epoch, journal, base, source, is_due, is_overdue, image, sealing } = original;
+        let Original { rank, epoch, journal, base, source, is_due, image, sealing, saved_from } = original;
         let copy = self.own_copies.entry(rank).or_default();
         if copy.epoch != Some(epoch) {
             (*copy, self.reshaped) = (OwnCopy::new(epoch, base, journal, self.settled), true);
         }
-        let (source, is_overdue) =
-            (source.filter(|_| is_due || copy.holds_up_drain), is_overdue || copy.holds_up_drain);
+        let source = source.filter(|_| is_due || copy.holds_up_drain);
         copy.is_excused = context.job.is_leaving_for_room(rank, context.me);
         let (image, sealing, source) = if copy.is_excused { (None, None, None) } else { (image, sealing, source) };
         let stored_replica = &mut copy.stored_replica;
@@ -152,16 +152,24 @@ impl ReplicaStore {
         copy.next.clone_from(&next);
         copy.is_refused &= next.iter().copied().chain(base.parcels()).any(|it| !self.stored.contains(&it));
         copy.retry_at.take_if(|at| context.now >= *at);
-        let rushed_from = source.filter(|_| copy.holds_up_drain).and_then(|source| context.members.spec(source));
         if copy.retry_at.is_none() {
-            let is_pressed = sealing.is_some_and(|(_, generation)| generation.is_none());
-            let missing = source.into_iter().flat_map(|source| base.parcels().map(move |it| (it, source, is_overdue)));
-            for (parcel, from, is_pressed) in next.into_iter().map(|it| (it, context.me, is_pressed)).chain(missing) {
+            // A rank that is restored from memory cannot fill its gaps without this, so it comes before the repairs.
+            let may_have_gaps = context.job.in_memory.latest > 0 && context.post(rank).origin == Origin::Failure;
+            let usual = if may_have_gaps { Priority::Generation } else { Priority::Repair };
+            let priority = if copy.holds_up_drain { Priority::Move } else { usual };
+            // One that is being saved from memory comes first, since the commit waits for that.
+            let source = source.filter(|_| {
+                saved_from.is_none() || copy.holds_up_drain || next.iter().all(|it| self.stored.contains(it))
+            });
+            let missing = source.into_iter().flat_map(|source| base.parcels().map(move |it| (it, source, priority)));
+            let (from, priority) =
+                saved_from.map_or((context.me, Priority::Generation), |from| (from, Priority::Repair));
+            let next = next.into_iter().map(|it| (it, from, priority));
+            for (parcel, from, priority) in next.chain(missing) {
                 if !self.stored.contains(&parcel) {
-                    self.store(context, storage, parcel, from, is_pressed);
+                    self.store(context, storage, parcel, from, priority);
                 }
             }
-            rushed_from.into_iter().for_each(|from| base.parcels().for_each(|parcel| storage.rush(parcel, from)));
         }
     }
 

@@ -11,6 +11,7 @@ use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::types::ids::*;
 use crate::types::manifest::Parcel;
+use crate::types::priority::Priority;
 
 #[derive(Default)]
 pub(crate) struct ReadRepair {
@@ -39,7 +40,7 @@ impl ReadRepair {
 
 impl ReplicaStore {
     pub(super) fn offer_sound_parcels(&mut self, context: &mut Context) {
-        self.read_repair.sources.retain(|parcel, _| self.storing.contains(parcel));
+        self.read_repair.sources.retain(|parcel, _| self.storing.contains_key(parcel));
         self.read_repair.suspects.retain(|&(machine, _), parcels| {
             let (is_live, is_other) = (context.members.is_live(machine), machine != context.me);
             for parcel in parcels.extract_if(.., |it| is_live && is_other && self.stored.contains(it)) {
@@ -54,9 +55,8 @@ impl ReplicaStore {
         let is_kept = self.stored.contains(&parcel) && self.wants(parcel) && !self.is_coming(parcel);
         if let Some(source) = context.members.spec(from).filter(|_| is_kept) {
             mark("a damaged parcel is fetched again");
-            self.storing.insert(parcel);
-            storage.store(parcel, source);
-            storage.press(parcel);
+            self.storing.insert(parcel, Priority::Repair);
+            storage.store(parcel, source, Priority::Repair);
         }
     }
 }

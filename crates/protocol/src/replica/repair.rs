@@ -1,7 +1,7 @@
 //! Copying a rank that runs nowhere from its other holders (`cluster/placement/repairs.rs`). They may differ, so each is asked, and
 //! the latest checkpoint and the longest journal are kept.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{ReplicaStore, StoredReplica};
 use crate::cluster::{JobLogEntry, Place};
@@ -11,6 +11,7 @@ use crate::marks::mark;
 use crate::membership::context::Context;
 use crate::types::ids::*;
 use crate::types::manifest::{Manifest, Parcel};
+use crate::types::priority::Priority;
 
 /// How often a holder is asked before the others' copies must do.
 const TRIES: u32 = 3;
@@ -32,6 +33,24 @@ impl Repair {
         let replica = self.asked.iter().flat_map(|(_, replica)| replica);
         replica.flat_map(|replica| &replica.checkpoint).flat_map(Manifest::parcels)
     }
+}
+
+/// One of the new holders goes first if the rank's checkpoint is doomed, or on one disk alone. They take turns, rank by rank.
+fn priority(context: &Context, rank: Rank) -> Priority {
+    let (post, members) = (context.post(rank), context.members);
+    let holders = Vec::from_iter(post.live_holders(members).map(|it| it.machine).filter(|it| post.awaits_copy_at(*it)));
+    let is_first = holders.get(rank.0 as usize % holders.len().max(1)) == Some(&context.me);
+    let is_last_copy = || post.is_doomed(members) || post.disks_to_copy(members).len() == 1;
+    if is_first && is_last_copy() { Priority::LastCopy } else { Priority::Repair }
+}
+
+/// The disk to ask next. Leaving machines come last, and share the ranks between them.
+fn next_disk(context: &Context, rank: Rank, disks: &BTreeSet<MachineId>, repair: &Repair) -> Option<MachineId> {
+    let preference = |&(turn, disk): &(usize, &MachineId)| {
+        let turn_if_leaving = context.members.is_leaving(*disk).then(|| (turn + rank.0 as usize) % disks.len());
+        (repair.tries.get(disk), turn_if_leaving)
+    };
+    disks.iter().enumerate().min_by_key(preference).map(|(_, disk)| *disk)
 }
 
 impl StoredReplica {
@@ -92,11 +111,11 @@ impl ReplicaStore {
         let Some(repair) = repair.filter(|repair| repair.epoch == epoch).filter(is_awaited) else { return };
         repair.asked = Some((from, Some(replica)));
         for parcel in Vec::from_iter(repair.parcels()) {
-            self.store(context, storage, parcel, from, true);
+            self.store(context, storage, parcel, from, priority(context, rank));
         }
     }
 
-    pub(super) fn advance_repairs(&mut self, context: &mut Context) {
+    pub(super) fn advance_repairs(&mut self, context: &mut Context, storage: &mut dyn Storage) {
         let ranks = self
             .stored_replicas
             .iter()
@@ -104,6 +123,11 @@ impl ReplicaStore {
             .map(|(rank, _)| *rank);
         let mut ranks: Vec<_> = ranks.collect();
         ranks.retain(|rank| context.post(*rank).awaits_copy_at(context.me));
+        for &rank in &ranks {
+            for parcel in Vec::from_iter(self.stored_replicas[&rank].repair.iter().flat_map(Repair::parcels)) {
+                self.prioritize(storage, parcel, priority(context, rank));
+            }
+        }
         let done: Vec<_> = ranks.into_iter().filter_map(|rank| self.advance_repair(context, rank)).collect();
         if !done.is_empty() && !self.reshaped && self.is_durable(self.replacing) {
             context.propose(JobLogEntry::Repaired { holder: context.me, ranks: done });
@@ -116,7 +140,7 @@ impl ReplicaStore {
         let stored_replica = self.stored_replicas.get_mut(&rank)?;
         let repair = stored_replica.repair.as_mut()?;
         let is_here = repair.parcels().all(|parcel| self.stored.contains(&parcel));
-        let comes = |it| self.stored.contains(&it) || self.storing.contains(&it) || self.deferred.contains_key(&it);
+        let comes = |it| self.stored.contains(&it) || self.storing.contains_key(&it) || self.deferred.contains_key(&it);
         let is_coming = repair.parcels().all(comes);
         match repair.asked.take() {
             Some((from, Some(replica))) if is_here => {
@@ -134,7 +158,7 @@ impl ReplicaStore {
                 disks.retain(|disk| {
                     repair.is_whole != Some(true) && repair.tries.get(disk).is_none_or(|it| *it < TRIES)
                 });
-                if let Some(disk) = disks.into_iter().min_by_key(|disk| repair.tries.get(disk)) {
+                if let Some(disk) = next_disk(context, rank, &disks, repair) {
                     *repair.tries.entry(disk).or_default() += 1;
                     repair.asked = Some((disk, None));
                     context.send(disk, JobFrame::QueryReplica { rank, epoch: repair.epoch });

@@ -12,9 +12,18 @@ pub(super) struct Securing {
     proposed_at: Option<Millis>,
     /// Since when some ranks have been ready, if they have yet to be proposed.
     ready_since: Option<Millis>,
+    first_copies_at: Option<Millis>,
 }
 
 impl Securing {
+    /// Doomed ranks wait for no others, since their machine may be gone at any moment.
+    pub fn propose_first_copies(&mut self, context: &mut Context, copies: Vec<(Rank, u32, MachineId)>) {
+        if !copies.is_empty() && self.first_copies_at.is_none_or(|at| context.now >= at + SECURE_EVERY) {
+            self.first_copies_at = Some(context.now);
+            context.propose(JobLogEntry::FirstCopies(copies));
+        }
+    }
+
     /// `secured` are ready, of the ranks that are `here`. They are given again until the pool shows the effect.
     pub fn propose(
         &mut self,

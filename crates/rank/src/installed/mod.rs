@@ -4,6 +4,7 @@
 //! The rank remembers what each look at an installed name has shown. A new process holds that against its machine before it goes
 //! on, and leaves if a file there is another. The version that the last machine had at the snapshot will do too, since the rank
 //! would have gone on with that. A name that only one of the two machines has is harmless until it is used.
+//! So is another version of a file among a machine's [`CACHES`], until any of those is used.
 //!
 //! Some looks leave a [`Record`], for those since the last snapshot. Nothing depends on their order, since what Python opens
 //! varies with the bytecode that a machine has cached.
@@ -34,6 +35,8 @@ use versions::{Stamp, Version, identify, is_long, names, stamp};
 
 /// The kind of such a record. It takes no index.
 pub(crate) const INSTALLED: u8 = 251;
+/// Each machine fills this by itself, as the modules of its name services do.
+const CACHES: &[u8] = b"/var/cache/";
 const LOOK_EVERY: Duration = Duration::from_micros(200);
 
 /// A path, and how it was used.
@@ -65,6 +68,7 @@ static SEEN: Mutex<Seen> = Mutex::new(Seen {
     is_kept: false,
     looks: BTreeMap::new(),
     unlike: BTreeMap::new(),
+    other_cache: None,
     recorded: BTreeSet::new(),
     shown: Shown::NONE,
     deferred: None,
@@ -76,6 +80,8 @@ pub(crate) struct Seen {
     looks: BTreeMap<Key, Versions>,
     /// The names that only this machine or only an earlier one has, with whether the rank knows them to exist.
     unlike: BTreeMap<PathBuf, bool>,
+    /// A look among the [`CACHES`] that would show something else on this machine.
+    other_cache: Option<Key>,
     /// The files that have a [`Record::Needed`] since the last snapshot.
     recorded: BTreeSet<Vec<u8>>,
     shown: Shown,
@@ -89,6 +95,11 @@ pub(crate) fn seen() -> MutexGuard<'static, Seen> {
 
 fn as_path(path: &[u8]) -> &Path {
     Path::new(OsStr::from_bytes(path))
+}
+
+/// Whether a difference in what this look shows can wait for a later use. The bytes of such a file that is open are in the image.
+fn is_cached((path, look): &Key) -> bool {
+    path.starts_with(CACHES) && matches!(look, Look::Contents | Look::Status)
 }
 
 impl Seen {
@@ -142,6 +153,9 @@ impl Seen {
 
     /// What the rank needs of a machine, if here this path, or else its `entries`, would not exist as the rank has seen.
     fn contradicted(&self, path: &[u8], entries: bool) -> Option<Record> {
+        if let Some(key) = self.other_cache.as_ref().filter(|_| path.starts_with(CACHES)) {
+            return Some(Record::Needed(key.clone(), self.looks[key].latest.clone()));
+        }
         let path = as_path(path);
         let within = entries.then(|| self.unlike.iter().filter(|(name, _)| name.parent() == Some(path)));
         let above = path.ancestors().filter_map(|it| self.unlike.get_key_value(it));
@@ -186,6 +200,7 @@ impl Seen {
     /// Also finds the names that are `unlike`. Files that were `read_again` have been compared as they then were.
     fn find_other_file(&mut self, link: &mut Link, read_again: &BTreeSet<Vec<u8>>) -> Option<Vec<u8>> {
         self.unlike.clear();
+        self.other_cache = None;
         for (key @ (path, look), versions) in self.looks.iter_mut().filter(|(key, _)| key.1 != Look::Code) {
             let stamp = stamp(*look, path);
             if stamp == versions.stamp || *look != Look::Whole && read_again.contains(path) {
@@ -199,6 +214,7 @@ impl Seen {
                     self.unlike.extend(here.symmetric_difference(&seen).map(entry));
                 }
                 (here @ Some(_), _) if here == versions.first => {}
+                (Some(_), Some(_)) if is_cached(key) => self.other_cache = Some(key.clone()),
                 (Some(_), Some(_)) => return Some(path.clone()),
                 (_, latest) => _ = self.unlike.insert(as_path(path).into(), latest.is_some()),
             }
@@ -303,11 +319,12 @@ pub fn note_installed(path: &[u8], how @ Use { look, is_childs }: Use) {
     let is_read = matches!(look, Look::Contents | Look::Code) && !is_childs;
     if !is_childs && runtime.has_more_to_replay() {
         return;
-    } else if is_read && is_first && is_disputed(&mut runtime.link, path) {
+    } else if is_read && is_first && !is_cached(&key) && is_disputed(&mut runtime.link, path) {
         return leave(&mut runtime, &Record::Disputed(key.0));
     }
     shown.iter().for_each(|record| append(&mut runtime, record));
-    if is_read && version.is_some() && seen.recorded.insert(path.into()) {
+    // A replay may read its own machine's cache, unless that contradicts an earlier look. What it makes of that is compared.
+    if is_read && !is_cached(&key) && version.is_some() && seen.recorded.insert(path.into()) {
         append(&mut runtime, &Record::Needed(key, version));
     } else if is_new && (is_childs || !is_first) {
         append(&mut runtime, &Record::Seen(key, version));

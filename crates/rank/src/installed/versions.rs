@@ -27,16 +27,17 @@ pub enum Look {
 /// None if there is no such name.
 pub(super) type Version = Option<Vec<u8>>;
 
-/// An inode, size and time of change, which stay only as long as the version does.
-pub(super) type Stamp = Option<(u64, i64, i64, u64)>;
+/// A device, inode, size and time of change, which stay only as long as the version does. Files that are made within one tick
+/// of the clock, on file systems that are equally new, differ in the first alone.
+pub(super) type Stamp = Option<(u64, u64, i64, i64, u64)>;
 
 pub(super) fn stamp(look: Look, path: &[u8]) -> Stamp {
     let status = if look == Look::Link { marked::lstat(path) } else { marked::stat(path) };
-    status.ok().map(|it| (it.st_ino, it.st_size, it.st_ctime, it.st_ctime_nsec))
+    status.ok().map(|it| (it.st_dev, it.st_ino, it.st_size, it.st_ctime, it.st_ctime_nsec))
 }
 
 pub(super) fn is_long(stamp: Stamp) -> bool {
-    stamp.is_some_and(|(_, size, ..)| size as u64 > SAMPLED_BYTES)
+    stamp.is_some_and(|(_, _, size, ..)| size as u64 > SAMPLED_BYTES)
 }
 
 pub(super) fn identify(look: Look, path: &[u8]) -> Version {

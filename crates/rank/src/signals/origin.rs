@@ -29,8 +29,14 @@ fn has_had_children() -> bool {
 
 /// What timers, users and scripts send. A profiler's `SIGPROF` is of no use at another moment.
 pub(super) fn may_be_recorded(signal: c_int) -> bool {
-    matches!(signal, libc::SIGALRM | libc::SIGVTALRM | libc::SIGUSR1 | libc::SIGUSR2 | libc::SIGQUIT)
+    matches!(signal, libc::SIGALRM | libc::SIGVTALRM | libc::SIGUSR1 | libc::SIGUSR2 | libc::SIGQUIT | libc::SIGABRT)
         || may_be_shutdowns(signal)
+        || is_schedulers(signal)
+}
+
+/// Only those that the launcher passes on are recorded, since the kernel and Go's runtime send them too.
+fn is_schedulers(signal: c_int) -> bool {
+    matches!(signal, libc::SIGURG | libc::SIGXCPU | libc::SIGPWR)
 }
 
 pub(super) fn may_be_shutdowns(signal: c_int) -> bool {
@@ -48,6 +54,8 @@ pub(super) enum Origin {
     Family,
     /// `SIGTERM` or its like, which concerns one machine, and must not follow the rank to the next. Its handler runs at once.
     Machine,
+    /// `abort`, or another process's `SIGABRT`. Its handler runs at once.
+    Abort,
     /// It is none of the program's.
     Reminder,
     /// Another thread has taken the signal, and has held it for the first.
@@ -78,7 +86,8 @@ impl Details {
             libc::SI_TIMER if value == reminder::VALUE => Origin::Reminder,
             libc::SI_QUEUE if value == PASSED => Origin::OtherThread,
             libc::SI_QUEUE if value >> 48 == Mail::STAMPED >> 48 => Origin::Launcher,
-            _ if may_be_shutdowns(self.signal()) => Origin::Machine,
+            _ if may_be_shutdowns(self.signal()) || is_schedulers(self.signal()) => Origin::Machine,
+            _ if self.signal() == libc::SIGABRT => Origin::Abort,
             // Fortran's handler ends the rank, which a signal to one process must not do for good.
             _ if self.signal() == libc::SIGQUIT => Origin::Family,
             libc::SI_KERNEL => Origin::Timer,

@@ -14,6 +14,8 @@ use super::{Sight, SiteId, Verdict};
 /// A rank's newest process.
 struct Newest {
     epoch: Epoch,
+    /// Whichever process of the rank comes next must go on from here, in any later epoch.
+    is_parked: bool,
     machine: MachineId,
     view: View,
     progress: u64,
@@ -28,6 +30,8 @@ struct Story {
     images: Vec<(Parcel, u64)>,
     /// How far each checkpoint had come that holders were asked to keep.
     sealing: FxHashMap<(Epoch, CheckpointId), u64>,
+    /// The epoch in which each was taken, by the epoch that asked for it. A later process may see a save from memory through.
+    taken_in: FxHashMap<(Epoch, CheckpointId), Epoch>,
     /// The disks that have had each checkpoint, and how far it had come.
     durable: Vec<((Epoch, CheckpointId), SiteId, u64)>,
     on_disks: FxHashSet<((Epoch, CheckpointId), DiskId)>,
@@ -85,8 +89,14 @@ impl Saved {
 
     pub fn see(&mut self, sight: &Sight) -> Verdict {
         match *sight {
-            Sight::Started { job, rank, epoch, machine, views: (view, _), progress } => {
-                return self.started(job, rank, Newest { epoch, machine, view, progress, killed: false });
+            // The parked rank stays the newest (`parked.rs`).
+            Sight::Started { is_second_run: true, .. } => {}
+            Sight::Started { job, rank, epoch, machine, views: (view, _), progress, .. } => {
+                let new = Newest { epoch, is_parked: false, machine, view, progress, killed: false };
+                return self.started(job, rank, new);
+            }
+            Sight::Decreed { log_entry: &LogEntry::Job(job, JobLogEntry::NextProcess { rank, epoch, .. }), .. } => {
+                _ = self.newest(job, rank, epoch).map(|it| it.is_parked = true)
             }
             Sight::Ran { job, rank, epoch, progress, .. } => {
                 _ = self.newest(job, rank, epoch).map(|it| it.progress = progress)
@@ -105,11 +115,13 @@ impl Saved {
             }
             Sight::Said {
                 job,
-                frame: JobFrame::FromHost { rank, frame: HostFrame::Seal { manifest, .. }, .. },
+                frame: JobFrame::FromHost { rank, epoch, frame: HostFrame::Seal { manifest, .. } },
                 ..
             } => {
                 let progress = self.progress_of(job, *rank, manifest);
-                self.ranks.entry((job, *rank)).or_default().sealing.insert((manifest.epoch, manifest.id), progress);
+                let story = self.ranks.entry((job, *rank)).or_default();
+                story.sealing.insert((manifest.epoch, manifest.id), progress);
+                story.taken_in.insert((*epoch, manifest.id), manifest.epoch);
             }
             Sight::Said { job, site, frame: JobFrame::Event(event), .. } => {
                 let Event::Rank { rank, epoch, what: RankEvent::Saved { checkpoint, ref holders, .. }, .. } = *event
@@ -127,6 +139,14 @@ impl Saved {
                 self.recorded
                     .extend(piggybacks.iter().any(|piggyback| piggyback.entries().next().is_some()).then_some(job));
             }
+            _ => self.follow_pool(sight),
+        }
+        Ok(())
+    }
+
+    /// Notes what may excuse a rank's going back.
+    fn follow_pool(&mut self, sight: &Sight) {
+        match *sight {
             Sight::Died(machine) | Sight::Decreed { log_entry: &LogEntry::Lost(machine), .. } => {
                 self.any_died |= matches!(sight, Sight::Died(_)) && self.joined.contains(&machine);
                 self.gone.insert(machine);
@@ -150,7 +170,6 @@ impl Saved {
             }
             _ => {}
         }
-        Ok(())
     }
 
     fn called_saved(
@@ -162,6 +181,7 @@ impl Saved {
         holders: &[MachineId],
     ) -> Verdict {
         let story = self.ranks.entry((job, rank)).or_default();
+        let checkpoint = (story.taken_in.get(&checkpoint).copied().unwrap_or(checkpoint.0), checkpoint.1);
         let progress = story.sealing.get(&checkpoint).copied().unwrap_or(0);
         let copies =
             story.durable.iter().rev().filter(|(of, site, at)| (*of, *at) == (checkpoint, progress) && *site != host);
@@ -183,7 +203,8 @@ impl Saved {
             return Err(format!("job {job} rank {rank} restarts at {progress}, but was saved at {floor}"));
         }
         let newest = &mut self.ranks.entry((job, rank)).or_default().newest;
-        if let Some(old) = newest.as_ref().filter(|old| old.epoch.0 + 1 == new.epoch.0 && progress < old.progress) {
+        let is_followed = |old: &&Newest| old.epoch.0 + 1 == new.epoch.0 || old.is_parked && old.epoch < new.epoch;
+        if let Some(old) = newest.as_ref().filter(is_followed).filter(|old| progress < old.progress) {
             let revived = self.revived.get(&job).is_some_and(|view| *view > old.view);
             if !old.killed && !self.gone.contains(&old.machine) && !self.global.contains(&job) {
                 let consented = match self.consents.get(&job).copied() {

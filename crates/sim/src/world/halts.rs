@@ -45,6 +45,7 @@ impl World<'_> {
         if job.spec.protect != Protect::Log || job.unavailable.is_empty() || !has_survivors {
             return;
         }
+        self.outcome.has_halted = true;
         // Whether that had a cause is judged when it happens.
         if job.has_diverged() {
             return self.mark(0, "a job halts since a replay differs");

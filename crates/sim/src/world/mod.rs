@@ -1,11 +1,13 @@
 //! The simulated world: a queue of events in time order, and the machines that they happen to.
 
+mod account;
 mod agent;
 mod archive;
 mod children;
 mod cluster_log;
 mod cold_start;
 mod copies;
+mod cores;
 mod direct;
 mod faults;
 mod fork;
@@ -36,6 +38,7 @@ use crate::disk::Disk;
 use crate::host::connections::Record;
 use crate::host::{Blob, Body};
 use crate::scenario::{Fault, Scenario, When};
+pub use account::{Account, Stall};
 use cluster_log::ClusterLog;
 use launcher::Console;
 use links::{Cut, Links};
@@ -53,9 +56,15 @@ pub struct Outcome {
     pub events: u64,
     /// How many machines were destroyed.
     pub destroyed: u64,
+    /// How many [`Target::Unstruck`](crate::Target::Unstruck) were destroyed, or given notice of that.
+    pub losses: u64,
+    /// Some job could go on only if its survivors went back.
+    pub has_halted: bool,
     /// Empty unless it was asked for.
     pub trace: Vec<String>,
     pub cluster_log: Vec<LogEntry>,
+    /// Only if the scenario has [`Hardware`](crate::Hardware).
+    pub account: Option<Account>,
 }
 
 /// What all machines together hold for jobs.
@@ -97,17 +106,22 @@ struct Site {
     boots_at: Millis,
     clock_has_jumped: bool,
     has_notice: bool,
+    /// When a machine of one of its copysets was last destroyed, or given notice of that.
+    struck_at: Option<Millis>,
     /// When its disk last came to harm.
     harmed_at: Millis,
     full_until: Millis,
     small_until: Millis,
     stalled_until: Millis,
     unreadable_until: Millis,
-    busy: rates::Busy,
+    /// Until when its disk is taken by parcels.
+    writing_until: Millis,
     paused_until: Millis,
     lossy_until: Millis,
     /// The extra delay on its links, and until when.
     slow: (Millis, Millis),
+    /// The same on its disk.
+    slow_disk: (Millis, Millis),
     clock_offset: Millis,
     /// How far its clock goes in a hundred true milliseconds.
     clock_rate: u64,
@@ -177,6 +191,10 @@ enum Event {
     Resume,
     Survey,
     TendFork,
+    /// The links have carried parcels for a while.
+    Carry,
+    /// Shared cores have computed for a while.
+    Compute,
 }
 
 pub(crate) struct World<'a> {
@@ -194,6 +212,8 @@ pub(crate) struct World<'a> {
     sites: Vec<Site>,
     directory: FxHashMap<MachineId, SiteId>,
     links: Links,
+    flows: Vec<rates::Flow>,
+    cores: cores::Cores,
     cluster_log: ClusterLog,
     fork: Option<fork::Fork>,
     meddler: Option<meddlers::Meddler>,
@@ -214,6 +234,7 @@ pub(crate) struct World<'a> {
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, tracing: bool, outcome: &'a mut Outcome) -> World<'a> {
+        outcome.account = scenario.hardware.map(|_| Account::default());
         let mut world = World {
             scenario,
             aimed: scenario.faults.iter().filter(|(when, _)| matches!(when, When::After { .. })).collect(),
@@ -226,6 +247,8 @@ impl<'a> World<'a> {
             sites: Vec::new(),
             directory: FxHashMap::default(),
             links: Links::default(),
+            flows: Vec::new(),
+            cores: cores::Cores::default(),
             cluster_log: ClusterLog::default(),
             fork: None,
             meddler: None,
@@ -297,6 +320,8 @@ impl<'a> World<'a> {
             Event::Resume => self.switch_jobs(false),
             Event::Survey => self.survey(),
             Event::TendFork => self.tend_fork(),
+            Event::Carry => self.carry(),
+            Event::Compute => self.share_out_cores(),
         }
     }
 
@@ -350,7 +375,10 @@ impl<'a> World<'a> {
 
     fn add_site(&mut self) -> SiteId {
         let disk = Disk { id: DiskId(self.rng.u64(..)), ..Disk::default() };
-        self.sites.push(Site { disk, clock_rate: self.rng.u64(95..=105), ..Site::default() });
+        let clock_rate = self.rng.u64(95..=105);
+        // Idle time would not be told from a fast clock.
+        let clock_rate = if self.scenario.shared_cores.is_some() { 100 } else { clock_rate };
+        self.sites.push(Site { disk, clock_rate, ..Site::default() });
         self.sites.len() - 1
     }
 
@@ -394,6 +422,7 @@ impl<'a> World<'a> {
 
     /// Counts a mark, and sets off the faults that wait for it.
     fn mark(&mut self, site: SiteId, name: &'static str) {
+        self.outcome.account.iter_mut().for_each(|account| account.note_mark(self.now, name));
         let reached = self.outcome.marks.entry(name).or_default();
         *reached += 1;
         let (reached, calm_to_come) = (*reached, self.now < self.scenario.calm_at);
@@ -409,6 +438,7 @@ impl<'a> World<'a> {
 
     fn see(&mut self, sight: Sight) {
         self.follow_saves(&sight);
+        self.outcome.account.iter_mut().for_each(|account| account.see(self.now, &sight));
         if let Err((promise, what)) = self.checkers.see(self.now, &sight) {
             self.violate(promise, what);
         }

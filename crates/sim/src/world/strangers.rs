@@ -64,7 +64,7 @@ impl World<'_> {
                 packet.frame = match self.rng.u32(..6) {
                     0 => Frame::Propose(LogEntry::Job(JobId(1), JobLogEntry::End(ending))),
                     1 => Frame::Propose(LogEntry::Lost(victim)),
-                    2 => Frame::Pong { pinged_at: Millis::MAX, majority_age: 0, grace: Millis::MAX },
+                    2 => Frame::Pong { pinged_at: Millis::MAX, majority_age: 0, grace: Millis::MAX, health: None },
                     _ => packet.frame,
                 };
                 if self.scenario.bug != Some(Bug::NoPoolFence) {

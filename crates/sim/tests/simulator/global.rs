@@ -8,7 +8,7 @@ use crate::THREADS;
 /// Logs are trimmed a mebibyte at a time.
 const LARGE: u64 = 400 << 10;
 
-fn under(protect: Protect, mut scenario: Scenario) -> Scenario {
+pub fn under(protect: Protect, mut scenario: Scenario) -> Scenario {
     scenario.jobs.iter_mut().for_each(|job| job.protect = protect);
     scenario
 }

@@ -41,6 +41,16 @@ fn a_job_that_gives_up_a_ranks_copies_keeps_what_the_gate_has_held() {
     assert_eq!(seeds, [SEEDS, 0]);
 }
 
+#[test]
+fn a_cancelled_job_keeps_what_its_launcher_has_missed() {
+    let [kept, dropped] = kept_and_dropped(|seed| {
+        let mut scenario = printing(seed);
+        scenario.jobs[0].protect = Protect::None;
+        scenario.with(At(4_000 + 37 * seed), Cancel(0))
+    });
+    assert!(kept > 0 && dropped == 0, "{kept} and {dropped}");
+}
+
 /// The checker of output compares what is kept with what was published.
 #[test]
 fn a_job_that_ends_at_a_differing_replay_keeps_none_of_that() {

@@ -5,6 +5,8 @@ use holdfast_sim::{Fault::*, Rates, Scenario, Target::*, When, When::At, run, ru
 use crate::THREADS;
 
 const GB: u64 = 1_000_000_000;
+/// About one of these seeds in twenty comes to this, and hardly any of the usual ones.
+pub const ALL_LOST: &str = "a generation has lost all of its ranks";
 
 /// How many generations 24 machines with two ranks each commit in a job of six minutes.
 fn commits(image_bytes: u64, losses: u64) -> u64 {
@@ -34,6 +36,27 @@ fn small_ranks_are_committed_between_losses() {
 #[test]
 fn large_ranks_are_committed_in_a_calm_pool() {
     assert!(commits(10 * GB, 0) >= 3);
+}
+
+#[test]
+fn disks_that_are_too_slow_for_the_chosen_interval_rest_between_generations() {
+    let commits = |rest_max| {
+        let mut scenario = Scenario { rest_max, ..Scenario::plain(3, 4, 4) };
+        let job = &mut scenario.jobs[0];
+        (job.checkpoint_every, job.program.pace, job.program.rounds) = (Some(5_000), 1_000, 120);
+        scenario.delays.transfer = 8_000;
+        let outcome = run(&scenario, false);
+        assert_eq!(outcome.violation, None);
+        outcome.marks["decree Commit"]
+    };
+    let (back_to_back, rested) = (commits(0), commits(5_000));
+    assert!(rested < back_to_back, "{rested} generations, against {back_to_back}");
+}
+
+#[test]
+fn every_promise_holds_with_such_rests() {
+    let campaign = run_seeds(0..300, THREADS, |seed| Scenario { rest_max: 1_500, ..Scenario::random(seed) });
+    assert!(campaign.failures.is_empty(), "{:#?}", campaign.failures);
 }
 
 /// Bug H802.
@@ -71,6 +94,7 @@ fn every_promise_holds_while_generations_leave_ranks_out() {
     for mark in [PARTIAL, AGAIN] {
         assert!(campaign.marks.get(mark) >= Some(&20), "{mark}: {:?}", campaign.marks.get(mark));
     }
+    assert!(campaign.marks.contains_key(ALL_LOST));
 }
 
 #[test]

@@ -39,10 +39,10 @@ impl Locking {
 impl OpenFiles {
     /// False if there is no keeper, or the file needs none.
     pub fn pin(&mut self, id: FileId) -> bool {
-        let opened = self.handles_of(id).find(|it| !self.kept.contains(&id) && is_regular(&it.file));
-        let Some((real_id, file)) = opened.map(|it| (it.real_id, &it.file)) else { return false };
+        let opened = self.handles_of(id).find(|it| !self.kept.contains(&id) && is_regular(&it.file.get()));
+        let Some((real_id, file)) = opened.map(|it| (it.real_id, it.file.get())) else { return false };
         if !self.locking.pins.contains_key(&real_id) {
-            let Ok(file) = open_anew(file, OFlags::PATH) else { return false };
+            let Ok(file) = open_anew(&file, OFlags::PATH) else { return false };
             self.share_with_keeper(&file);
             self.locking.pins.insert(real_id, Pin::new(file));
         }

@@ -45,7 +45,7 @@ impl OpenFiles {
     pub(super) fn stores_to(&mut self, handle: Key) -> Option<Stores> {
         let opened = self.handles.get(&handle).filter(|_| !self.claims.by_name.is_empty())?;
         let to = BOTH.into_iter().find(|to| self.claims.by_name.contains_key(&key(opened.id, *to)))?;
-        if to == Stores::InPlace && has_no_other_writer(&opened.file) {
+        if to == Stores::InPlace && has_no_other_writer(&opened.file.get()) {
             self.claims.by_name.remove(&key(opened.id, to));
             self.unrecorded.claims.extend(self.records.is_some().then(|| key(opened.id, to)));
             return None;

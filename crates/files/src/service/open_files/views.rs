@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use rustix::fs;
 use rustix::io::{Errno, Result};
 
-use super::OpenFiles;
+use super::{OpenFiles, Usage};
 use crate::service::disk;
 use crate::wire::{Answer, Handle, Request, Status, Timestamp, View};
 
@@ -18,6 +18,13 @@ fn is_past((seconds, nanoseconds): Timestamp) -> bool {
     let step = if nanoseconds == 0 { COARSE_STEP } else { FINE_STEP };
     let time = Duration::new(seconds.max(0) as u64, nanoseconds as u32);
     UNIX_EPOCH.elapsed().is_ok_and(|now| now.saturating_sub(step) > time)
+}
+
+impl Usage {
+    /// Whether the last view of the file has had this time of modification.
+    pub fn was_last_seen_at(&self, modified: Timestamp) -> bool {
+        self.last_seen.is_some_and(|seen| seen.1 == modified)
+    }
 }
 
 impl OpenFiles {
@@ -39,9 +46,9 @@ impl OpenFiles {
         self.read_watches(None);
         let stores = self.stores_to((rank, handle));
         let opened = self.handles.get(&(rank, handle)).ok_or(Errno::BADF)?;
-        let has_had_children = self.has_had_children();
-        has_had_children.then(|| disk::revalidate_open(&opened.file));
-        let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&opened.file)?), Some(opened)) };
+        let (file, has_had_children) = (opened.file.get(), self.has_had_children());
+        has_had_children.then(|| disk::revalidate_open(&file));
+        let status = Status { id: opened.id, ..self.as_job_sees(disk::status(fs::fstat(&file)?), Some(opened)) };
         // A doubt costs a mapping a whole copy, which the rank's own writes alone must not.
         let may_doubt = !self.files[&opened.id].is_mapped() || has_had_children;
         let usage = self.files.get_mut(&opened.id).expect("an open file has a usage");
@@ -57,18 +64,18 @@ impl OpenFiles {
         let time_seen = Some(status.changed).filter(|it| is_past(*it));
         let wanted = !status.is_folder() && (changed || is_doubtful || !if_changed);
         let length = if wanted { status.size.saturating_sub(offset).min(length.into()) } else { 0 };
-        let bytes = disk::read(&opened.file, offset, length)?.into();
+        let bytes = disk::read(&file, offset, length)?.into();
 
         // The rank learns its standing only from a view, so nothing may change here unless one is sent.
         (user.changes_seen, user.time_seen) = (usage.changes, time_seen);
         // So the next view finds a change, even if the mapping is gone by then.
         usage.changes += u64::from(stores.is_some());
-        if alone && user.writable_handles > 0 {
-            usage.owner = Some(rank);
-        } else if usage.owner == Some(rank) {
-            usage.owner = None;
-        }
         let appended_to = user.appended_to.get(&handle).copied().unwrap_or(0);
+        if alone && user.writable_handles > 0 {
+            usage.set_owner(Some(rank), &mut self.owners);
+        } else if usage.owner == Some(rank) {
+            usage.set_owner(None, &mut self.owners);
+        }
         let shared = usage.owner != Some(rank);
         Ok(Answer::View(View { status, changed, is_doubtful, shared, has_other_writer, stores, appended_to, bytes }))
     }

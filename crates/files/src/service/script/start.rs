@@ -9,8 +9,8 @@ impl FileService {
     pub(in crate::service) fn after_start_of_program(&mut self, rank: u32, reply: &Reply) {
         let Ok(Answer::Script(Progress { reached: Reached::Program(_, setting), .. })) = reply else { return };
         self.files.locking.of_scripts.extend(self.errands.take_script_locks());
-        for description in self.errands.take_locks_of_waiting_script(rank) {
-            self.files.keep_for_script(rank, &description);
+        for lock in self.errands.take_locks_of_waiting_script(rank) {
+            self.files.keep_for_script(rank, lock);
         }
         // The rank gets these bytes too, so a later launcher must skip them.
         if let Some((_, bytes)) = setting.read_ahead.iter().find(|(number, bytes)| *number == 0 && !bytes.is_empty())

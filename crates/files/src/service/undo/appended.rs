@@ -8,7 +8,8 @@ use std::path::{Path, PathBuf};
 
 use rustix::fs::OFlags;
 
-use super::{DryRun, copy, sync_folder};
+use super::awaited::Cut;
+use super::{DryRun, copy, later, sync_folder};
 use crate::service::paths::Place;
 
 impl DryRun {
@@ -23,7 +24,13 @@ impl DryRun {
             DirBuilder::new().recursive(true).mode(0o700).create(to.with_file_name(""))?;
             file.seek(SeekFrom::Start(from)).and_then(|_| copy(file, &Place::of(&to)?))?;
             let mut made = to.ancestors().take_while(|it| it.starts_with(folder));
-            made.try_for_each(|it| sync_folder(&it.with_file_name("")))
+            made.try_for_each(|it| sync_folder(&it.with_file_name("")))?;
+            let doubted = self.unmeasured.get(now).filter(|_| self.may_be_edited(now)).or(self.watched.get(now));
+            // The job itself has removed a file that is kept beside a log.
+            match doubted.filter(|_| !later::is_kept(now)) {
+                Some(logs) => Cut { path: now.into(), from, copy: to.into() }.note(logs),
+                None => Ok(()),
+            }
         };
         let kept = self.appended.iter().map(|(now, (from, path))| match keep(now, *from, path) {
             Ok(()) => Ok(path.clone()),

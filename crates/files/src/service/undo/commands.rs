@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -24,6 +24,9 @@ use crate::wire::{FileId, Status};
 
 /// Beside the logs: the commands that have changed a file while they had no launcher, each with a zero byte after it.
 const UNSEEN: &str = "unseen";
+
+/// There, it stands for any child that has done so after its agent's end.
+const ORPHAN: &str = "a child that a rank has left running";
 
 /// The children of rank 0 count as the command of this number, and those of the others follow.
 pub(in crate::service) const FIRST_OF_CHILDREN: u64 = 1 << 62;
@@ -64,7 +67,7 @@ pub(super) struct Unwritten {
     status: Status,
     /// How many of them have not ended.
     openers: usize,
-    /// What it had when `touch` opened it, which sets only its time.
+    /// What it had when the first of those opened it. A tool may put its time back, and a store through a mapping need not change that.
     digest: Option<Digest>,
     is_touched: bool,
 }
@@ -73,11 +76,19 @@ pub(super) struct Unwritten {
 pub(super) fn unseen(folder: &Path, records: &[(u64, Record, Option<Note>)]) -> Vec<String> {
     let marks = fs::read(folder.with_file_name(UNSEEN)).unwrap_or_default();
     let is_marked = |text: &str| marks.split(|byte| *byte == 0).any(|it| !it.is_empty() && it == text.as_bytes());
-    Vec::from_iter(records.iter().filter_map(|(_, record, _)| match record {
+    let commands = records.iter().filter_map(|(at, record, _)| match record {
         Record::Command(text) if is_marked(text) => Some(text.clone()),
-        Record::Unseen(text) => Some(text.clone()),
+        Record::Unseen(text) if !super::left_running::is_of_unfinished_work(folder, *at) => Some(text.clone()),
         _ => None,
-    }))
+    });
+    Vec::from_iter(commands.chain(is_marked(ORPHAN).then(|| ORPHAN.into())))
+}
+
+/// For before such a child changes a file. The `folder` of the logs is gone if the job has succeeded.
+pub(in crate::service) fn note_orphans_change(folder: &Path) -> io::Result<()> {
+    let mut marks = File::options().append(true).create(true).open(folder.join(UNSEEN))?;
+    marks.write_all(&[ORPHAN.as_bytes(), &[0]].concat())?;
+    marks.sync_data().and_then(|()| super::sync_folder(folder))
 }
 
 /// The commands that run while there is no log.
@@ -123,7 +134,7 @@ impl Unlogged {
         let Some(command) = self.commands.get_mut(&id) else { return };
         match event {
             Event::Changes(..) => command.has_changed = true,
-            Event::Refused(_) | Event::NoRoom(_) => {}
+            Event::Refused(_) | Event::NoRoom(_) | Event::Kills(_) => {}
             Event::Unseen => command.is_unseen = true,
             Event::Returned => command.is_awaited = false,
             Event::Ended => _ = self.commands.remove(&id),
@@ -160,7 +171,7 @@ impl UndoLog {
                 self.before_commands_change(&mut command, change, paths, is_open).is_ok()
                     && self.note_childs_open(id, change, paths).is_ok()
             }
-            Event::Refused(_) | Event::NoRoom(_) => true,
+            Event::Refused(_) | Event::NoRoom(_) | Event::Kills(_) => true,
             Event::Unseen => false,
             Event::Returned => (command.is_awaited = false, true).1,
             Event::Ended => return self.note_ends(command).or(Ok(())),
@@ -282,12 +293,8 @@ impl UndoLog {
         for (id, path) in command.opened {
             let Some(file) = self.unwritten.get_mut(&id) else { continue };
             let traits = |it: &Status| (it.id, it.size, it.mode);
-            let has_contents = |now: &Status| {
-                now.modified == file.status.modified
-                    && super::record::is_as_saved(&self.log.0, &file.records, &path, now)
-                    || file.digest.is_some_and(|it| digest(&path) == Some(it))
-            };
-            let Some(now) = status(&path).filter(|now| traits(now) == traits(&file.status) && has_contents(now)) else {
+            let has_contents = || file.digest.is_some_and(|it| digest(&path) == Some(it));
+            let Some(now) = status(&path).filter(|now| traits(now) == traits(&file.status) && has_contents()) else {
                 self.unwritten.remove(&id);
                 continue;
             };
@@ -310,13 +317,7 @@ impl UndoLog {
     }
 
     /// Saves a file that a command may write anywhere.
-    fn before_update(
-        &mut self,
-        command: &mut Supervised,
-        path: PathBuf,
-        found: Status,
-        flags: OFlags,
-    ) -> io::Result<()> {
+    fn before_update(&mut self, command: &mut Supervised, path: PathBuf, found: Status) -> io::Result<()> {
         let (known, is_logged) = (self.end_unwritten(found.id)?, self.changed.contains_key(&found.id));
         let start = self.log.1;
         self.before_change(&path, 0..u64::MAX)?;
@@ -331,9 +332,7 @@ impl UndoLog {
         };
         if let Some(mut file) = known.or_else(first) {
             if file.openers == 0 {
-                // Those are the flags of `touch`. To read all that is opened once more would cost too much.
-                file.digest = flags.contains(OFlags::NOCTTY | OFlags::NONBLOCK).then(|| digest(&path)).flatten();
-                file.status = found;
+                (file.status, file.digest) = (found, digest(&path));
             }
             file.openers += usize::from(command.opened.insert(found.id, path).is_none());
             self.unwritten.insert(found.id, file);
@@ -386,7 +385,7 @@ impl UndoLog {
         }
         if let Some(found) = found.filter(|_| !flags.contains(OFlags::TRUNC)) {
             self.ends.set(&path, u64::MAX)?;
-            return self.before_update(command, path, found, flags);
+            return self.before_update(command, path, found);
         }
         command.forget_appends(&path);
         self.before_open(path.clone(), flags).and_then(|()| self.ends.set(&path, u64::MAX))
@@ -408,6 +407,7 @@ impl UndoLog {
     ) -> io::Result<()> {
         let (name, follow) = change.names()[0];
         let Some(path) = paths.writable(name, follow) else { return Ok(()) };
+        self.awaited.compare_before_write(&path);
         // A name that is taken now, and so gets no record, may be free by the time of the call.
         match change {
             Change::Open(_, flags) if flags.contains(OFlags::CREATE) => _ = command.named.insert(path.clone()),
@@ -443,6 +443,7 @@ impl UndoLog {
                 self.stamps.before_unseen(&path).and_then(|()| self.before_change(&path, size..u64::MAX))
             }
             Change::SetMode(_) => self.before_mode(&path),
+            Change::SetStatus(_, _, part) => self.before_status(&path, part),
         }
     }
 }

@@ -17,7 +17,7 @@ use super::own_appends::Slot;
 use super::own_pages::{OwnPages, Pages, Restored, readable};
 use crate::service::identity::born;
 use crate::service::unsynced::sync_file;
-use crate::wire::Request;
+use crate::wire::{FileId, Request};
 
 /// Beside a log: for each such file an [`End`], in [`ROOM`] bytes.
 pub(super) const ENDS: &str = "ends";
@@ -56,6 +56,22 @@ struct End {
     is_exact: bool,
     /// A command has appended to it since it was last written anew.
     is_watched: bool,
+    writing: Writing,
+}
+
+/// How the job writes a file. Each of these overrides those before it.
+#[derive(Clone, Copy, Eq, Ord, PartialEq, PartialOrd, Serialize, Deserialize)]
+enum Writing {
+    Unknown,
+    /// It has lent a description that does not append, such as that of `> log`.
+    ByPosition,
+    Appending,
+}
+
+impl Writing {
+    fn new(appends: bool) -> Writing {
+        if appends { Writing::Appending } else { Writing::ByPosition }
+    }
 }
 
 /// Those of the log that is in use.
@@ -66,14 +82,19 @@ pub(super) struct Ends {
     followed: HashMap<Key, (u64, End)>,
     /// The files that children may be writing unseen.
     lent: HashSet<Key>,
+    /// Those that only commands have, each with its end from before that.
+    with_commands: HashMap<FileId, End>,
     pages: Pages,
+    /// The next request appends only to stay clear of a child, which shares its position.
+    pub is_for_position: bool,
 }
 
 impl Ends {
     /// For the log in `folder`.
     pub fn new(folder: &Path, file: File, pages: File) -> Ends {
-        let (followed, lent) = Default::default();
-        Ends { file, proofs: folder.join(END_PROOFS), followed, lent, pages: Pages::new(pages) }
+        let (followed, lent, with_commands) = Default::default();
+        let (proofs, pages) = (folder.join(END_PROOFS), Pages::new(pages));
+        Ends { file, proofs, followed, lent, with_commands, pages, is_for_position: false }
     }
 
     /// For before a rank's request on `file`, whose `later` ones may share a sync. The file had its `old_size` when the log began.
@@ -95,6 +116,9 @@ impl Ends {
                     self.pages.follow(seeded, old_size..found.len())?;
                     self.follow(found);
                 }
+                if offset.is_none() {
+                    self.note_writing(found, Writing::new(!self.is_for_position))?;
+                }
                 let mut end = found.len();
                 let mut place = |(offset, bytes): (Option<u64>, _)| {
                     let at = offset.unwrap_or(end);
@@ -107,9 +131,10 @@ impl Ends {
             }
             Request::Resize { size, grow_only: true, .. } if size <= found.len() => found.len(),
             Request::Resize { size, .. } => self.pages.before_resize(seeded, size, found.len()).map(|()| size)?,
-            Request::Lend { .. } => {
-                (found.is_file() && [old_size, 0].contains(&found.len())).then(|| self.follow(found));
-                self.lent.insert(key(found));
+            Request::Lend { logged_from, .. } => {
+                self.with_commands.retain(|_, end| end.file != key(found));
+                self.lend(found, old_size);
+                self.note_writing(found, logged_from.map_or(Writing::Unknown, |it| Writing::new(it == u64::MAX)))?;
                 found.len()
             }
             _ => return Ok(()),
@@ -117,9 +142,42 @@ impl Ends {
         self.note(found, found.len(), if self.lent.contains(&key(found)) { u64::MAX } else { size }, None)
     }
 
+    fn lend(&mut self, file: &Metadata, old_size: u64) {
+        if file.is_file() && [old_size, 0].contains(&file.len()) {
+            self.follow(file);
+        }
+        self.lent.insert(key(file));
+    }
+
+    /// For before a command inherits `file`, whose end is unknown from then on. The rank `appends` there, or writes by position.
+    pub fn before_loan(&mut self, id: FileId, file: &Metadata, old_size: Option<u64>, appends: bool) -> io::Result<()> {
+        let (was_lent, was_followed) = (self.lent.contains(&key(file)), self.followed.contains_key(&key(file)));
+        self.lend(file, old_size.unwrap_or(file.len()));
+        self.note_writing(file, Writing::new(appends))?;
+        let before = self.followed.get(&key(file)).map(|(_, end)| *end);
+        if let Some(end) = before.filter(|end| !was_lent && end.is_exact && (was_followed || appends)) {
+            self.with_commands.insert(id, End { size: file.len(), ..end });
+        }
+        self.note(file, file.len(), u64::MAX, None)
+    }
+
+    /// Most commands leave what they inherit alone. Whatever another program appends there later must then be told from the job's.
+    pub fn after_loans(&mut self, id: FileId, file: &File) -> io::Result<()> {
+        let Some(before) = self.with_commands.remove(&id) else { return Ok(()) };
+        let size = file.metadata()?.len();
+        if let Some((at, end)) = self.followed.get_mut(&before.file).filter(|_| size == before.size) {
+            *end = End { size, is_exact: true, ..*end };
+            self.lent.remove(&before.file);
+            self.file.write_all_at(&notes::with_checksum(&*end), *at)?;
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+
     /// The job accounts for what `path` has, or is about to have, up to `size`.
     pub fn set(&mut self, path: &Path, size: u64) -> io::Result<()> {
         let Ok(file) = path.metadata() else { return Ok(()) };
+        self.with_commands.retain(|_, end| end.file != key(&file));
         self.pages.forget_page(seed(key(&file)));
         self.note(&file, 0, size, Some(false))
     }
@@ -128,6 +186,7 @@ impl Ends {
     pub fn before_command(&mut self, path: &Path) -> io::Result<Option<Slot>> {
         let Ok(file) = path.metadata() else { return Ok(None) };
         self.follow(&file);
+        self.note_writing(&file, Writing::Appending)?;
         self.pages.forget_page(seed(key(&file)));
         self.note(&file, file.len(), file.len(), Some(true))?;
         Ok(Some(Slot::at(&self.proofs, self.followed[&key(&file)].0)))
@@ -135,8 +194,22 @@ impl Ends {
 
     fn follow(&mut self, file: &Metadata) {
         let (has_had_stranger, is_watched, at) = (false, false, ROOM * self.followed.len() as u64);
-        let end = End { file: key(file), size: u64::MAX, boot: *BOOT, has_had_stranger, is_exact: true, is_watched };
+        let (size, is_exact, writing) = (u64::MAX, true, Writing::Unknown);
+        let end = End { file: key(file), size, boot: *BOOT, has_had_stranger, is_exact, is_watched, writing };
         self.followed.entry(end.file).or_insert((at, end));
+    }
+
+    fn note_writing(&mut self, file: &Metadata, writing: Writing) -> io::Result<()> {
+        let Some((at, end)) = self.followed.get_mut(&key(file)).filter(|it| it.1.writing < writing) else {
+            return Ok(());
+        };
+        let next = End { writing, ..*end };
+        // The first note of a file's end is yet to come, and has this too.
+        if !(end.is_exact && end.size == u64::MAX) {
+            self.file.write_all_at(&notes::with_checksum(&next), *at).and_then(|()| self.file.sync_data())?;
+        }
+        *end = next;
+        Ok(())
     }
 
     fn note(&mut self, file: &Metadata, found: u64, size: u64, is_watched: Option<bool>) -> io::Result<()> {
@@ -163,6 +236,8 @@ pub(super) enum Origin {
     Watched(Slot),
     /// A command or child has written the file anew, and nothing shows where that has left the end.
     Unmeasured,
+    /// Likewise, but nothing of the job's appends there. Its writes would land on another program's appends in any run.
+    Overwritable,
     Unproven,
 }
 
@@ -195,6 +270,7 @@ impl OwnSizes {
                 Origin::Job
             }
             Some((end, slot)) if end.is_watched && range.end > end.size => Origin::Watched(slot.clone()),
+            Some((end, _)) if !end.is_exact && end.writing == Writing::ByPosition => Origin::Overwritable,
             Some((end, _)) if end.is_watched || !end.is_exact => Origin::Unmeasured,
             Some(_) => Origin::Unproven,
         }

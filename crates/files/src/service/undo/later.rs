@@ -56,20 +56,30 @@ impl UndoLog {
     }
 }
 
+/// Whether it lies beside an undo log.
+pub(super) fn is_kept(path: &Path) -> bool {
+    path.iter().any(|name| name.as_encoded_bytes().starts_with(UNDO_PREFIX.as_bytes()))
+}
+
 pub(super) fn is_later(place: &Place, last: LastChange) -> bool {
     let Ok(found) = place.stat() else { return false };
     let changed = (found.st_ctime, found.st_ctime_nsec as i64);
     // The status of a file beside a log changes as older logs' links to it go.
-    let is_kept = place.path.iter().any(|name| name.as_encoded_bytes().starts_with(UNDO_PREFIX.as_bytes()));
+    let is_kept = is_kept(&place.path);
     changed > last.time && (!last.is_copied && !is_kept || (found.st_mtime, found.st_mtime_nsec as i64) > last.time)
 }
 
 impl DryRun {
+    /// Whether the last change of the file that is `now` there may be somebody else's.
+    pub(super) fn may_be_edited(&self, now: &Path) -> bool {
+        let is_later = |last| Place::exactly(now).is_ok_and(|place| is_later(&place, last));
+        self.edited.contains(now) || self.last_change.is_some_and(is_later)
+    }
+
     /// Copies those files, and those that others have changed while the job ran.
     pub fn copy_edited_files(&self, copies: &mut Copies) -> io::Result<()> {
-        let is_edited =
-            |place: &Place| self.edited.contains(&place.path) || self.last_change.is_some_and(|it| is_later(place, it));
-        let edited = self.destroyed.keys().filter_map(|now| Place::exactly(now).ok()).filter(is_edited);
+        let edited =
+            self.destroyed.keys().filter(|now| self.may_be_edited(now)).filter_map(|now| Place::exactly(now).ok());
         copies.copy_all(edited.map(|place| (self.is_only_removed(&place.path), place)))
     }
 }

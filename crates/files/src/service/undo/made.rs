@@ -112,7 +112,7 @@ mod tests {
     fn rolled_back(steps: impl FnOnce(&Path, &mut dyn FnMut(u64, Option<Change>))) -> tempfile::TempDir {
         let root = tempfile::tempdir().unwrap();
         let (work, folder) = (root.path().canonicalize().unwrap(), root.path().join("log"));
-        let paths = Paths { policy: Policy::uniform(Access::Write), refusal: None };
+        let paths = Paths::new(Policy::uniform(Access::Write));
         let (mut log, mut unlogged) = (UndoLog::create(&folder, &[]).unwrap(), Unlogged::default());
         log.inherit_commands(None, &mut unlogged).unwrap();
         (0..2).for_each(|id| _ = unlogged.begin_command(Some(&mut log), id, b"", true));

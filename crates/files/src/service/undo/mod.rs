@@ -7,6 +7,7 @@
 //! power cut only the last request may lack its effect on names, and a rollback can tell from the names whether it does.
 
 mod appended;
+mod awaited;
 mod commands;
 mod copies;
 mod digests;
@@ -17,6 +18,7 @@ mod fences;
 mod gone;
 mod later;
 mod left_running;
+mod loans;
 mod made;
 pub(super) mod notes;
 mod originals;
@@ -28,6 +30,7 @@ mod removal;
 mod requests;
 mod rollback;
 mod stamps;
+mod statuses;
 mod watcher;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -43,9 +46,11 @@ use rustix::fs::{FileType, OFlags, RenameFlags};
 use super::disk;
 use super::nameless::{Name, UNKNOWN_NAME};
 use super::paths::Place;
+use super::system_calls::overwrites::Part;
 use super::unsynced::sync_path;
 use crate::wire::{FileId, Status};
-pub(super) use commands::{FIRST_OF_CHILDREN, REST_OF_SCRIPT, Unlogged};
+pub(super) use awaited::Awaited;
+pub(super) use commands::{FIRST_OF_CHILDREN, REST_OF_SCRIPT, Unlogged, note_orphans_change};
 pub use copies::Copies;
 pub(super) use digests::note_open;
 pub(super) use doubled::doubled_appends;
@@ -53,10 +58,17 @@ pub use dry_run::DryRun;
 use gone::{GONE, Needed};
 use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
 pub use rollback::Plan;
+pub(super) use stamps::is_same_time;
 pub use watcher::{WATCHER_ARGUMENT, watch_appends};
 
 /// The start of the name of a folder of undo logs. A job does not see those when it lists its directory.
 pub const UNDO_PREFIX: &str = ".holdfast-undo-";
+
+/// The folder of the logs of the job in `directory` whose archive has this id.
+pub fn undo_folder(directory: &Path, archive: u64) -> PathBuf {
+    directory.join(format!("{UNDO_PREFIX}{archive:016x}"))
+}
+
 /// Old contents are saved in aligned pieces of this size, so that small writes share a sync.
 const BLOCK: u64 = 1 << 20;
 /// The extension of the file beside the copy of one that has no name.
@@ -80,6 +92,8 @@ pub struct UndoLog {
     changed: HashMap<FileId, Changed>,
     /// Those with a record of their mode alone.
     modes: HashSet<FileId>,
+    /// The parts of their status that have a record of their own.
+    statuses: HashSet<(FileId, Part)>,
     /// The files that the last request, or calls of commands that may be yet to come, were to create.
     creating: Vec<PathBuf>,
     /// Where the records of the last request begin.
@@ -89,6 +103,7 @@ pub struct UndoLog {
     /// The devices on which something has changed.
     file_systems: HashSet<u64>,
     needed: Needed,
+    awaited: Awaited,
     made: made::Made,
     links: removal::Links,
     /// The names that the last request was to make or remove.
@@ -98,7 +113,7 @@ pub struct UndoLog {
     watcher: watcher::Watcher,
     ends: ends::Ends,
     stamps: stamps::Stamps,
-    writers: fences::Writers,
+    pub(super) writers: fences::Writers,
     /// The file whose time the request under way may change.
     stamping: Option<PathBuf>,
     /// The times of birth of the files that the other fields know by their inode numbers.
@@ -184,9 +199,9 @@ impl UndoLog {
         fs::rename(&draft, folder)?;
         sync_folder(folder.parent().unwrap_or(folder))?;
         let (changed, file_systems) = (HashMap::new(), HashSet::from([folder.metadata()?.dev()]));
-        let folder = folder.into();
         Ok(UndoLog {
-            folder,
+            folder: folder.into(),
+            awaited: Awaited::read(folder.parent().unwrap_or(folder)),
             log,
             data,
             length,
@@ -196,6 +211,7 @@ impl UndoLog {
             is_changing: false,
             changed,
             modes: HashSet::new(),
+            statuses: HashSet::new(),
             creating: Vec::new(),
             last_request: 0,
             unsynced,
@@ -268,6 +284,7 @@ impl UndoLog {
         if self.births.insert(id, born).is_some_and(|earlier| earlier != born) {
             self.changed.remove(&id);
             self.modes.remove(&id);
+            self.statuses.retain(|(other, _)| *other != id);
             self.unwritten.remove(&id);
         }
     }
@@ -409,7 +426,7 @@ impl UndoLog {
         self.named.extend(record.paths().into_iter().map(Path::to_owned));
         self.unsynced.extend(record.changed_folders().map(Path::to_owned));
         self.needed.add(&record);
-        if !matches!(record, Record::Appending { .. } | Record::Mode(..) | Record::Mounted(_)) {
+        if !matches!(record, Record::Appending { .. } | Record::Mode(..) | Record::Status(..) | Record::Mounted(_)) {
             record.paths().into_iter().for_each(|path| _ = self.disturb_appends(path));
         }
         Ok(())

@@ -307,7 +307,7 @@ impl Lease {
 
     fn take(&self, kind: i32) -> bool {
         // A writer that comes during the lease raises a signal, and this one is ignored.
-        self.control(F_SETSIG, libc::SIGURG) && self.control(libc::F_SETLEASE, kind)
+        self.control(F_SETSIG, libc::SIGWINCH) && self.control(libc::F_SETLEASE, kind)
     }
 
     fn control(&self, command: i32, argument: i32) -> bool {

@@ -10,14 +10,18 @@ use std::path::Path;
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
+use super::statuses::Saved;
 use crate::service::paths::Place;
 use crate::wire::Status;
 
 pub(super) const LOG: &str = "log";
 /// The old contents of files, one stretch after another.
 pub(super) const DATA: &str = "data";
-/// How far the log reaches at least, with a checksum, and then a copy of it. It grows after the log, and shrinks before it.
+/// How far the log reaches at least, with a checksum, in each of two blocks; and then a copy of the log. That length grows after
+/// the log, and shrinks before it.
 pub(super) const LENGTH: &str = "length";
+const LENGTHS_AT: [usize; 2] = [0, 4096];
+const COPY_AT: usize = 8192;
 const HEADER: usize = 12;
 /// A disk writes this much whole or not at all.
 const SECTOR: usize = 512;
@@ -54,6 +58,8 @@ pub(super) enum Record {
     Node { path: OsString, mode: u32 },
     /// The file of the last record had this `other` name too, and its copy is needed only if that has gone.
     Linked { path: OsString, other: OsString, inode: u64 },
+    /// A part of the status of something of this kind and size. Like a mode, it says nothing of the contents.
+    Status(OsString, Status, Saved),
 }
 
 impl Record {
@@ -65,6 +71,7 @@ impl Record {
             Record::Absent(path)
             | Record::Attributes(path, _)
             | Record::Mode(path, _)
+            | Record::Status(path, ..)
             | Record::File { path, .. }
             | Record::Link { path, .. }
             | Record::Node { path, .. }
@@ -78,8 +85,14 @@ impl Record {
 
     /// The folders in which its request makes or removes a name.
     pub fn changed_folders(&self) -> impl Iterator<Item = &Path> {
-        let keeps_names =
-            matches!(self, Record::Attributes(..) | Record::Mode(..) | Record::Contents { .. } | Record::Mounted(_));
+        let keeps_names = matches!(
+            self,
+            Record::Attributes(..)
+                | Record::Mode(..)
+                | Record::Status(..)
+                | Record::Contents { .. }
+                | Record::Mounted(_)
+        );
         self.paths().into_iter().filter(move |_| !keeps_names).filter_map(Path::parent)
     }
 
@@ -92,13 +105,13 @@ impl Record {
     /// Those of the log in `folder`, each with its offset.
     pub fn read_all(folder: &Path) -> io::Result<Vec<(u64, Record)>> {
         let (log, length) = (fs::read(folder.join(LOG))?, fs::read(folder.join(LENGTH))?);
-        let noted = length.first_chunk().map(|it| u64::from_le_bytes(*it));
+        let noted = LENGTHS_AT.into_iter().find_map(|at| {
+            let noted = u64::from_le_bytes(*length.get(at..)?.first_chunk()?);
+            length[at..].starts_with(&encode_length(noted)).then_some(noted)
+        });
         let found = noted.and_then(|noted| {
-            let (start, copy) = length.split_at_checked(encode_length(0).len())?;
-            // The copy is never cut, so a log of its size has lost nothing.
-            let by_size = (copy.len() == log.len()).then_some(log.len() as u64);
-            let noted = if start == encode_length(noted) { noted } else { by_size? };
-            Record::decode_all(&log, noted).or_else(|| Record::decode_all(copy.get(..noted as usize)?, noted))
+            let copy = || length.get(COPY_AT..)?.get(..noted as usize);
+            Record::decode_all(&log, noted).or_else(|| Record::decode_all(copy()?, noted))
         });
         found.ok_or(io::Error::new(io::ErrorKind::InvalidData, "the undo log is damaged"))
     }
@@ -122,12 +135,13 @@ fn encode_length(length: u64) -> Vec<u8> {
 
 /// Replaces what the file [`LENGTH`] says, durably.
 pub(super) fn note_length(file: &File, length: u64) -> io::Result<()> {
-    file.write_all_at(&encode_length(length), 0).and_then(|()| file.sync_data())
+    LENGTHS_AT.into_iter().try_for_each(|at| file.write_all_at(&encode_length(length), at as u64))?;
+    file.sync_data()
 }
 
 /// Likewise, for a log that has gained `record` at `offset`.
 pub(super) fn note_record(file: &File, offset: u64, record: &[u8]) -> io::Result<()> {
-    file.write_all_at(record, encode_length(0).len() as u64 + offset)?;
+    file.write_all_at(record, COPY_AT as u64 + offset)?;
     note_length(file, offset + record.len() as u64)
 }
 
@@ -152,22 +166,6 @@ impl Digest {
 /// Whether a kept file has its `old` size and time, which damage leaves it and a write does not.
 pub(super) fn is_unchanged(kept: &Place, old: &Status) -> bool {
     kept.stat().map(crate::service::disk::status).is_ok_and(|now| (now.size, now.modified) == (old.size, old.modified))
-}
-
-/// Whether `path` has the contents that these `records` of a `log` have saved under the time that it has `now`. A tool may
-/// put the time back, and a store through a mapping need not change it.
-pub(super) fn is_as_saved(log: &File, records: &Range<u64>, path: &Path, now: &Status) -> bool {
-    let mut bytes = vec![0; (records.end - records.start) as usize];
-    let read = log.read_exact_at(&mut bytes, records.start).ok();
-    let sum = |range| checksum(&Place::exactly(path)?.open_plain(OFlags::RDONLY)?, range);
-    read.and_then(|()| Record::decode_all(&bytes, bytes.len() as u64)).is_some_and(|records| {
-        records.into_iter().all(|(_, record)| match record {
-            Record::Contents { offset, length, checksum, old, .. } if old.modified == now.modified => {
-                sum(offset..offset + length).ok() == Some(checksum)
-            }
-            _ => true,
-        })
-    })
 }
 
 /// The length and checksum of the body, if `bytes` begin with a sound header.

@@ -14,8 +14,13 @@ use super::{UndoLog, copy, parity, status, sync_folder};
 use crate::service::paths::Place;
 use crate::wire::FileId;
 
-/// So many entries of a folder are searched for a file's other name.
-const NAMES_MAX: usize = 4096;
+/// So many entries of folders are searched for a file's other name.
+const NAMES_MAX: usize = 1 << 16;
+
+/// Whether Holdfast keeps that folder or file.
+fn is_own(path: &Path) -> bool {
+    path.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(holdfast_sandbox::OWN_PREFIX.as_bytes()))
+}
 
 /// By inode number, the names that logs have for files that had others too.
 #[derive(Default)]
@@ -46,12 +51,35 @@ impl Links {
 }
 
 impl UndoLog {
-    /// Another name of the file at `path`: one that the job has just made, or one in the same folder.
-    fn other_name(&self, path: &Path, id: FileId) -> Option<PathBuf> {
-        let beside = fs::read_dir(path.parent()?).into_iter().flatten().flatten().take(NAMES_MAX);
-        let beside = beside.filter(|entry| entry.ino() == id.inode).map(|entry| entry.path());
-        let mut names = self.made.latest().map(Path::to_owned).chain(beside);
-        names.find(|other| other != path && status(other).is_some_and(|it| it.id == id))
+    /// Another name of the file at `path` that the job has just made.
+    fn new_name(&self, path: &Path, id: FileId) -> Option<PathBuf> {
+        self.made
+            .latest()
+            .find(|other| *other != path && status(other).is_some_and(|it| it.id == id))
+            .map(Path::to_owned)
+    }
+
+    /// Or one in the same folder, or else anywhere in the job's directory.
+    fn old_name(&self, path: &Path, id: FileId) -> Option<PathBuf> {
+        let directory = self.folder.parent().filter(|it| is_own(it)).and_then(Path::parent);
+        let mut unseen = Vec::from_iter(directory.map(|it| (it.to_owned(), true)));
+        unseen.push((path.parent()?.into(), false));
+        let mut count = 0;
+        while let Some((folder, descends)) = unseen.pop() {
+            for entry in fs::read_dir(folder).into_iter().flatten().flatten().filter(|it| !is_own(&it.path())) {
+                let other = entry.path();
+                if entry.ino() == id.inode && other != path && status(&other).is_some_and(|it| it.id == id) {
+                    return Some(other);
+                } else if descends && entry.file_type().is_ok_and(|it| it.is_dir()) {
+                    unseen.push((other, true));
+                }
+                count += 1;
+                if count > NAMES_MAX {
+                    return None;
+                }
+            }
+        }
+        None
     }
 
     /// A file that `is_swapped` gets another name for this one.
@@ -77,9 +105,12 @@ impl UndoLog {
                 let place = Place::exactly(path)?;
                 let link = || rustix::fs::linkat(&place.folder, place.name(), CWD, &to, AtFlags::empty());
                 // Commands and children would count a link among the file's other names, and `gzip` would then skip it.
-                // This log's changes are undone by this name, so a file that has any must itself be kept.
-                let may_copy = !is_swapped && !is_open(status.id) && !self.changed.contains_key(&status.id);
-                let other = (may_copy && status.links > 1).then(|| self.other_name(path, status.id)).flatten();
+                // This log's changes are undone by this name, so a file that has any must itself be kept, unless its other
+                // name is the job's too and goes in the rollback.
+                let is_at_rest = !is_open(status.id) && !self.changed.contains_key(&status.id);
+                let has_other = !is_swapped && status.links > 1 + self.links.count(status.id);
+                let old_name = || is_at_rest.then(|| self.old_name(path, status.id)).flatten();
+                let other = has_other.then(|| self.new_name(path, status.id).or_else(old_name)).flatten();
                 let other = other.filter(|_| place.open_plain(OFlags::RDONLY).is_ok());
                 let has_one_name = status.links == 1 && !self.links.has_had_others(status.id);
                 let is_copied = other.is_some() || is_open(status.id) && has_one_name || link().is_err();

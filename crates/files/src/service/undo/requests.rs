@@ -11,6 +11,7 @@ use super::record::Record;
 use super::{Changed, FindName, UndoLog, disk, originals, status};
 use crate::service::nameless::Name;
 use crate::service::paths::Paths;
+use crate::service::system_calls::overwrites::Part;
 use crate::wire::script::Cue;
 use crate::wire::{FileId, Request, Target};
 
@@ -49,6 +50,7 @@ impl UndoLog {
             }
             _ => None,
         };
+        self.stamping.iter().for_each(|path| self.awaited.compare_before_write(path));
         self.stamping.iter().try_for_each(|path| self.stamps.before(path))
     }
 
@@ -84,9 +86,10 @@ impl UndoLog {
             (&Request::SetMode { target: Target::Path { path, .. }, .. }, _) => {
                 named(path, true).map_or(Ok(()), |path| self.before_mode(&path))
             }
-            (&Request::SetTimes { target: Target::Path { path, follow }, .. }, _) => {
-                named(path, follow).map_or(Ok(()), |path| self.before_change(&path, 0..0))
-            }
+            (&Request::SetTimes { target: Target::Path { path, follow }, .. }, _) => match named(path, follow) {
+                Some(path) if path.is_file() && !path.is_symlink() => self.before_change(&path, 0..0),
+                path => path.map_or(Ok(()), |path| self.before_status(&path, Part::Times)),
+            },
             (&Request::Open { path, flags, .. }, _) => {
                 let flags = OFlags::from_bits_retain(flags);
                 let may_disturb = flags.intersects(OFlags::ACCMODE) && !self.commands.is_empty();
@@ -120,6 +123,7 @@ impl UndoLog {
     }
 
     pub(super) fn begin_request(&mut self) {
+        self.awaited.compare();
         self.find_created();
         self.last_request = self.log.1;
         self.named.clear();

@@ -21,7 +21,7 @@ use rustix::io::Errno;
 use super::copies::Copies;
 use super::notes::noted_records;
 use super::record::{DATA, LENGTH, LOG, Record, cannot_restore, note_length};
-use super::{copy, disk, status};
+use super::{copy, disk, status, statuses};
 use crate::service::paths::{Place, is_the_launchers};
 use crate::wire::{FileId, Timestamp};
 
@@ -197,6 +197,7 @@ fn undo(folder: &Path, record: &Record, place: &Place) -> io::Result<()> {
             Ok(rename(&to, place).and_then(|()| to.sync_folder())?)
         }
         Record::Mode(_, old) => restore_mode(place, old.mode),
+        Record::Status(_, old, saved) => statuses::restore(place, old, saved),
         Record::Attributes(_, old) => {
             let file = open_to_restore(place)?;
             if file.metadata()?.is_file() && file.metadata()?.len() != old.size {

@@ -196,6 +196,6 @@ impl LastStamps {
 }
 
 /// `tar` and some file systems keep only whole seconds, or another unit, of the `original` time.
-pub(super) fn is_same_time(original: Timestamp, found: Timestamp) -> bool {
+pub(in crate::service) fn is_same_time(original: Timestamp, found: Timestamp) -> bool {
     [1, 100, 1_000, 1_000_000_000].iter().any(|unit| (original.0, original.1 / unit * unit) == found)
 }

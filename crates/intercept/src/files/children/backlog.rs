@@ -142,7 +142,7 @@ pub(super) fn check_none_left() {
 }
 
 fn diverged() -> ! {
-    holdfast_rank::abort(1, "a rank is not deterministic: on replay, its child process writes other bytes to a file")
+    holdfast_rank::diverge("its child process writes other bytes to a file")
 }
 
 impl Files {

@@ -3,12 +3,12 @@
 //! The rank keeps the same open file until it has no child left, and so shares its position. Its own calls still go to the
 //! launcher: each records that position first, and waits for its effect. `journal/lent-files.md` has the reasons.
 
-use holdfast_files::wire::supervisor::{F_GETSIG, F_SETSIG, LEND, LentFile, LoanMark, WITHHOLD};
+use holdfast_files::wire::supervisor::{F_GETSIG, F_SETSIG, LEND, LEND_AGAIN, LentFile, LoanMark, WITHHOLD};
 use holdfast_files::wire::{Handle, Request, Target, frame, script};
 use holdfast_rank::tree::Tree;
 use holdfast_rank::{has_more_to_replay, keyed_outcome, marked};
 use libc::c_int;
-use rustix::fs::{Mode, OFlags, SeekFrom};
+use rustix::fs::{Mode, OFlags, SeekFrom, Stat};
 use rustix::io::Result;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -21,6 +21,10 @@ use super::{has_real_children, set_aside, with_children};
 use crate::files::Files;
 use crate::files::descriptors::{Description, Operation, on_placeholder};
 use crate::files::names::shown;
+use crate::random::mix;
+
+/// Those of the records of which copy has taken a lent file's place begin here, and end below twice that.
+const FIRST_COPY_KEY: u64 = 1 << 58;
 
 /// By the key of the record of where its children have left the position.
 pub(super) type Loans = BTreeMap<u64, Loan>;
@@ -58,8 +62,24 @@ pub(super) fn size_of(file: &OwnedFd) -> u64 {
 
 /// For the rank itself, which the supervisor need not hold up.
 pub(super) fn cut(file: &OwnedFd, size: u64) -> Result<()> {
+    let is_beside_command = is_beside_command(file);
     control(file, F_SETSIG, 0);
-    rustix::io::retry_on_intr(|| rustix::fs::ftruncate(file, size))
+    let result = rustix::io::retry_on_intr(|| rustix::fs::ftruncate(file, size));
+    if is_beside_command {
+        mark_beside_command(file);
+    }
+    result
+}
+
+fn is_beside_command(file: &OwnedFd) -> bool {
+    control(file, F_GETSIG, 0) == LoanMark::BesideCommand as c_int
+}
+
+/// The supervisor then holds up a child's seek, even if it has admitted an earlier one.
+fn mark_beside_command(file: &OwnedFd) {
+    if control(file, F_GETSIG, 0) != LoanMark::Repeated as c_int {
+        control(file, F_SETSIG, LoanMark::BesideCommand as c_int);
+    }
 }
 
 /// Whether its position is at the end, which children may be moving on.
@@ -108,11 +128,40 @@ fn stop_for_race(path: &[u8]) -> ! {
 }
 
 impl Loan {
+    fn status(&self) -> Option<Stat> {
+        marked::stat(&self.path[..]).ok().filter(|it| it.st_ino == self.launchers.inode)
+    }
+
+    /// Learns of the copy that has taken its file's place for an earlier process, or else of the one that `live` gives.
+    fn follow_copy(&mut self, key: u64, live: impl FnOnce(&Loan) -> Option<u64>) -> bool {
+        let key = FIRST_COPY_KEY + mix((key, self.launchers.inode)) % FIRST_COPY_KEY;
+        let record = keyed_outcome(key, || live(self).map(|inode| frame(&inode)));
+        record.map(|it| self.launchers.inode = decode(&it)).is_some()
+    }
+
+    /// Has a copy take the file's place, which no earlier run can reach, and gives its inode.
+    fn ask_for_copy(&self) -> Option<u64> {
+        self.status().filter(|_| !self.launchers.has_other_writer)?;
+        crate::supervisor::request_with(LEND_AGAIN, &frame(&self.path)).ok()?;
+        marked::stat(&self.path[..]).ok().map(|it| it.st_ino).filter(|inode| *inode != self.launchers.inode)
+    }
+
+    /// As [`Self::open`], for children that have had this run. They cannot read a file that has changed since.
+    fn open_again(&mut self, key: u64, flags: c_int, first_run: &mut FirstRun) -> Option<OwnedFd> {
+        let before = self.status()?;
+        if first_run.may_live && first_run.is_last_act && flags & libc::O_APPEND == 0 {
+            first_run.may_live = !self.follow_copy(key, Loan::ask_for_copy);
+        }
+        let modified = |it: Stat| (it.st_mtime, it.st_mtime_nsec);
+        self.open(
+            flags,
+            is_changed_since(&before, first_run.start) || self.status().map(modified) != Some(modified(before)),
+        )
+    }
+
     /// None unless this machine has the launcher's very file, and may write it.
-    /// Children that had a `first_start` cannot read one that has changed since.
-    fn open(&self, flags: c_int, first_start: Option<u64>) -> Option<OwnedFd> {
-        let status = marked::stat(&self.path[..]).ok().filter(|it| it.st_ino == self.launchers.inode)?;
-        let is_stale = first_start.is_some_and(|time| is_changed_since(&status, time));
+    fn open(&self, flags: c_int, is_stale: bool) -> Option<OwnedFd> {
+        self.status()?;
         let access = if flags & libc::O_ACCMODE == libc::O_RDWR && !is_stale { OFlags::RDWR } else { OFlags::WRONLY };
         let kept = OFlags::from_bits_retain(flags as u32) & (OFlags::APPEND | OFlags::SYNC);
         // A network file system would otherwise hold the bytes back, and then write whole pages over the launcher's.
@@ -172,6 +221,46 @@ fn decode<T: serde::de::DeserializeOwned>(record: &[u8]) -> T {
 /// What a child gets for the description that has this loan.
 pub(super) fn file_of(key: u64) -> Option<OwnedFd> {
     with_children(|children| set_aside(children.loans.get(&key)?.file.as_ref()?).ok())
+}
+
+fn with_shared<T>(key: u64, action: impl FnOnce(&OwnedFd, &Loan) -> T) -> Option<T> {
+    with_children(|children| children.loans.get(&key).and_then(|loan| Some(action(loan.shared()?, loan))))
+}
+
+/// Whether the launcher that has made this loan would notice a command's seek.
+pub(in crate::files) fn supervises_commands(key: u64) -> bool {
+    with_children(|children| children.loans.get(&key).is_none_or(|it| it.launchers.supervises_commands))
+}
+
+/// For a command that is to write at the end of the file of this loan too. A child's seek waits meanwhile.
+pub(in crate::files) fn have_appended(key: u64) {
+    with_shared(key, |file, _| {
+        mark_beside_command(file);
+        control(file, libc::F_SETOWN, rustix::process::getpid().as_raw_pid());
+        control(file, libc::F_SETFL, control(file, libc::F_GETFL, 0) | libc::O_APPEND);
+    });
+}
+
+/// For when that command has left something running, for which no seek can wait. One then stops the job.
+pub(in crate::files) fn keep_appending(key: u64) {
+    with_shared(key, |file, _| {
+        mark_beside_command(file);
+        control(file, libc::F_SETOWN, 0);
+    });
+}
+
+/// For when no command has the file any more. A second run stays where the rank's replay has put it.
+pub(in crate::files) fn resume_position(key: u64) {
+    with_shared(key, |file, loan| {
+        if loan.second_run.is_none() {
+            marked::seek(file, SeekFrom::End(0)).ok();
+        }
+        control(file, libc::F_SETFL, control(file, libc::F_GETFL, 0) & !libc::O_APPEND);
+        if is_beside_command(file) {
+            control(file, F_SETSIG, LoanMark::Sequential as c_int);
+        }
+        control(file, libc::F_SETOWN, 0);
+    });
 }
 
 /// For when the rank may have no child left. A snapshot needs no record.
@@ -238,9 +327,14 @@ impl Files {
             };
             let id = self.client.id_of(handle);
             self.lent.insert(id);
+            while opened.is_none() && loan.follow_copy(key, |_| None) {}
             if runs && loan.file.is_none() {
-                let first_run = first_run();
-                let opened = opened.or_else(|| loan.open(flags, first_run.map(|it| it.start)));
+                let mut first_run = first_run();
+                opened.take_if(|_| first_run.is_some_and(|it| it.may_live));
+                let opened = opened.or_else(|| match &mut first_run {
+                    Some(first_run) => loan.open_again(key, flags, first_run),
+                    None => loan.open(flags, false),
+                });
                 let file = match (first_run, opened) {
                     (None, Some(file)) => file,
                     (_, opened) => {
@@ -282,7 +376,7 @@ impl Files {
         // The third is for a second run.
         let [decision, key, _] = [(); 3].map(|()| self.next_key());
         let live = || {
-            *opened = loan.open(flags, None);
+            *opened = loan.open(flags, false);
             Some(frame(&opened.is_some()))
         };
         // A file may be written through a descriptor although its mode now forbids that.
@@ -307,6 +401,7 @@ impl Files {
         {
             self.lent.clear();
             self.client.set_has_children(false);
+            crate::files::mapping::overlay::lift_if_alone();
             return self.operate_alone(description, operation);
         }
         let is_lent = description.loan.is_some() || self.lent.contains(&self.client.id_of(handle));

@@ -33,7 +33,7 @@ pub(super) struct FirstRun {
     pub is_last_act: bool,
     /// It went on until the rank had no child left.
     pub is_done: bool,
-    /// As on a machine that is cut off.
+    /// As on a machine that is cut off, and with this very file.
     pub may_live: bool,
     pub has_other_writer: bool,
     /// The file's size before it.
@@ -145,26 +145,22 @@ impl SecondRun {
     }
 
     fn stop(&self, problem: &str) -> ! {
-        holdfast_rank::abort(1, &self.explain(problem))
+        holdfast_rank::refuse_replay(&self.explain(problem))
     }
 
     /// Returns only if the launcher finds that nobody can have seen the file otherwise than this run leaves it.
     fn ask_launcher(&self, is_last_act: bool, problem: &str) {
         let difference =
             Difference { id: self.name.0, handle: self.name.1, is_last_act, problem: self.explain(problem) };
-        let ask = || {
-            let file = rustix::fs::memfd_create(c"difference", MemfdFlags::CLOEXEC)?;
-            write_all(&file, &frame(&difference))?;
-            request(DIFFERS, file.as_raw_fd() as u64)
-        };
+        let ask = || crate::supervisor::request_with(DIFFERS, &frame(&difference));
         if self.first_run.is_done || self.first_run.has_other_writer || ask().is_err() {
             self.stop(problem);
         }
     }
 
-    /// For children that have written. Only a file that they make anew may have a first run that lives on, as under the guard.
+    /// For children that have written. A first run that lives on could write over their bytes.
     fn require_first_run_gone(&self) {
-        if (self.appends || !self.first_run.is_last_act) && self.first_run.may_live {
+        if self.first_run.may_live {
             self.stop("may still be running on the lost machine, and writing to");
         }
     }

@@ -16,6 +16,7 @@ use super::guard::{Guard, Standing, monitor_name};
 use super::monitor::pause;
 use super::second_run::FirstRun;
 use crate::files::Files;
+use crate::files::mapping::overlay::Run;
 use crate::files::order::enter_out_of_turn;
 
 /// Each start has so many keys: for a [`Start`], for the fact that the rank has gone on to use files, for a transcript, and for
@@ -112,10 +113,19 @@ pub(super) fn announce(
     files.reenter_working_folder();
     files.before_process();
     files.client.set_has_children(true);
-    super::telling::note_start(key, now, first.is_some() || is_unsure);
+    super::telling::note_start(key, first.as_ref().map_or(now, |it| it.0), first.is_some() || is_unsure);
     // A record is stable before the next request leaves.
     files.client.request(&holdfast_files::wire::Request::BeforeChild).ok();
     files.refresh_after_reply();
+    if !super::has_real_children() {
+        super::mapped_files::forget();
+    }
+    let run = match (runs, first.is_some() || is_unsure) {
+        (false, _) => Run::Transcribed,
+        (true, true) => Run::Second,
+        (true, false) => Run::First,
+    };
+    files.expose_mappings(0, run);
     if runs {
         super::checksums::before_start(!super::HAS_UNENDED.load(Relaxed), ended.as_deref());
     }

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use super::guard::is_changed_since;
 use super::starts::nanoseconds;
 use crate::files::mapping::HAS_FOLLOWED;
+use crate::files::mapping::overlay::Run;
 use crate::files::order::enter_out_of_turn;
 use crate::files::{enter, is_entered, is_ours};
 use crate::kernel::interpose;
@@ -28,6 +29,12 @@ static IS_REPEATED: AtomicBool = AtomicBool::new(false);
 /// Those of the findings at reads, collections and waits. Each start counts anew, since timing may decide how many reads there are.
 static NEXT_KEYS: [AtomicU64; 3] = [const { AtomicU64::new(0) }; 3];
 const FIRST_KEY: u64 = 1 << 57;
+/// With its place in the stream, the key of a request that has followed a look which found no change.
+const FIRST_REQUEST_KEY: u64 = 1 << 56;
+/// There has been such a look since the last request.
+static HAS_LOOKED: AtomicBool = AtomicBool::new(false);
+/// The key of the last such request that an earlier process is known to have made.
+static EARLIER_REQUEST: AtomicU64 = AtomicU64::new(0);
 
 /// Where glibc's `sem_t` has a word that is zero unless processes share it.
 const SEMAPHORES_SHARING: usize = 8;
@@ -74,11 +81,11 @@ pub(crate) fn after_wait() {
     }
 }
 
-/// The start itself waits for all writes.
-pub(super) fn note_start(key: u64, now: u64, is_repeated: bool) {
+/// The start itself waits for all writes. A replay is given the answers of the `first_start`, so its mappings are as old as that.
+pub(super) fn note_start(key: u64, first_start: u64, is_repeated: bool) {
     NEXT_KEYS.iter().zip(key..).for_each(|(next, key)| next.store(FIRST_KEY + (key << 28) % FIRST_KEY, Relaxed));
     if !super::HAS_UNENDED.load(Relaxed) {
-        LOOKED_AT.store(now, Relaxed);
+        LOOKED_AT.store(first_start, Relaxed);
     }
     IS_REPEATED.store(is_repeated, Relaxed);
     SETTLED_AT.store(holdfast_rank::heard(), Relaxed);
@@ -132,9 +139,30 @@ fn follow_mappings(next_key: &AtomicU64) {
     let is_changed = files.may_have_mapped_file(|status| is_changed_since(status, looked_at));
     drop(files);
     let key = next_key.fetch_add(1, Relaxed);
-    let is_changed = crate::supervisor::finding(key, is_changed, || !holdfast_rank::has_more_to_replay());
+    let is_changed = crate::supervisor::finding(key, is_changed, is_first_look);
+    HAS_LOOKED.fetch_or(!is_changed, Relaxed);
     if let Some(mut files) = is_changed.then(enter).flatten() {
         files.client.doubt_caches();
         files.refresh_mappings(true, true);
+    }
+}
+
+fn key_of_next_request() -> u64 {
+    FIRST_REQUEST_KEY + holdfast_rank::position().1 % FIRST_REQUEST_KEY
+}
+
+/// Whether no earlier process is known to have gone on from here. A replay finds changes that have come after that one's look.
+fn is_first_look() -> bool {
+    let key = key_of_next_request();
+    holdfast_rank::keyed_outcome(key, || None).inspect(|_| EARLIER_REQUEST.store(key, Relaxed));
+    EARLIER_REQUEST.load(Relaxed) != key
+        && !holdfast_rank::has_more_to_replay()
+        && super::present_run() != Run::Transcribed
+}
+
+/// A look that finds nothing leaves no record, so the next request does.
+pub(super) fn note_request() {
+    if HAS_LOOKED.swap(false, Relaxed) {
+        holdfast_rank::leave_record(key_of_next_request(), &[]);
     }
 }

@@ -69,6 +69,7 @@ pub(super) fn close_ended() {
 /// Its output stays with its monitor until the exit, and a restored process would lack what that has yet to gather.
 pub(crate) fn before_snapshot() {
     super::loans::close_if_alone(false);
+    crate::files::mapping::overlay::lift_if_alone();
     close_ended();
     with_children(|children| {
         children.saved_pipes = super::inheritance::descriptors_of(&children.pipes);

@@ -48,8 +48,10 @@ impl Files {
     pub(in crate::files) fn close_if_unused(&mut self, handle: Handle) {
         // Duplicates share a handle, and so does a file without a name that has been opened again.
         let has_it = |it: &Rc<RefCell<Description>>| it.borrow().handle() == Some(handle);
-        match (self.descriptors.values().any(has_it), self.closed.iter().any(|(_, it)| has_it(it))) {
+        let is_used = self.descriptors.values().any(has_it) || self.moved_locks.uses(handle);
+        match (is_used, self.closed.iter().any(|(_, it)| has_it(it))) {
             (true, _) => {}
+            _ if self.keep_for_mapping(handle) => {}
             (_, true) => self.client.flush_and_unlock(handle),
             _ => {
                 if self.offers.contains_key(&handle) {

@@ -10,7 +10,6 @@ use holdfast_files::wire::{Answer, Request};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
 use std::cell::RefCell;
-use std::ffi::CStr;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
@@ -18,7 +17,10 @@ use super::{Backing, Description, Operation, borrowed, is_ours, on_placeholder};
 use crate::files::{Entered, Files};
 
 /// The name of such a copy, and of a decoy for one.
-pub(in crate::files) const STREAM_COPY: &CStr = c"holdfast-stream";
+pub(in crate::files) use holdfast_rank::STREAM_COPY;
+
+/// This tells the placeholder for the job's input from any other `/dev/null`. It outlasts an `exec`, and `fcntl` cannot clear it.
+const INPUT_MARK: OFlags = OFlags::from_bits_retain(libc::O_DSYNC as u32);
 
 const SKIPPED_AT_ONCE: u64 = 1 << 20;
 
@@ -38,10 +40,6 @@ impl Description {
         matches!(self.backing, Backing::Input(_) | Backing::Pipe(..))
     }
 
-    pub(in crate::files) fn has_read_ahead(&self) -> bool {
-        matches!(&self.backing, Backing::Input(ahead) | Backing::Pipe(_, ahead) if !ahead.is_empty())
-    }
-
     /// Another process may read some of it.
     pub(in crate::files) fn forget_rest(&mut self) {
         if let Rest::Known(..) = self.rest {
@@ -53,19 +51,18 @@ impl Description {
 impl Files {
     /// Makes standard input the job's, unless it has been redirected. It begins with what has been read `ahead`.
     pub(in crate::files) fn take_over_input(&mut self, ahead: Vec<u8>) {
-        // A wrapper has taken this process for any child.
+        // That is the agent's, or a wrapper has taken this process for any child.
         let is_copy =
             |link: &[u8]| link.strip_prefix(b"/memfd:").is_some_and(|it| it.starts_with(STREAM_COPY.to_bytes()));
         if holdfast_rank::marked::readlink(c"/proc/self/fd/0").is_ok_and(|link| is_copy(link.as_bytes()))
-            && let Ok(null) = holdfast_rank::open(c"/dev/null", OFlags::CLOEXEC, Mode::empty())
+            && let Ok(null) = holdfast_rank::open(c"/dev/null", OFlags::CLOEXEC | INPUT_MARK, Mode::empty())
         {
             self.forget(0..=0);
             on_placeholder(libc::SYS_dup3, [null.as_raw_fd(), 0, 0]).ok();
         }
-        // The agent's `/dev/null` is open only for reading. A wrapper's, such as Python's `DEVNULL`, is no placeholder.
-        let is_read_only = |flags: OFlags| !flags.intersects(OFlags::ACCMODE);
+        let is_marked = |flags: OFlags| flags & (OFlags::ACCMODE | INPUT_MARK) == INPUT_MARK;
         if !is_ours(0)
-            && borrowed(0).and_then(rustix::fs::fcntl_getfl).is_ok_and(is_read_only)
+            && borrowed(0).and_then(rustix::fs::fcntl_getfl).is_ok_and(is_marked)
             && borrowed(0).and_then(rustix::fs::fstat).is_ok_and(|stat| stat.st_rdev == rustix::fs::makedev(1, 3))
         {
             self.bind(0, Description::new(Backing::Input(ahead.into()), libc::O_RDONLY)).ok();
@@ -141,7 +138,6 @@ impl Files {
         let is_readable = description.flags & libc::O_ACCMODE != libc::O_WRONLY;
         match (&description.backing, description.position.filter(|_| is_readable)) {
             (Backing::Input(ahead), _) => CommandInput::Standard(Vec::from(ahead.clone()).into()),
-            (Backing::Job { handle, .. }, Some(at)) => CommandInput::File(*handle, at),
             (Backing::Copy(all), Some(at)) => {
                 CommandInput::Bytes(all.get(at as usize..).unwrap_or_default().to_vec().into())
             }

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU64, Ordering::Relaxed};
 
 use super::second_run::{self, Leftover};
-use super::{own_id, processes, write_file};
+use super::{own_id, processes, unlinked, write_file};
 use crate::files::decode::{Call, decode};
 use crate::files::installed::PLACES;
 use crate::files::names::{Name, NameOperation};
@@ -47,6 +47,11 @@ pub(crate) fn watch() {
     OWNER.store(own_id(), Relaxed);
     IS_ON.store(true, Relaxed);
     crate::redirect::install_for_names();
+}
+
+/// False in a forked child.
+pub(super) fn is_owner(process: i32) -> bool {
+    process == OWNER.load(Relaxed)
 }
 
 fn note_of(process: i32) -> Option<String> {
@@ -116,7 +121,7 @@ fn childrens_page_faults() -> i64 {
     usage.ru_minflt
 }
 
-fn has_had_child() -> bool {
+pub(super) fn has_had_child() -> bool {
     holdfast_rank::has_children() || FIRST_FAULTS.get() != Some(&childrens_page_faults())
 }
 
@@ -149,7 +154,7 @@ fn note(path: &[u8], own: Effect) {
     let is_made = is_temporary && !matches!(own, Effect::Changed | Effect::Left(Leftover::Emptied));
     let for_ancestors = if is_made { Effect::Made } else { Effect::Changed };
     for (process, note) in holdfast_rank::ancestry(own_id()).filter_map(|it| Some((it, note_of(it)?))) {
-        let effect = if process == own_id() && process == OWNER.load(Relaxed) { own } else { for_ancestors };
+        let effect = if process == own_id() && is_owner(process) { own } else { for_ancestors };
         write_file(Path::new(&note), OFlags::APPEND, &frame(&(effect, path))).ok();
     }
     IS_SPOILT.fetch_or(own == Effect::Changed && !is_temporary, Relaxed);
@@ -162,15 +167,9 @@ fn note(path: &[u8], own: Effect) {
 pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<usize> {
     if number == libc::SYS_read {
         // SAFETY: the caller says so, and the call has filled so many bytes.
-        return unsafe {
-            let bytes = |count| std::slice::from_raw_parts(arguments[1] as *const u8, count);
-            let note = |&count: &usize| {
-                _ = (count > 0).then(|| super::first_input::after_read(arguments[0] as i32, bytes(count)))
-            };
-            kernel::call(number, arguments).inspect(note)
-        };
+        let read = || unsafe { kernel::call(number, arguments).map(|count| filled(arguments[1], count)) };
+        return super::first_input::reading(arguments[0] as i32, read);
     }
-    (number == libc::SYS_kill).then(|| crate::stand_in::before_kill(arguments[0] as i32, arguments[1] as i32));
     // SAFETY: the caller says so.
     let (call, carry_out) = unsafe { (decode(number, arguments), || kernel::call(number, arguments)) };
     let Some(Call::OnName(name, operation)) = call.filter(|_| !IS_SPOILT.load(Relaxed)) else { return carry_out() };
@@ -179,12 +178,23 @@ pub(crate) unsafe fn dispatch(number: c_long, arguments: Arguments) -> Result<us
     if !changes_jobs(&path, &operation) {
         return carry_out();
     }
+    unlinked::stay_if_standing_in();
     let effect = effect_of(&path, &operation, is_first_use);
+    if effect == Effect::Changed {
+        unlinked::before_lasting_change();
+    }
     let source = if let NameOperation::Rename { from, .. } = operation { path_of(from) } else { None };
     carry_out().inspect(|_| {
         note(&path, effect);
         source.inspect(|it| note(it, Effect::Changed));
     })
+}
+
+/// # Safety
+/// A call must have filled so many bytes there.
+unsafe fn filled<'a>(start: usize, count: usize) -> &'a [u8] {
+    // SAFETY: the caller says so.
+    if count == 0 { &[] } else { unsafe { std::slice::from_raw_parts(start as *const u8, count) } }
 }
 
 /// Whether this process has certainly not used the file before, under any name, nor found it missing.

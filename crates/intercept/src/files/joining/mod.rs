@@ -3,14 +3,16 @@
 //! The first one joins as it is loaded. Unless it is seen to be the MPI program, it is *provisional* until `MPI_Init`: its place
 //! passes on through any `exec`, at its exit, or to a descendant that proves to be the program. `journal/joining.md` has the reasons.
 
+pub(crate) mod before_libc;
 pub(crate) mod changes;
 pub(crate) mod constructors;
 pub(crate) mod first_input;
 mod open_files;
-mod processes;
+pub(super) mod processes;
 pub(crate) mod program;
 mod resigned;
 pub(crate) mod second_run;
+pub(crate) mod unlinked;
 mod wrapper;
 
 use rustix::fs::{Mode, OFlags};
@@ -95,6 +97,14 @@ pub(crate) fn is_rank_new() -> bool {
 
 pub(crate) fn is_place_free() -> bool {
     is_rank_new() || has_file(VACATED) || holdfast_rank::caller_state().is_some()
+}
+
+/// Whether a descendant of the rank's first process could still become the rank, in `MPI_Init`.
+pub(crate) fn is_place_offered() -> bool {
+    let is_taken = |scratch: PathBuf| {
+        holdfast_rank::marked::stat(folder_in(&scratch).join(JOINED)).is_ok_and(|joined| joined.st_size == 0)
+    };
+    holdfast_rank::scratch_dir_of_ancestors().is_some_and(|scratch| !is_taken(scratch))
 }
 
 fn has_file(name: &str) -> bool {

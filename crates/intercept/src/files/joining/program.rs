@@ -44,9 +44,11 @@ pub(crate) fn claim() {
     holdfast_rank::abort(1, &format!("holdfast: the program cannot take over rank {rank} from {name}: {why}. {advice}"))
 }
 
-/// A wrapper demands a checkpoint in order to be saved after its children. One of the program would only lose it. Says whether there is one.
-pub(crate) fn withdraw_wrappers_demands() -> bool {
-    HAS_ASKED.swap(false, Relaxed).then(holdfast_rank::withdraw_demands).is_some()
+/// A wrapper demands a checkpoint in order to be saved after its children. One of the program would only lose it.
+pub(crate) fn withdraw_wrappers_demands() {
+    if HAS_ASKED.swap(false, Relaxed) {
+        holdfast_rank::withdraw_demands();
+    }
 }
 
 fn ask(folder: &Path, wrapper: i32, is_offered: impl Fn() -> bool) -> Result<OwnedFd> {

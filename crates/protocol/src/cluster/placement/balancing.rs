@@ -19,6 +19,8 @@ const RECOVERED: u32 = 90;
 const WORTHWHILE: Busy = 400;
 /// What a rank costs away from its neighbours, in percent, since more of its messages cross the network.
 const SCATTERED: u32 = 140;
+/// With over so many machines for each spare, losses will soon need those, and their ranks would have to move twice more.
+const MACHINES_A_SPARE: usize = 8;
 
 /// The share of the time for which a machine's cores are busy, in hundredths of a percent.
 type Busy = u32;
@@ -145,6 +147,9 @@ impl Job {
         let is_slow = |(_, load): &(&MachineId, &Load)| load.busy > mean * SLOW / 100;
         let slow: Vec<_> = plan.loads.iter().filter(is_slow).map(|(id, _)| *id).collect();
         let mut last_takers = BTreeMap::new();
+        let spares = plan.loads.values().filter(|load| load.is_spare).count();
+        // About half of the spares are in the plan.
+        let favours_spares = plan.loads.len() <= 2 * spares * MACHINES_A_SPARE;
         while let Some((giver, load)) = slow.iter().map(|id| (*id, &plan.loads[id])).max_by_key(|(_, load)| load.busy) {
             if load.busy <= mean * RELIEVED / 100 || load.ranks.len() <= load.cores {
                 return;
@@ -156,12 +161,13 @@ impl Job {
             let can_take = |(id, load): &(&MachineId, &Load)| {
                 load.room > 0 && load.busy_with_a_stranger() < limit && !self.posts[rank.0 as usize].names(**id)
             };
-            // Slots are exceeded only once the spares have enough to do. Neighbours that stay together exchange less over
-            // the network, and make fewer copysets.
+            // Where spares are plenty, slots are exceeded only once those have enough to do. Neighbours that stay together
+            // exchange less over the network, and make fewer copysets.
             let preference = |(id, load): &(&MachineId, &Load)| {
                 let busy = load.busy_with_a_stranger();
                 let has_time = busy <= mean;
-                (!(has_time && load.is_spare), !(has_time && last_takers.get(&giver) == Some(*id)), busy)
+                let is_favoured = has_time && load.is_spare == favours_spares;
+                (!is_favoured, !(has_time && last_takers.get(&giver) == Some(*id)), busy)
             };
             let other = || plan.loads.iter().filter(can_take).min_by_key(preference).map(|(id, _)| *id);
             let Some(taker) = goes_back.or_else(other) else { return };
@@ -218,13 +224,17 @@ mod tests {
 
     /// Machines 1 to 8 have 16 ranks each, and 9 to 11 are spares.
     fn pool(cores: u32) -> Pool {
+        pool_of(8, cores)
+    }
+
+    fn pool_of(machines: u32, cores: u32) -> Pool {
         let mut pool = Pool::default();
-        for number in 1..=11 {
+        for number in 1..=u64::from(machines) + 3 {
             let (id, disk, name) = (MachineId(number), DiskId(number), format!("m{number}"));
             let hardware = MachineSpec { slots: 16, cores, memory: 1 << 30, ..MachineSpec::default() };
             pool.apply(&LogEntry::Join(MachineSpec { id, disk, address: name.clone(), name, ..hardware }.into()));
         }
-        pool.apply(&LogEntry::Submit(JobSpec { size: 128, balances: true, ..JobSpec::default() }.into()));
+        pool.apply(&LogEntry::Submit(JobSpec { size: 16 * machines, balances: true, ..JobSpec::default() }.into()));
         pool
     }
 
@@ -283,6 +293,14 @@ mod tests {
         assert!(balanced[0] <= 11 && balanced[6] + balanced[7] >= 37 && balanced[10] == 0, "{balanced:?}");
         pool.apply(&LogEntry::Seated(MachineId(2)));
         assert_eq!(residents(&pool), balanced);
+    }
+
+    #[test]
+    fn scarce_spares_are_left_for_losses_while_other_machines_have_time() {
+        let mut pool = pool_of(40, 1);
+        report(&mut pool, &[&[5][..], &[45; 30], &[70; 9]].concat());
+        let residents = |machine| pool.jobs[&JOB].posts.residents_of(MachineId(machine)).len();
+        assert!(residents(1) <= 11 && (41..=43).all(|spare| residents(spare) == 0));
     }
 
     #[test]

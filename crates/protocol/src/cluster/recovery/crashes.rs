@@ -36,7 +36,7 @@ impl Job {
         let repeats = !crash.is_from_outside && self.post(rank)?.crashes.clone().count(crash) >= REPEATS;
         let again = if is_unprotected { "" } else { " at the same point again and again" };
         let reason = format!("rank {rank} crashed{again}: {}", crash.description);
-        (is_unprotected || repeats).then_some(Ending { code: 128 + crash.signal, reason: Some(reason) })
+        (is_unprotected || repeats).then_some(Ending::new(128 + crash.signal, Some(reason)))
     }
 
     /// Ends a halt at a replay that has kept differing, if more tries may help.
@@ -46,6 +46,31 @@ impl Job {
             for rank in Vec::from_iter(self.ranks().filter(|(_, post)| post.crashes.own > 0).map(|(rank, _)| rank)) {
                 self.posts[rank.0 as usize].crashes.own = 0;
             }
+        }
+    }
+
+    /// To all but its own machine, a step of a deferred replay is a crash that does not count. True if the layout changed.
+    pub(in crate::cluster) fn next_process(
+        &mut self,
+        (rank, epoch): (Rank, Epoch),
+        depends: Stamp,
+        is_parked: bool,
+        view: View,
+    ) -> bool {
+        self.inherited_below = self.inherited_below.max(depends);
+        let Some(post) = self.running(rank, epoch) else { return false };
+        let host = post.host();
+        post.renew(post.place, Origin::Failure, view);
+        (post.crashed_on, post.parked_on) = (host, host.filter(|_| is_parked));
+        true
+    }
+
+    /// A rank that was parked on a machine which has departed is no survivor.
+    pub(in crate::cluster) fn forget_parked_on(&mut self, machine: MachineId) {
+        let unplaced = self.posts.unplaced().map(|(rank, _)| rank);
+        let ranks = unplaced.chain(self.posts.hosted_by(machine).iter().copied());
+        for rank in Vec::from_iter(ranks.filter(|rank| self.posts[rank.0 as usize].parked_on == Some(machine))) {
+            self.posts[rank.0 as usize].parked_on = None;
         }
     }
 
@@ -69,7 +94,7 @@ impl Job {
             return true;
         }
         // Without a holder, only this machine has the journal.
-        let can_leave = post.sources(members).next().is_some();
+        let can_leave = post.sources(members).next().is_some() && post.parked_on != Some(host);
         if can_leave && crash.is_from_outside && count >= REPEATS {
             let signal = crash.description.lines().next().unwrap_or_default().split('.').next().unwrap_or_default();
             self.unfit.insert(host, format!("rank {rank} is killed again and again, by {signal}; is memory short?"));

@@ -50,8 +50,8 @@ impl DryRun {
         if let Record::Attributes(..) | Record::Contents { .. } | Record::Appending { from: Some(_), .. } = record
             && let Entry::At(now) = self.entry(path)
             && let Ok(file) = now.symlink_metadata()
-            && self.unfenced.remove(&ends::key(&file))
-            && !own_appends::has_no_writer(&now)
+            && let Some(is_here) = self.unfenced.remove(&ends::key(&file))
+            && !(is_here && own_appends::has_no_writer(&now))
         {
             if file.nlink() == 1
                 && file.uid() == rustix::process::geteuid().as_raw()

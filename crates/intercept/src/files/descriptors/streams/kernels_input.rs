@@ -11,8 +11,7 @@ use std::mem::ManuallyDrop;
 use std::os::fd::{BorrowedFd, FromRawFd};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use crate::Kind;
-use crate::files::{borrowed, is_other_thread};
+use crate::files::borrowed;
 
 const COPY_MAX: u64 = 16 << 20;
 
@@ -21,6 +20,9 @@ static AWAITED: AtomicU64 = AtomicU64::new(0);
 
 /// The process has joined with such an input. A restored one may lack that, and must still use its records.
 static WAS_GIVEN: AtomicBool = AtomicBool::new(false);
+
+/// Among the keys of records.
+static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
 
 /// None unless it is a pipe, socket or file that may be read.
 fn input() -> Option<(BorrowedFd<'static>, rustix::fs::Stat)> {
@@ -33,23 +35,23 @@ fn input() -> Option<(BorrowedFd<'static>, rustix::fs::Stat)> {
 
 pub(in crate::files) fn note_at_start() {
     WAS_GIVEN.store(input().is_some(), Relaxed);
+    // An earlier program of this rank's has used others.
+    NEXT_KEY.store((9 << 60) + (holdfast_rank::position().0 << 32), Relaxed);
 }
 
-/// It is recorded, since a pipe's writer may be slower on a replay. A thread without MPI cannot do that.
+/// It is recorded, since a pipe's writer may be slower on a replay. The caller has the files, so any thread's come in order.
 pub(super) fn for_command() -> CommandInput {
     let find = || match input() {
         None => Some(CommandInput::Nothing),
         Some((file, status)) if FileType::from_raw_mode(status.st_mode).is_file() => rest_of_file(file, &status),
         Some((pipe, status)) => rest_of_stream(pipe, &status),
     };
-    match WAS_GIVEN.load(Relaxed) {
-        false => CommandInput::Nothing,
-        true if is_other_thread() => CommandInput::Idle,
-        true => {
-            let found = || frame(&find().unwrap_or(CommandInput::Unknown));
-            script::receive(&holdfast_rank::outcome_bytes(Kind::MachineFile as u8, found)[..]).expect("we made it")
-        }
+    if !WAS_GIVEN.load(Relaxed) {
+        return CommandInput::Nothing;
     }
+    let found = || Some(frame(&find().unwrap_or(CommandInput::Unknown)));
+    let record = holdfast_rank::keyed_outcome(NEXT_KEY.fetch_add(1, Relaxed), found).unwrap_or_default();
+    script::receive(&record[..]).expect("we made it")
 }
 
 fn rest_of_stream(pipe: BorrowedFd, status: &rustix::fs::Stat) -> Option<CommandInput> {

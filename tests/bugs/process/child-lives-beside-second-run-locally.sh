@@ -1,0 +1,3 @@
+#!/bin/sh
+# Bug A201.
+exec "$(dirname "$0")/child-lives-beside-second-run.py" local

@@ -1,0 +1,3 @@
+#!/bin/sh
+# Bug A201.
+exec "$(dirname "$0")/orphan-escapes-undo-log.py" left

@@ -1,0 +1,3 @@
+#!/bin/sh
+# Bug D9.
+exec "$(dirname "$0")/restart-keeps-commands-socket.py" child
