@@ -85,6 +85,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Packing by columns](packing.md)
 - [What idle time is good for](idle-time.md)
 - [The launcher and the command](launcher.md), and [`mpiexec`](mpiexec.md)
+- [Commands and options that were held back](held-back.md)
 - [A queue, a stop and a time limit](queue.md)
 - [A fleet that follows the work](fleet-size.md)
 - [Accounting for a job's wall time](accounting.md)

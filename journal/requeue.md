@@ -1,5 +1,7 @@
 # Running the command again
 
+`--requeue` is not shipped: see [what was held back](held-back.md).
+
 **Decision.** With `--requeue N`, a launcher whose job has ended in a `Setback` executes its own command line again.
 
 **Problem.** A trial of a lab's programs found three that one loss ends, since they have sockets or threads that write files. A batch system would have

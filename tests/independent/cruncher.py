@@ -136,11 +136,11 @@ class Run(gossip.Run):
             if not machine.holder:
                 self.lab.boot(machine)
                 self.shape(machine)
-        lines, known = read(self.stdout).count(b"\n"), len(self.lab.events("saved"))
+        known = len(self.lab.events("saved"))
 
         def has_gone_on() -> bool:
             saves = Counter(event["rank"] for event in self.lab.events("saved")[known:])
-            if read(self.stdout).count(b"\n") < lines + 2 * RANKS if "--requeue" in self.options.flags else min(saves[rank] for rank in range(RANKS)) < 2:
+            if min(saves[rank] for rank in range(RANKS)) < 2:
                 return False
             machines = self.lab.status().get("machines", [])
             return len(machines) == MACHINES and sum(each["coordinator"] for each in machines) == 5
@@ -175,8 +175,6 @@ def test(lab: powercut.Lab) -> tuple[bool, str]:
         (lab.folder / path.name).write_bytes(read(path))
     if run.launcher.process.poll() == 0:
         records, stdout = [parse(read(lab.job / f"record.{rank}")) for rank in range(RANKS)], read(run.stdout)
-        if "--requeue" in options.flags:  # Only the last run's lines count.
-            stdout = b"\n".join(stdout.splitlines()[-sum(map(len, records)) :])
         run.broken += wrong_output(records, parse(stdout))
         parts = [f"part.{rank}.{serial}" for rank in range(RANKS) for serial in range(options.files * len(records[0]))]
         run.broken += [f"P22: {name} has {read(lab.job / name)!r}" for name in parts if read(lab.job / name) != name.encode()]

@@ -30,7 +30,7 @@ KINDS = {
     "timers": ("--exchanges 30 --seconds 70 --flags '--checkpoint-every 4s --sync-determinants'", "calm"),
     "slow": ("--agents=--leave-if-slow", "slow_link power_cut"),
     "namesakes": ("--namesakes", "power_cut two_neighbours pause drain_by_name"),
-    "commands": ("", "array terminate"),
+    "commands": ("", "terminate"),
 }
 HARMS = ["cut_it", "cut_a_holder", "cut_a_neighbour", "pause_it", "notice_to_it", "break_its_connections", "cut_the_launcher", "cut_all", "spare_it"]
 
@@ -213,25 +213,6 @@ class Run(cruncher.Run):
 
     def calm(self, _: int) -> None:
         time.sleep(self.options.seconds)
-
-    def array(self, rank: int) -> None:
-        """Its members run beside the long job, and lose a machine."""
-        members, top = {*range(3, 10, 3), 20}, self.lab.job / f"array{self.lab.launches}"
-        for member in members:
-            (top / str(member)).mkdir(parents=True)
-        words = ["--detach", "--array", "3-9:3,20", "--wdir", top / "%a", "--checkpoint-every", "1s", "-n", 3, self.program, 1, 1, "%a", 300]
-        submitter = powercut.Launcher(self.lab, self.lab.desk, ["run", "--pool", self.lab.pool, *words])
-        numbers = list(map(int, submitter.stdout().split())) if submitter.wait(60) == 0 else []
-        self.linger(3)
-        self.cut(self.home(rank))
-        self.mend()
-        if len(set(numbers)) != len(members):
-            self.broken.append(f"P145: the array gave {numbers}: {submitter.last_words()}")
-        for member, number in zip(sorted(members), numbers):
-            follower = powercut.Launcher(self.lab, self.lab.desk, ["logs", "--pool", self.lab.pool, "--follow", number])
-            if follower.wait(GOES_ON_WITHIN) != 0 or follower.stdout().count(b"\n") != 900:
-                self.broken.append(f"P145: `logs` gave {follower.process.poll()} for member {member}: {follower.last_words()}")
-            self.broken += diffusion.wrong_output(top / str(member), 3, member, follower.stdout())
 
     def terminate(self, rank: int) -> None:
         """A second job's `mpiexec` gets SIGTERM as a machine is lost. Its restart must keep all that it had published."""

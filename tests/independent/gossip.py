@@ -24,7 +24,7 @@ from powercut import CannotRun, poll, read, sh, wait_for
 RUNS, RUN, FAR, BRIEF, OFFSETS = 40, 17, 30011, 200, (1, -1, 2, -2)
 MACHINES, RANKS, NOTICE, GOES_ON_WITHIN = 9, 6, 30, 120
 FAULTS = ["two_neighbours", "copyset", "blackout", "launcher", "all_but_one_copy", "notice", "staggered_notices", "notice_to_spares"]
-FAULTS += ["notice_amid_recovery", "stop", "stop_amid_a_loss", "burst", "last_output"]
+FAULTS += ["notice_amid_recovery", "burst", "last_output"]
 START = time.time()
 
 
@@ -92,7 +92,6 @@ class Run:
         self.lab, self.options, self.draw = lab, options, random.Random(options.seed)
         self.broken, self.done, self.restarts = [], Counter(), 0
         sh("mount", "-o", "remount,size=8G", lab.folder)
-        del lab.env["HOLDFAST_OVERSUBSCRIBE"]
         self.stdout = lab.job_on(lab.disk("desk", owner=lab.desk)).path / "stdout"
         self.stdout.touch()
         lab.desk.disks[0].sync()
@@ -101,7 +100,7 @@ class Run:
         for machine in lab.machines:
             self.shape(machine)
         self.program = lab.compile(str(HERE / "gossip.c"), "mpicc.mpich")
-        flags = ["--holders", options.holders, "--checkpoint-every", "3s", "--archive", self.archive, "--archive-every", "15s"]
+        flags = ["--checkpoint-every", "3s", "--archive", self.archive, "--archive-every", "15s"]
         flags += ["--auto-restart"] * ("burst" in options.only) + options.flags.split()
         self.launcher = lab.run("-n", RANKS, *flags, self.program, options.mode, stdout=self.stdout)
 
@@ -198,33 +197,6 @@ class Run:
         placed = [self.named(each["name"]) for each in self.lab.status()["machines"] if each["ranks"]]
         self.give_notice(list(dict.fromkeys(holders + [machine for machine in placed if machine not in map(self.home, range(RANKS))])))
 
-    def stop(self, _, meanwhile=lambda: None):
-        """Another job waits in the queue for the slots, and the restart then waits for that one."""
-        lab, old = self.lab, self.number()
-        events = lab.folder / f"queued{old}"
-        queued = powercut.Launcher(lab, lab.desk, ["run", "--pool", lab.pool, "--events", events, "-n", RANKS, "--wdir", lab.folder / "tmp", self.program, "fixed"])
-        (lab.folder / "tmp/stop").touch()
-        time.sleep(3)
-        if b'"started"' in read(events):
-            self.broken.append("P131: a job has started beside one that has the slots")
-        published = read(lab.job / "record.0")
-        stopper = powercut.Launcher(lab, lab.desk, ["stop", "--pool", lab.pool, old])
-        meanwhile()
-        if stopper.wait(GOES_ON_WITHIN) != 0 or self.launcher.wait(30) is None:
-            self.broken.append(f"P132: `stop` gave {stopper.process.poll()}: {stopper.last_words()}")
-        say("    the launcher gave", self.launcher.process.poll(), self.launcher.last_words())
-        self.restarts += 1
-        self.launcher = lab.launch("restart", self.archive, stdout=self.stdout)
-        if queued.wait(GOES_ON_WITHIN) != 0:
-            self.broken.append(f"P131: the queued job gave {queued.process.poll()}: {queued.last_words()}")
-        else:
-            self.broken += wrong_output(lab.folder / "tmp", queued.stdout().decode().splitlines(), False)
-        if self.goes_on() and not read(lab.job / "record.0").startswith(published):
-            self.broken.append("P132: work from before the `stop` was done again, and differently")
-
-    def stop_amid_a_loss(self, rank):
-        self.stop(rank, lambda: (self.linger(2), self.cut(self.home(rank))))
-
     def burst(self, _):
         self.destroy(*self.sparing_the_majority([self.copyset(rank) for rank in range(RANKS)]))
         self.restarts += 1
@@ -319,7 +291,6 @@ if __name__ == "__main__":
     parser.add_argument("--only", nargs="+", choices=FAULTS, default=FAULTS, metavar="FAULT", help=", ".join(FAULTS))
     parser.add_argument("--times", type=int, default=1, help="how often each fault comes")
     parser.add_argument("--mode", choices=["timed", "fixed"], default="timed", help="with `fixed` no outcome reaches the messages")
-    parser.add_argument("--holders", type=int, default=2)
     parser.add_argument("--mbit", type=int, default=100, help="what each machine can send")
     parser.add_argument("--flags", default="", help="more options for `holdfast run`")
     options = parser.parse_args()

@@ -28,7 +28,7 @@ class Pool:
         token = self.folder / "token"
         token.write_text(secrets.token_hex(32))
         token.chmod(0o600)
-        self.env = {**os.environ, "HOLDFAST_TOKEN_FILE": str(token), "HOLDFAST_OVERSUBSCRIBE": "1"}
+        self.env = {**os.environ, "HOLDFAST_TOKEN_FILE": str(token)}
 
     def __enter__(self):
         try:

@@ -72,7 +72,7 @@ fn setting(document: &str) -> &'static str {
         }
         "docs/recipes.md" => {
             "cp empty model; pool; holdfast use $POOL\n> mkdir member1\n>\nholdfast attach member3; rm model; cp logbook model
-            \n> holdfast run\n> holdfast stop\ntouch stop\n> holdfast restart\n> mkdir\n>\n> holdfast use\n>\nholdfast attach tides"
+            \ntouch stop\n> mkdir\n>\n> holdfast use\n>\nholdfast attach tides"
         }
         "docs/thousand-machines.md" => {
             "> make tarball\n>\nmkdir opt; cat > agent.sh <<'END'\n> tar\n>\nEND\ncat > launch.sh <<'END'\n> tar\n>\nEND

@@ -129,7 +129,6 @@ impl Job {
             unfit: None,
             own_signal: None,
             call_sites: Default::default(),
-            question: Default::default(),
             snapshot_wait: Default::default(),
             signal_stamps: Default::default(),
         };

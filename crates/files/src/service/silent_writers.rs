@@ -291,19 +291,6 @@ impl FileService {
         self.silent_writers.prune();
     }
 
-    /// For a job that has been queued: whether the launcher of one that `has_ended`, by its submitter, is still at work. It may
-    /// yet make last writes, or list its silent children. Once there is none, this job learns afresh of those.
-    pub fn awaits_earlier_launcher(&mut self, has_ended: impl Fn(u64) -> bool) -> bool {
-        let (directory, own) =
-            (self.silent_writers.directory.clone(), self.child_outputs.records().map(Path::to_owned));
-        let is_at_work = |it: PathBuf| submitter_of(&it).is_some_and(&has_ended) && has_launcher(&it);
-        let awaits = records_of_others(&directory, own.as_deref()).any(is_at_work);
-        if !awaits {
-            self.find_silent_writers(&directory, own.as_deref());
-        }
-        awaits
-    }
-
     /// Learns from this job's pool whether it `runs` the job of a submitter, and which machines are `live`.
     pub fn follow_neighbours(&mut self, runs: impl Fn(u64) -> bool, live: impl Iterator<Item = u64>) {
         let running = self.silent_writers.neighbours.iter().filter(|it| submitter_of(it).is_some_and(&runs));

@@ -51,7 +51,7 @@ impl Session {
     /// What the last launcher left unanswered has nowhere to go before the job is ours. After its end, its files may be another's.
     pub(super) fn begin_writing(&mut self) {
         let is_running = self.launcher.job().is_some_and(|(_, job)| job.ending.is_none());
-        self.writing = if is_running && self.may_use_files() { Writing::begin() } else { None };
+        self.writing = if is_running { Writing::begin() } else { None };
     }
 
     /// Returns the ranks whose scripts are to be started.

@@ -2,6 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// How the reason begins if the user has called a job off.
+pub const CANCELLED: &str = "the job was cancelled";
+
 /// How a job ended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]

@@ -48,7 +48,7 @@ fn quartile(values: impl Iterator<Item = u64>, quarters: usize) -> Option<u64> {
 fn is_undisturbed(pool: &Pool) -> bool {
     let is_settled = |post: &Post| post.is_secure() && post.host().is_some() && post.host() == post.home;
     pool.members.live.values().all(|member| !member.draining)
-        && pool.started().all(|(_, job)| job.pause(&pool.members).is_none() && job.posts.iter().all(is_settled))
+        && pool.running().all(|(_, job)| job.pause(&pool.members).is_none() && job.posts.iter().all(is_settled))
 }
 
 /// Whether ranks run on the machine, and its loss would cost nothing but their replay from a checkpoint.
@@ -64,8 +64,8 @@ fn can_lose_ranks_of(pool: &Pool, machine: MachineId) -> bool {
             && job.posts.hosted_by(machine).iter().all(|rank| job.saved_generation(*rank) > 0)
             && job.posts.iter().all(is_safe)
     };
-    pool.started().any(|(_, job)| !job.posts.hosted_by(machine).is_empty())
-        && pool.started().all(|(_, job)| can_lose(job))
+    pool.running().any(|(_, job)| !job.posts.hosted_by(machine).is_empty())
+        && pool.running().all(|(_, job)| can_lose(job))
 }
 
 impl Straggling {
@@ -102,7 +102,7 @@ impl Straggling {
 
     /// The peers' pace, if this machine is what has brought it down, and the last to leave has not done so in vain.
     fn pace_held_up(&mut self, pool: &Pool) -> Option<(JobId, u64)> {
-        let job = pool.started().last().map(|(id, _)| id);
+        let job = pool.running().last().map(|(id, _)| id);
         let last = pool.members.last_straggler.filter(|it| Some(it.job) == job);
         if (self.best.0, self.best.1) != (job, last.map(|it| it.machine)) {
             self.best = (job, last.map(|it| it.machine), 0);
@@ -127,11 +127,11 @@ impl Machine {
         let Some(disk) = straggling.disk.filter(|_| now >= straggling.sampled_at + SAMPLE_EVERY) else { return };
         straggling.sampled_at = now;
         let pool = &node.pool;
-        let hosting = || pool.started().filter(|(_, job)| !job.posts.hosted_by(me).is_empty());
+        let hosting = || pool.running().filter(|(_, job)| !job.posts.hosted_by(me).is_empty());
         let ranks = hosting().map(|(_, job)| job.posts.hosted_by(me).len()).sum();
         let written = hosting().filter_map(|(id, job)| Some(shares.get(&id)?.written(host.job(id, &job.spec))));
         node.health = Some(straggling.sample(disk, (ranks, is_undisturbed(pool).then(|| written.sum())), now));
-        let has_part = ranks > 0 || pool.started().any(|(_, job)| !job.posts.held_by(me).is_empty());
+        let has_part = ranks > 0 || pool.running().any(|(_, job)| !job.posts.held_by(me).is_empty());
         if let Some((job, pace)) = straggling.pace_held_up(pool).filter(|_| has_part && pool.can_spare(me)) {
             mark("a machine finds that it holds the jobs up");
             node.outbox.proposals.push(LogEntry::DrainStraggler(Straggler { machine: me, job, pace }));

@@ -23,7 +23,7 @@ impl Post {
 impl Job {
     /// The ranks that should have more copies on other live machines. A third counts only if the pool has a machine for it.
     pub fn short_of_copies(&self, members: &Members) -> impl Iterator<Item = Rank> {
-        let needs_copies = self.ending.is_none() && !self.is_queued() && self.spec.protect != Protect::None;
+        let needs_copies = self.ending.is_none() && self.spec.protect != Protect::None;
         let copies = move |post: &Post| post.sources(members).filter(|holder| post.place != Place::On(*holder)).count();
         let wanted = members.staying().count().saturating_sub(1).clamp(COPIES, self.spec.holders());
         self.ranks().filter(move |(_, post)| needs_copies && copies(post) < wanted).map(|(rank, _)| rank)
