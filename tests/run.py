@@ -18,6 +18,7 @@ class Target(schedule.Test):
     """A target of the Makefile. It has no namespaces, since it may fetch things."""
 
     target: str
+    only_computes = True
 
     @property
     def name(self):

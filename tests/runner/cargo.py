@@ -42,6 +42,10 @@ class RustTest(Test):
 
     needs_quiet_disk = needs_idle_cores
 
+    @property
+    def only_computes(self):
+        return not self.needs_idle_cores
+
     def run(self, cores):
         run = run_isolated(self.command, cores, SECONDS_MAX, self.folder, keeps_remains=True)
         return Result(self, Verdict.FAILED if run.code != 0 else Verdict.SKIPPED if self.is_ignored else Verdict.PASSED, run)

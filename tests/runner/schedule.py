@@ -9,18 +9,25 @@ from . import durations, processes
 LANE_WIDTH = 4
 # Tests mostly wait, but they work in bursts and have deadlines, so each is given more than it uses on average.
 CORES_MIN, HEADROOM = 2, 1.25
+# A test that has taken this long, or this much CPU time, is costly: a neighbour's burst could use up its slack.
+COSTLY = durations.Duration(seconds=40, cpu_seconds=25)
 
 
 class Stage(Enum):
-    """Tests start in this order, and the longest of each stage first. Only the first two stages must end before the next begins."""
+    """Tests start in this order, and the longest of each stage first. A stage ends before the next begins, unless that is in `OVERLAPPING`."""
 
     ALONE = "tests that need the machine to be idle"
     TIMED = "tests that bound a time, beside their like"
-    # A machine of their pools is given up after 0.8 s of silence, so they run before the scripts and linters load the disk.
+    # A machine of their pools is given up after 0.8 s of silence, so they run before the scripts load the disk.
     QUIET_DISK = "tests that need idle cores and a quiet disk"
     # Among narrow ones, these would wait for room until the end.
-    WIDE = "tests that fill most of a lane"
-    NARROW = "tests that share a lane"
+    WIDE = "scripts that have a lane each"
+    NARROW = "scripts that share a lane"
+    # Every sync waits for all that is being written to the file system, so no test with a deadline runs beside these.
+    HEAVY_WRITERS = "scripts that write gigabytes, one at a time, and tests that only compute"
+
+
+OVERLAPPING = Stage.WIDE, Stage.NARROW
 
 
 class Test:
@@ -30,6 +37,8 @@ class Test:
     is_timed = False
     needs_quiet_disk = False
     needs_idle_cores = False
+    needs_whole_disk = False
+    only_computes = False
 
     def __str__(self):
         return self.name
@@ -37,8 +46,9 @@ class Test:
     def share(self):
         """The part of a lane that it takes."""
         seconds, cpu_seconds = durations.of(self.name)
+        is_costly = seconds >= COSTLY.seconds or cpu_seconds >= COSTLY.cpu_seconds
         cores = max(CORES_MIN, HEADROOM * cpu_seconds / max(seconds, 1))
-        return 1 if self.needs_idle_cores else min(1, cores / LANE_WIDTH)
+        return 1 if self.needs_idle_cores or is_costly else min(1, cores / LANE_WIDTH)
 
     def stage(self):
         if self.needs_idle_machine:
@@ -47,6 +57,8 @@ class Test:
             return Stage.TIMED
         if self.needs_quiet_disk:
             return Stage.QUIET_DISK
+        if self.needs_whole_disk or self.only_computes:
+            return Stage.HEAVY_WRITERS
         return Stage.WIDE if self.share() > 0.5 else Stage.NARROW
 
 
@@ -68,9 +80,12 @@ class Machine:
 
     def start_one_of(self, tests):
         """Starts the first that there is room for, and returns it."""
-        stages = {test.stage() for test, _ in self.running.values()}
-        if Stage.ALONE in stages or (Stage.TIMED in stages and not tests[0].is_timed):
+        running, stage = [test for test, _ in self.running.values()], tests[0].stage()
+        stages = {test.stage() for test in running}
+        if Stage.ALONE in stages or (stages - {stage} and (Stage.TIMED in stages or stage not in OVERLAPPING)):
             return None
+        if any(test.needs_whole_disk for test in running):
+            tests = [it for it in tests if not it.needs_whole_disk]
         lane = max(self.lanes, key=Lane.room)
         room = lane.room()
         if test := next((it for it in tests if it.share() <= room), None):
@@ -87,7 +102,7 @@ class Machine:
 
 def run_all(tests):
     """Yields each test's result as it ends."""
-    longest_first = sorted(tests, key=lambda it: durations.of(it.name).seconds, reverse=True)
+    longest_first = sorted(tests, key=lambda it: (it.needs_whole_disk, durations.of(it.name).seconds), reverse=True)
     with ThreadPoolExecutor(len(tests)) as threads, processes.interrupted_afterwards():
         machine = Machine(threads)
         for stage in Stage:

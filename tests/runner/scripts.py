@@ -12,7 +12,7 @@ from .results import Result, Verdict
 from .schedule import Test
 
 FOLDER = ROOT / "tests/bugs"
-HEADER = re.compile(r"#!.*\n# Bug ([A-Z]\d+)\.( Expected to fail\.)?\n(?:# Needs (idle cores|an idle machine)\b)?")
+HEADER = re.compile(r"#!.*\n# Bug ([A-Z]\d+)\.( Expected to fail\.)?\n(?:# Needs (idle cores|an idle machine|the whole disk)\b)?")
 SECONDS_MAX = 900
 HOLDS, SHOWS, SKIPPED = 0, 1, 77
 
@@ -24,6 +24,7 @@ class Script(Test):
     is_open: bool
     needs_idle_cores: bool
     needs_idle_machine: bool
+    needs_whole_disk: bool
 
     @property
     def name(self):
@@ -50,7 +51,7 @@ def find():
     for path in sorted(FOLDER.glob("*/*")):
         if path.suffix in (".py", ".sh") and (header := HEADER.match(path.read_text())):
             yield Script(path, header[1], is_open=bool(header[2]), needs_idle_cores=bool(header[3]),
-                         needs_idle_machine=header[3] == "an idle machine")
+                         needs_idle_machine=header[3] == "an idle machine", needs_whole_disk=header[3] == "the whole disk")
 
 
 def prepare(scripts):

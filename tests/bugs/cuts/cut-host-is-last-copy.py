@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S11.
-# Needs idle cores, since 15,000 steps on eleven machines must end within a limit.
+# Needs an idle machine, since 15,000 steps on eleven machines must end within a limit.
 """A rank's machine is cut off for 5 s, unharmed, while both of its holders are destroyed. The job must go on.
 
 Its live process is then the rank's only state. `cut-host-is-last-copy.py control` makes no cut. As root, with iproute2.

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug M16.
+# Needs idle cores, since it writes over a gigabyte.
 """No fault. Many polls between two receives move the whole backlog into the rank's own memory, so its sender is never held back."""
 import sys
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug M16.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """No fault. A poll for a control message moves the whole backlog into the rank's own memory, so its sender is never held back."""
 import sys
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug M16.
+# Needs idle cores, since it writes over a gigabyte.
 """No fault. A thread that waits for room in the log keeps out the one that would receive, so the logs must hold the whole stream."""
 import sys
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug K7.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """An agent gets SIGTERM while its rank's holders have slow links. It must stay until the rank's new machine has its own copy."""
 import sys
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug T20.
+# Needs idle cores, since it writes over a gigabyte.
 """Each of three machines runs one rank of 50 MiB and two of 31, which is 36% of its memory. All lose power, and return with their
 disks. The job must resume by itself."""
 import sys

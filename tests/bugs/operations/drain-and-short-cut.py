@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S7.
-# Needs idle cores, since its faults must land within a short time.
+# Needs the whole disk, since it writes about 9 GB, and its faults must land within a short time.
 """A rank's machine and both holders are being drained when they are cut off for a second. Once the network is back the job
 must go on, as it does if they are not being drained (the argument `control`)."""
 import subprocess

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug T14.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """A lost rank goes to a spare whose mount of the job's directory hangs. The job must say so, and go on when the mount does.
 
 With the argument `lasting` it hangs for good, and the rank must go elsewhere."""

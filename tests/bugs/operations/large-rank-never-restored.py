@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug S9.
+# Needs the whole disk, since it writes about 13 GB.
 """Each rank takes 40% of its machine, and the job runs and saves without a warning. One machine is lost. There are three
 empty ones just like it, so the job must go on.
 

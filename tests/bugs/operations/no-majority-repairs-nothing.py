@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S2.
-# Needs idle cores, since the job has 20 s for its recovery and 600 steps.
+# Needs an idle machine, since the job has 20 s for its recovery and 600 steps.
 """Three of the five coordinators are off. Meanwhile the machines of the other copyset go one at a time, each replaced at
 once. When the coordinators are back, and the other two are declared destroyed, the job must go on."""
 import sys

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug T1.
+# Needs idle cores, since it writes over a gigabyte.
 """Rank 0 has 120 MiB, and eleven others have next to nothing. Of four machines with 1 GiB each, one with three small ranks is
 lost. The job must go on with the other three."""
 import sys

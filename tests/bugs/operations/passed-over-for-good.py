@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug S12.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """Machines cannot start a rank for a few seconds, just when another is lost. The job must resume when they can again.
 
 Their agents are at RLIMIT_NOFILE. With the argument `disks`, their disks are full instead; that needs loop mounts and mkfs.ext4."""

@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug S842.
+# Needs idle cores, since it writes over a gigabyte.
 """Data folders are put back from copies, and nobody syncs those. A power cut under a later job then empties the file that says which
 disk each is, so the machines return as strangers and the job waits for ever for the checkpoints that they have."""
 import powercut as pc

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug L3.
+# Needs idle cores, since it writes over a gigabyte.
 """Files that other ranks had closed before a barrier must be whole when the job ends by MPI_Abort. No fault is injected."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug W5.
+# Needs idle cores, since it writes over a gigabyte.
 """A job must not end with 0 if a loss has cut off what a rank's child left running. Work that had ended must not run again."""
 import os
 import signal

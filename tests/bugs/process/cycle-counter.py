@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug C1.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """A replay reads the cycle counter as the first run did, in a program and in a plug-in, from the start and from a checkpoint."""
 from harness import Job, build, fresh, main
 

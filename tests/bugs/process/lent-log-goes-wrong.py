@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug M53.
+# Needs idle cores, since it writes over a gigabyte.
 """A log that a rank and its child both write must have one run's bytes, once, after a lost rank, an `attach` or a `restart`."""
 import subprocess
 import sys

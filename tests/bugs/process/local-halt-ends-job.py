@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug S13.
+# Needs idle cores, since it writes over a gigabyte.
 """In a local pool a rank's machine and both holders lose power, and with it the last determinants. The job must halt, not end,
 and go on when its user agrees."""
 import sys

@@ -1,5 +1,6 @@
 #!/usr/bin/env -S python3 -B
 # Bug C5.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """A replay gets the signals of timers and of other processes where the first run did, and the launcher passes each of its own on once."""
 import os
 import signal

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug M710.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """A thread runs one command again and again, and that holds the time. A replay must not wait at each start."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug S11.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """A rank's machine loses power and comes back with its disk, while both of its holders are destroyed. The job must go on, and
 no rank may go back past its saved checkpoint."""
 

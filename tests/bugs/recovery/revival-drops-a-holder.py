@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug S3.
-# Needs idle cores, since it fails if a healthy machine is given up.
+# Needs the whole disk, since it writes about 20 GB, and fails if a healthy machine is given up.
 """After a power cut to the pool, one machine is lost. The other holder has the saved checkpoint, so the job must go on.
 
 One holder loses power 0.7 s before the rest. Everything comes back with its disk. As the ranks are being restored, the

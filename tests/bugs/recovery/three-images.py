@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug H8.
-# Needs idle cores, since it looks for the own copies as soon as the ranks are saved.
+# Needs the whole disk, since it writes about 25 GB, and looks for the own copies as soon as the ranks are saved.
 """docs/faults.md sizes a disk for two images of each rank that it holds or runs. This counts the images on each disk while
 ranks are killed between their seal and their generation's commit. With `--control` nothing is killed.
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug H6.
+# Needs idle cores, since it writes over a gigabyte.
 """Senders wait at full logs for good, and the job says `running`, because a third rank polls only every 5 s (promise 7)."""
 import sys
 sys.dont_write_bytecode = True

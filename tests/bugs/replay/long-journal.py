@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Bug H9.
-# Needs idle cores, since it fails if a healthy machine is given up.
+# Needs the whole disk, since it writes about 30 GB, and fails if a healthy machine is given up.
 """A rank with 1.1 GB of determinants is restored. Its holders stand still to send them, and are given up in turn.
 
 It takes about two minutes, and needs 10 GB of memory and 6 GB of disk.

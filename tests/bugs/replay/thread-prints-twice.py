@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug R3.
+# Needs the whole disk, since it writes about 14 GB.
 """What a second thread prints just after a snapshot is counted into the checkpoint, and printed again by the next process."""
 import sys
 sys.dont_write_bytecode = True

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug X16.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """A file that only its owner may read is private at any depth of the home folder. Data and software beside it are not."""
 import sys; sys.dont_write_bytecode = True
 from lab import *

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 # Bug X17.
+# Needs idle cores, since a wait takes over a third of its limit beside others.
 """Ranks change words all over the memory that they share with their agents. That may cost their own job, and nothing else."""
 import sys; sys.dont_write_bytecode = True
 from lab import *
