@@ -16,7 +16,7 @@ def scenario(lab):
     lab.start("run", "-n", 1, "--protect", "none", buggy, "smash").ends(134, "  at smash (buggy.c:")
     check(not list(lab.work.glob("core*")), "a core file that nobody has asked for")
     resource.setrlimit(resource.RLIMIT_CORE, (hard, hard))
-    crashed = lab.start("run", "-n", 1, buggy, "null").ends(139, "  at advect (buggy.c:9)\n  at main (buggy.c:")
+    crashed = lab.start("run", "-n", 1, buggy, "null").ends(139, "  at advect (buggy.c:7)\n  at main (buggy.c:")
     print(crashed.said())
     if hard != 0 and Path("/proc/sys/kernel/core_pattern").read_text().startswith("core"):
         check(list(lab.work.glob("core*")) and "core file" in crashed.said(), "no core file")
