@@ -25,6 +25,8 @@ class Stage(Enum):
     NARROW = "scripts that share a lane"
     # Every sync waits for all that is being written to the file system, so no test with a deadline runs beside these.
     HEAVY_WRITERS = "scripts that write gigabytes, one at a time, and tests that only compute"
+    # Some fill memory or disks, or stall for minutes.
+    OPEN = "scripts of open bugs"
 
 
 OVERLAPPING = Stage.WIDE, Stage.NARROW
@@ -39,6 +41,7 @@ class Test:
     needs_idle_cores = False
     needs_whole_disk = False
     only_computes = False
+    is_open = False
 
     def __str__(self):
         return self.name
@@ -51,6 +54,8 @@ class Test:
         return 1 if self.needs_idle_cores or is_costly else min(1, cores / LANE_WIDTH)
 
     def stage(self):
+        if self.is_open:
+            return Stage.OPEN
         if self.needs_idle_machine:
             return Stage.ALONE
         if self.is_timed:
