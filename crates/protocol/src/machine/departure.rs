@@ -11,6 +11,12 @@ impl Machine {
         self.has_copies_to_hand_on() || self.has_unreplaced_copy || self.node.pool.counts_on(self.spec.disk)
     }
 
+    /// Whether a job may depend on this machine's seat, even if that is out of touch just now.
+    pub fn has_needed_seat(&self) -> bool {
+        let pool = &self.node.pool;
+        pool.running().next().is_some() && pool.members.judges().any(|judge| judge == self.spec.id)
+    }
+
     /// Until a majority vouches for the cluster log, that may count copies on machines which are long gone.
     pub(super) fn has_copies_to_hand_on(&self) -> bool {
         let lacks_news = self.adrift.is_some() || self.node.majority_at.is_none();
