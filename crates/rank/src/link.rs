@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU64, Ordering::*};
 /// Whether the send in progress is unhurried, and whether one has been since the last [`crate::hurry`].
 pub(crate) static UNHURRIED: AtomicBool = AtomicBool::new(false);
 pub(crate) static LEFT_WORD: AtomicBool = AtomicBool::new(false);
+/// Whether the rank can replay. A signal's handler cannot look at the ticket.
+pub(crate) static IS_PROTECTED: AtomicBool = AtomicBool::new(false);
 /// The process's process slot, for what must not enter the runtime, such as a signal handler.
 pub(crate) static PROCESS_SLOT: AtomicPtr<ProcessSlot> = AtomicPtr::new(std::ptr::null_mut());
 

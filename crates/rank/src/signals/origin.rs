@@ -4,7 +4,7 @@ use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use holdfast_shm::Mail;
-use rustix::process::Pid;
+use rustix::process::{Pid, WaitId, WaitIdOptions, getpgid, getpgrp, getpid, getppid, waitid};
 
 use super::{kernel, reminder};
 
@@ -25,6 +25,14 @@ pub fn collecting<T>(wait: impl FnOnce() -> T) -> T {
 
 fn has_had_children() -> bool {
     IS_COLLECTING.load(Relaxed) || holdfast_image::has_children()
+}
+
+/// Whether that process is the rank, a wrapper around it, or one that it has started. One that has ended may have been a child.
+fn is_family(process: Pid) -> bool {
+    let is_child =
+        || waitid(WaitId::Pid(process), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok();
+    getppid() == Some(process)
+        || getpgid(Some(process)).map_or_else(|_| has_had_children(), |group| group == getpgrp() || is_child())
 }
 
 /// What timers, users and scripts send. A profiler's `SIGPROF` is of no use at another moment.
@@ -52,7 +60,8 @@ pub(super) enum Origin {
     Other,
     /// The rank or its child, which send it again in a replay. Its handler runs at once.
     Family,
-    /// `SIGTERM` or its like, which concerns one machine, and must not follow the rank to the next. Its handler runs at once.
+    /// `SIGTERM` or its like, which concerns one machine, and must not follow the rank to the next. Its handler runs at once,
+    /// or not at all if it [is a stranger's](Details::is_strangers_shutdown).
     Machine,
     /// `abort`, or another process's `SIGABRT`. Its handler runs at once.
     Abort,
@@ -92,9 +101,17 @@ impl Details {
             _ if self.signal() == libc::SIGQUIT => Origin::Family,
             libc::SI_KERNEL => Origin::Timer,
             libc::SI_TIMER => Origin::Other,
-            _ if sender as i32 == rustix::process::getpid().as_raw_pid() || has_had_children() => Origin::Family,
+            _ if sender as i32 == getpid().as_raw_pid() || has_had_children() => Origin::Family,
             _ => Origin::Other,
         }
+    }
+
+    /// Whether a process outside the job asks the rank to end, as at its machine's shutdown.
+    pub fn is_strangers_shutdown(self) -> bool {
+        let [_, code, sender, _] = self.0;
+        may_be_shutdowns(self.signal())
+            && matches!(code as c_int, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL)
+            && !Pid::from_raw(sender as i32).is_some_and(is_family)
     }
 
     /// For one of the launcher's.
@@ -112,13 +129,13 @@ impl Details {
 
     /// To the process, so that any thread may wait for it. Only the first may give it the kernel's own codes.
     pub fn send_again(self) {
-        let (whole, process) = ([self.0, [0; 4], [0; 4], [0; 4]], rustix::process::getpid().as_raw_pid() as usize);
+        let (whole, process) = ([self.0, [0; 4], [0; 4], [0; 4]], getpid().as_raw_pid() as usize);
         // SAFETY: the details are as long as a `siginfo_t`.
         unsafe { kernel(libc::SYS_rt_sigqueueinfo, [process, self.signal() as usize, whole.as_ptr() as usize, 0]) }
     }
 
     pub fn send_to(self, thread: Pid) {
-        let (whole, process) = ([self.0, [0; 4], [0; 4], [0; 4]], rustix::process::getpid().as_raw_pid() as usize);
+        let (whole, process) = ([self.0, [0; 4], [0; 4], [0; 4]], getpid().as_raw_pid() as usize);
         let arguments = [process, thread.as_raw_pid() as usize, self.signal() as usize, whole.as_ptr() as usize];
         // SAFETY: the details are as long as a `siginfo_t`.
         unsafe { kernel(libc::SYS_rt_tgsigqueueinfo, arguments) }
