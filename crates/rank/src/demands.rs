@@ -15,7 +15,7 @@ const LOOKS_MAX: u32 = 30_000;
 const SHARE_OF_RUN: f64 = 0.05;
 const SHORTEST_RUN: f64 = 60.0;
 
-/// Set amid a snapshot. After a restore the other threads run before the arena is mapped, and must not look at the process slot.
+/// Set amid a snapshot. After a restore the other threads run before the process slot has its demands back.
 pub(crate) static IS_CAPTURED: AtomicBool = AtomicBool::new(false);
 
 #[inline]

@@ -39,7 +39,11 @@ pub(crate) fn ticket_in(file: impl std::os::fd::AsFd) -> Option<Ticket> {
 impl Link {
     /// Takes the process slot that the inherited ticket names, unless the process has it by an exec state.
     pub fn open(exec_state: Option<&ExecState>) -> Result<Link, String> {
-        let is_new = exec_state.is_none();
+        Link::map(exec_state)?.announce(exec_state.is_none())
+    }
+
+    /// The first half of [`Link::open`], after which any thread may look at the process slot. It takes no lock but the private heap's.
+    pub fn map(exec_state: Option<&ExecState>) -> Result<Link, String> {
         let ticket = exec_state.map(|exec_state| exec_state.ticket.clone()).or_else(read_ticket);
         let ticket = ticket.ok_or("the descriptors that Holdfast gave this rank were closed before MPI_Init, or it has already run an MPI program. \
              Give HOLDFAST_ATTACH=init to a helper that is only linked against MPI, such as ncdump")?;
@@ -49,7 +53,14 @@ impl Link {
         // SAFETY: the agent set these up for the arena, and an earlier link is forgotten rather than dropped.
         let [memory, spill, doorbell] = descriptors::ARENA.map(|raw| unsafe { OwnedFd::from_raw_fd(raw) });
         let arena = Arena::join(memory, spill, doorbell).map_err(|error| format!("cannot map the log: {error}"))?;
-        let mut link = Link { arena, replay_start: ticket.replay, ticket };
+        let link = Link { arena, replay_start: ticket.replay, ticket };
+        PROCESS_SLOT.store(std::ptr::from_ref(link.process_slot()).cast_mut(), Relaxed);
+        Ok(link)
+    }
+
+    /// The second half. The process `is_new` to its slot unless it has that by an exec state.
+    pub fn announce(self, is_new: bool) -> Result<Link, String> {
+        let mut link = self;
         let pid = rustix::process::getpid().as_raw_nonzero().get() as u32;
         let last = link.process_slot().pid.swap(pid, SeqCst);
         if is_new && last != 0 {
@@ -59,7 +70,6 @@ impl Link {
         // Under a wrapper script this process is not the agent's child, and would outlive a killed agent.
         let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
         CLOCK.start(link.ticket.launched);
-        PROCESS_SLOT.store(std::ptr::from_ref(link.process_slot()).cast_mut(), Relaxed);
         if is_new && let Some(reason) = crate::installed::seen().find_difference(&mut link) {
             link.note(&Note::CannotRun(reason));
             crate::runtime::exit(holdfast_image::RESTORE_FAILED);
