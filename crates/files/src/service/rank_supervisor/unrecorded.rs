@@ -63,7 +63,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
 
     /// If the call is the rank's own, and so made without libc: whether that replays.
     pub(super) fn as_raw(&self, call: &seccomp_notif) -> Option<bool> {
-        self.rank.process().filter(|(rank, _)| is_thread_of(*rank, call.pid)).map(|(_, is_replaying)| is_replaying)
+        self.joined.filter(|(rank, _)| is_thread_of(*rank, call.pid)).map(|(_, is_replaying)| is_replaying)
     }
 
     pub(super) fn refuse_raw(&self, call: &seccomp_notif, verb: &str, path: &Path) -> Result<()> {
@@ -89,7 +89,7 @@ impl<Rank: SupervisedRank> Server<Rank> {
     pub(super) fn as_unannounced(&self, call: &seccomp_notif) -> Option<bool> {
         let is_no_first_run = || self.episode.first_runs_from.is_none_or(|from| has_begun_before(call.pid, from));
         let is_stranger = self.raw_calls.is_some() && is_no_first_run() && !self.guards.has(call.pid);
-        let (rank, is_replaying) = self.rank.process().filter(|_| is_stranger)?;
+        let (rank, is_replaying) = self.joined.filter(|_| is_stranger)?;
         let has_wrapper = parent_of(&rank) != Some(std::process::id());
         (!has_wrapper || std::iter::successors(Some(call.pid), parent_of).any(|it| it == rank)).then_some(is_replaying)
     }
