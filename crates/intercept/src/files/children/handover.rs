@@ -1,9 +1,11 @@
 //! What becomes of the children's output when one of them takes the rank's place.
 
+use holdfast_files::wire::supervisor::VERIFY;
 use std::cell::RefCell;
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
 
+use super::monitor::Monitor;
 use super::{Child, with_children};
 use crate::files::descriptors::Description;
 
@@ -14,6 +16,13 @@ pub(in crate::files) type Gathered = Vec<(u64, Vec<Vec<u8>>)>;
 pub(in crate::files) enum Redirection {
     Stream(OwnedFd),
     File(Rc<RefCell<Description>>),
+}
+
+/// Returns once the guards have given the verdicts that they are busy with, and the supervisor has carried those out.
+pub(in crate::files) fn await_verdicts() {
+    with_children(|children| Monitor::empty_pipes(children.all.iter_mut().filter_map(|it| it.monitor.as_mut())));
+    // It hears the guards before it takes the next call.
+    crate::supervisor::request(VERIFY, 0).ok();
 }
 
 /// Also ends the transcript, which can never be whole.
