@@ -31,9 +31,16 @@ pub(super) fn has_setting(process: &Path, setting: &str) -> bool {
     fs::read(process.join("environ")).is_ok_and(|it| it.split(|byte| *byte == 0).any(|it| it == setting.as_bytes()))
 }
 
-/// One of those writers that is not of the child's `job`.
-fn other_writer(file: &File, job: u32) -> Option<PathBuf> {
-    writers_of(file).into_iter().find(|process| !has_setting(process, &format!("HOLDFAST_JOB={job}")))
+/// False once that `process` has begun to exit. It loses its environment before its descriptors, so ask this after any other look.
+pub(super) fn still_runs(process: &Path) -> bool {
+    let status = fs::read(process.join("stat")).unwrap_or_default();
+    let flags = String::from_utf8_lossy(&status).rsplit(") ").next().and_then(|it| it.split(' ').nth(6)?.parse().ok());
+    flags.is_some_and(|it: u32| it & libc::PF_EXITING as u32 == 0)
+}
+
+/// Whether such a writer is not of the child's `job`.
+fn is_other_writer(process: &Path, job: u32) -> bool {
+    !has_setting(process, &format!("HOLDFAST_JOB={job}")) && still_runs(process)
 }
 
 /// What the user is told of one of the job's own files that could not be fenced, and `why`.
@@ -61,7 +68,7 @@ impl OpenFiles {
             return Err("it is another user's".into());
         } else if self.paths.access(&path.with_file_name("")) != Access::Write {
             return Err("the job may not write its folder".into());
-        } else if let Some(process) = other_writer(&file, job) {
+        } else if let Some(process) = writers_of(&file).into_iter().find(|it| is_other_writer(it, job)) {
             return Err(format!("process {} is writing it too", process.file_name().unwrap_or_default().display()));
         }
         self.swap((&file, &old), &place, Some(&*kept).filter(|_| keeps)).map_err(failed)?;
@@ -85,5 +92,26 @@ impl OpenFiles {
             self.replace_file(id, &copy)?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::process::{Command, Stdio};
+
+    use rustix::process::{Pid, WaitId, WaitIdOptions, waitid};
+
+    use super::*;
+
+    #[test]
+    fn a_writer_that_ends_after_it_was_found_bars_no_copy() {
+        let mut writer = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let process = PathBuf::from(format!("/proc/{}", writer.id()));
+        assert!(is_other_writer(&process, 1));
+        drop(writer.stdin.take());
+        waitid(WaitId::Pid(Pid::from_child(&writer)), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).unwrap();
+        assert!(!is_other_writer(&process, 1));
+        writer.wait().unwrap();
+        assert!(!is_other_writer(&process, 1));
     }
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
-use super::fence::{has_setting, unfenced, writers_of};
+use super::fence::{has_setting, still_runs, unfenced, writers_of};
 use crate::service::child_outputs::Parent;
 use crate::service::guards::tree_of;
 use crate::service::identity::Identity;
@@ -51,7 +51,7 @@ fn local_writers(path: &Path) -> Vec<(PathBuf, Option<u64>)> {
 impl FileService {
     /// For any open that [`takes_over`] the file at `path`. It goes by what the launcher has heard, which on a local pool is nothing.
     pub(super) fn fence_lost_children(&mut self, path: &Path, flags: OFlags) {
-        let has_command = || local_writers(path).iter().any(|(_, tree)| tree.is_none());
+        let has_command = || local_writers(path).iter().any(|(process, tree)| tree.is_none() && still_runs(process));
         self.fence_own(path, flags, None, None, has_command);
     }
 
@@ -63,7 +63,8 @@ impl FileService {
             tree.is_some_and(|it| it != open.tree) && settings.iter().all(|it| has_setting(process, it))
         });
         let known = (open.is_lent || !first_run.is_empty()).then_some(job);
-        self.fence_own(&path, OFlags::from_bits_retain(open.flags), Some(parent), known, || !others.is_empty());
+        let has_other_writer = || others.iter().any(|(process, _)| still_runs(process));
+        self.fence_own(&path, OFlags::from_bits_retain(open.flags), Some(parent), known, has_other_writer);
     }
 
     /// With a `known` job, a child of that may write the file whatever is listed. If no copy can take its place, an open that
