@@ -47,7 +47,9 @@ def archive(lab):
                     "--events", events, lab.probe, "system", plant, "await", "never")
     made = lambda: sorted(path.name[:6] for path in outside.iterdir() if path != index)
     is_replaced = lambda: index.read_bytes() != b"untouched\n"
-    until(lambda: is_replaced() or lab.events(events, "archived") or job.poll() is not None, 15)
+    until(lambda: "system: status" in job.text() or job.poll() is not None, 60)
+    earlier = lab.events(events, "archived")
+    until(lambda: is_replaced() or lab.events(events, "archived") != earlier or job.poll() is not None, 15)
     need("system: status" in job.text(), "the job did not run: " + job.text()[-300:])
     return ([f"through its archive it made {made()} in ~/outside"] * bool(made())
             + ["and replaced ~/outside/index"] * is_replaced())
