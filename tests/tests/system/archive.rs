@@ -144,6 +144,18 @@ pub fn kill(job: Job) -> String {
     job.finish().stdout
 }
 
+/// Deletes the copies that a restart has named on `stderr`. The one request amid which a launcher was killed leaves it in doubt
+/// who has last changed its files, of which a rename has two.
+pub fn delete_copies_after_kill(site: &Site, stderr: &str) {
+    let copies = Vec::from_iter(stderr.lines().filter_map(|line| line.split_once("so a copy is kept as ")));
+    assert!(copies.len() <= 2, "{stderr}");
+    let copies = Vec::from_iter(copies.iter().map(|(_, copy)| site.path("work").join(copy)));
+    for copy in &copies {
+        fs::remove_file(copy).and_then(|()| fs::remove_dir(copy.parent().unwrap())).unwrap();
+    }
+    copies.first().inspect(|copy| fs::remove_dir(copy.ancestors().nth(2).unwrap()).unwrap());
+}
+
 /// Has `historian` go on for a while and end, which it does with code 0 only if its files are right. Insists that what is
 /// left of the `earlier` stdout, and then its own, have each step once and with the time that its files have. Returns stderr.
 pub fn finish_historian(site: &Site, earlier: &str, mut job: Job) -> String {
@@ -189,6 +201,7 @@ fn a_job_that_prints_times_and_shares_files_needs_only_its_archive_and_a_copy_of
     let mut job = pool.holdfast("restart", "archive");
     job.until_printed(20);
     assert!(job.stderr().contains("goes back to the line"), "{}", job.stderr());
+    delete_copies_after_kill(&pool.site, &job.stderr());
     let more = cancel(&pool, job, 1).stdout;
     printed.truncate(printed.rfind(&more[..more.find(" at ").unwrap() + 4]).unwrap());
     finish_historian(&pool.site, &(printed + &more), pool.holdfast("restart", "archive"));

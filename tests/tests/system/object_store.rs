@@ -6,7 +6,9 @@ use holdfast_testbed::cores::Lane;
 use holdfast_testbed::object_store::{BUCKET, KEY, ObjectStore};
 use holdfast_testbed::site::Site;
 
-use crate::archive::{archived_sets, compile, finish_historian, names_in, object_of, truncate, until_archived};
+use crate::archive::{
+    archived_sets, compile, delete_copies_after_kill, finish_historian, names_in, object_of, truncate, until_archived,
+};
 use crate::trial::{hardware, pool};
 
 const PLACE: &str = "s3://models/run/7";
@@ -105,6 +107,7 @@ fn a_lost_pool_restarts_from_before_a_torn_upload_and_a_truncated_object_through
     store.kill();
     job.until("it said why it waits", |job| job.stderr().contains("still reading ranks from the archive"));
     store.host.drop_nothing();
+    delete_copies_after_kill(site, &job.stderr());
     store.start();
     let stderr = finish_historian(site, &printed, job);
     assert!(stderr.contains(&format!("passing over generation {}", sets[0])), "{stderr}");
