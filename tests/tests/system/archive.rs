@@ -151,7 +151,8 @@ pub fn delete_copies_after_kill(site: &Site, stderr: &str) {
     assert!(copies.len() <= 2, "{stderr}");
     let copies = Vec::from_iter(copies.iter().map(|(_, copy)| site.path("work").join(copy)));
     for copy in &copies {
-        fs::remove_file(copy).and_then(|()| fs::remove_dir(copy.parent().unwrap())).unwrap();
+        assert!(copy.exists(), "{stderr}");
+        fs::remove_dir_all(copy.parent().unwrap()).unwrap();
     }
     copies.first().inspect(|copy| fs::remove_dir(copy.ancestors().nth(2).unwrap()).unwrap());
 }
