@@ -42,3 +42,5 @@ A file that is opened for update may be a Fortran input, which all ranks' childr
 
 **Limits.** A log in append mode stays in place, since others may append there too. The job stops if the second run appends while the first may live.
 But a first run may add a line that the second does not, such as its complaint that its rank is gone. A new launcher does not watch the files that the last could not copy. None of this has run on NFS.
+
+**Checked again** by reading, and by 30 runs of `woken-child-appends-to-result.py` on crowded cores. No line came twice. The reading found a needless stop, [R402](r402-exiting-child-bars-copy.md).
