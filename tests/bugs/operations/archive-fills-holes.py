@@ -8,8 +8,9 @@ from lab import check, main, until
 
 
 def scenario(lab):
+    program = lab.build("sparse")
     options = "--archive", lab.folder / "archive", "--archive-every", "1s", "--checkpoint-every", "1s"
-    job, sizes = lab.start("run", *options, "-n", 2, lab.build("sparse"), 512), []
+    job, sizes = lab.start("run", *options, "-n", 2, program, 512), []
 
     def has_ended():
         sizes.append(int(subprocess.run(["du", "-sm", lab.work], capture_output=True, check=False).stdout.split()[0]))
