@@ -99,6 +99,8 @@ pub(in crate::service) struct Unlogged {
     /// Some rank has started a child, with or without a log.
     pub has_children: bool,
     pub left_running: super::left_running::LeftRunning,
+    /// Why the log lacks the request that is being carried out, and is suspended.
+    pub failure: Option<io::Error>,
     commands: HashMap<u64, Supervised>,
 }
 

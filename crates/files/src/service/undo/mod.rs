@@ -56,7 +56,7 @@ pub(super) use digests::note_open;
 pub(super) use doubled::doubled_appends;
 pub use dry_run::DryRun;
 use gone::{GONE, Needed};
-use record::{DATA, Digest, LENGTH, LOG, Record, note_length, note_record};
+use record::{DATA, Digest, LENGTH, LOG, Record, SUSPENDED, note_length, note_record};
 pub use rollback::Plan;
 pub(super) use stamps::is_same_time;
 pub use watcher::{WATCHER_ARGUMENT, watch_appends};
@@ -242,6 +242,19 @@ impl UndoLog {
             Err(error) if error.kind() == io::ErrorKind::NotFound => sync_path(&self.folder),
             removed => removed.and_then(|()| sync_folder(&self.folder)),
         }
+    }
+
+    /// The same, until [`Self::resume`].
+    pub(super) fn suspend(&self) -> io::Result<()> {
+        fs::rename(self.folder.join(LOG), self.folder.join(SUSPENDED)).and_then(|()| sync_folder(&self.folder))
+    }
+
+    /// For when that change was not made after all. If this fails, the log stays given up.
+    pub(super) fn resume(&mut self) -> io::Result<()> {
+        fs::rename(self.folder.join(SUSPENDED), self.folder.join(LOG))?;
+        // Then the next record waits for that.
+        sync_folder(&self.folder).inspect_err(|_| self.unsynced.extend([self.folder.clone()])).ok();
+        Ok(())
     }
 
     /// If this fails, a restart asks the user about what the command has removed.

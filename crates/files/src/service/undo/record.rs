@@ -15,6 +15,8 @@ use crate::service::paths::Place;
 use crate::wire::Status;
 
 pub(super) const LOG: &str = "log";
+/// Its name while it may lack a change. No rollback reads that.
+pub(super) const SUSPENDED: &str = "suspended";
 /// The old contents of files, one stretch after another.
 pub(super) const DATA: &str = "data";
 /// How far the log reaches at least, with a checksum, in each of two blocks; and then a copy of the log. That length grows after
