@@ -174,6 +174,9 @@ impl Diary {
         let requests = tapes.all_published().filter(|(stream, _)| *stream == Stream::file_requests(stream.from));
         let served: BTreeMap<_, _> = requests.collect();
         if let (0, [files]) = (sound_length, snapshots) {
+            // The entry would have each rank's own copy of an input that all have read.
+            tapes.store_replies();
+            syncs.then(|| tapes.store.sync()).transpose()?;
             let (replies, served) = (tapes.stretches().collect(), served.clone().into_iter().collect());
             // If this fails, so will the first commit.
             book.append(&Entry::Commit {
