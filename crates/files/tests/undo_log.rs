@@ -197,13 +197,13 @@ proptest! {
         }
         drop(service);
         // Swapping folders gives the log up.
-        let whole = moments.iter().rev().take_while(|(log, ..)| UndoLog::is_whole(log)).count();
+        let whole = moments.iter().rev().take_while(|(log, ..)| UndoLog::check(log).is_ok()).count();
         let logs = Vec::from_iter(moments.iter().rev().map(|(log, ..)| log.clone()));
         for (count, (.., checkpoint)) in (1..=whole).zip(moments.iter().rev()) {
             prop_assert_eq!(dry_run(&logs[..count], checkpoint), Ok(()));
         }
         for (log, expected, checkpoint) in moments.into_iter().rev() {
-            prop_assume!(UndoLog::is_whole(&log));
+            prop_assume!(UndoLog::check(&log).is_ok());
             roll_back(&log);
             prop_assert_eq!(tree(&work), expected);
             let mut service = FileService::new(Policy::uniform(Access::Write), || {});

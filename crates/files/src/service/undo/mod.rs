@@ -231,9 +231,9 @@ impl UndoLog {
         })
     }
 
-    /// Whether the log in `folder` has every change that was made while it was in use.
-    pub fn is_whole(folder: &Path) -> bool {
-        Record::read_all(folder).is_ok()
+    /// Fails unless the log in `folder` has every change that was made while it was in use.
+    pub fn check(folder: &Path) -> io::Result<()> {
+        Record::read_all(folder).map(drop)
     }
 
     /// Gives the log up, because a change could not be logged. That change must wait if this fails.
