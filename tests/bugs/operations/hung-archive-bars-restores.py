@@ -10,10 +10,12 @@ import tempfile
 
 from desk import PRELUDE, main, need
 
+IS_WRITABLE = "--writable" in sys.argv
+
 
 def scenario(desk):
     # Every job may write in /tmp.
-    exported, mount = desk.root / "exported", tempfile.mkdtemp(dir="/run")
+    exported, mount = desk.root / "exported", tempfile.mkdtemp(dir="/tmp" if IS_WRITABLE else "/run")
     exported.mkdir()
     server = subprocess.Popen(["bindfs", "-f", "-o", "attr_timeout=0,entry_timeout=0", exported, mount])
     try:
@@ -26,7 +28,7 @@ def scenario(desk):
         desk.crash(job.events("started")[0]["machine"])
         (desk.work / "go").touch()
         job = desk.start("attach", pool)
-        return job.wait(120) == 0 and job.text() == "done\n", f"code {job.code()}: {job.said()}"
+        return job.wait(20 if IS_WRITABLE else 120) == 0 and job.text() == "done\n", f"code {job.code()}: {job.said()}"
     finally:
         server.kill()
         server.wait()
