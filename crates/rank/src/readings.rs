@@ -8,8 +8,8 @@ use rustix::time::ClockId;
 use std::collections::BTreeMap;
 
 use crate::Clock;
-use crate::link::seconds;
-use crate::runtime::Runtime;
+use crate::link::{CLOCK, seconds};
+use crate::runtime::{Runtime, visit_if_free};
 use crate::ticks::Watch;
 
 /// The least time between a clock's records in the long run, in seconds.
@@ -53,6 +53,18 @@ impl Readings {
         self.longest_tick = self.longest_tick.max(latest.tick);
         self.latest.insert((clock.kind, clock.number), latest);
     }
+}
+
+/// What [`crate::wall_time`] would give, unrecorded. Hooks may call this.
+pub fn job_time() -> f64 {
+    CLOCK.now()
+}
+
+/// Whether no recorded reading of a clock can follow. In doubt it is false.
+pub fn has_replayed_readings() -> bool {
+    let has_more =
+        |it: &mut Runtime| it.has_more_to_replay() || holdfast_image::has_started_threads() && it.may_be_repeating();
+    visit_if_free().is_some_and(|mut runtime| !has_more(&mut runtime))
 }
 
 /// The later of two readings, unless `new` is an error's number.
