@@ -3,13 +3,13 @@
 //! Left alone, such a loop takes its full share of a core from ranks that compute or replay, and records a determinant
 //! for each reading. Nothing here decides what a poll finds, so none of it needs to be replayed.
 
-use holdfast_shm::Spinning;
+use holdfast_shm::{Port, Spinning};
 use rustix::time::ClockId;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use crate::link::seconds;
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, is_visited, visit};
 
 /// After so many empty polls in a row, a rank that shares a core may sleep; and one that does not, yields.
 const POLLS_A_SLEEP: u64 = 8;
@@ -24,6 +24,8 @@ const SLEEP: (f64, f64) = (100e-6, 10e-3);
 const TICK_MAX: f64 = 50e-3;
 /// A rank that shares a core is off it for this long at a time anyway.
 const TIME_SLICE: f64 = 2e-3;
+/// By so many seconds a message may trail a collective that its sender has begun after it.
+const LINGER: f64 = 1.0;
 
 /// The polls since the rank last sent or found a message. Times are of this machine's monotonic clock.
 #[derive(Default)]
@@ -38,6 +40,33 @@ pub(crate) struct BusyWait {
 impl BusyWait {
     fn waited(&mut self, now: f64) -> f64 {
         now - *self.began.get_or_insert(now)
+    }
+}
+
+/// Before a poll that should find a `wanted` message, which may still be on its way: waits up to [`LINGER`] for it. Once that
+/// has been in vain, it never waits again. Only the poll is recorded, so a replay does not depend on this.
+pub fn linger(wanted: &dyn Fn(Port) -> bool) {
+    static IS_IN_VAIN: AtomicBool = AtomicBool::new(false);
+    if IS_IN_VAIN.load(Relaxed) || !crate::recording() || crate::among_threads() {
+        return;
+    }
+    let (mut runtime, mut left) = (visit(), LINGER);
+    let has_message = |runtime: &Runtime| runtime.sources_of(wanted).any(|source| runtime.available(source) > 0);
+    while !runtime.has_more_to_replay() && !is_visited() && !has_message(&runtime) {
+        if left <= 0.0 {
+            return IS_IN_VAIN.store(true, Relaxed);
+        }
+        let (began, step) = (seconds(ClockId::Monotonic), LINGER / 10.0);
+        runtime.wait_unless_visited(Duration::from_secs_f64(step), has_message);
+        // The wait may have ended on another machine.
+        left -= (seconds(ClockId::Monotonic) - began).clamp(0.0, step);
+    }
+}
+
+/// After polls that the program has not asked for. It is not waiting, so its clocks keep their resolution.
+pub fn end_busy_wait() {
+    if crate::under_agent() {
+        visit().end_busy_wait();
     }
 }
 
