@@ -185,7 +185,7 @@ fn examine_pool(sight: &Sight, secret: &[u8], findings: &mut Findings) {
     findings.require("coordinators", coordinators(sight));
     findings.advise("coordinators' ports", coordinators_ports(&sight.pool));
     findings.require("size", size(&machines));
-    findings.advise("zones", zones(&machines));
+    findings.advise("zones", zones(&machines, sight.pool.members.share_one_computer()));
     findings.advise("processors", processors(&machines));
     let addresses: Vec<_> = machines.iter().map(|member| &*member.spec.address).collect();
     let mut sound = 0;
@@ -238,14 +238,12 @@ fn size(machines: &[&Member]) -> Result<String> {
     Ok(format!("{text} with {}", count(machines.iter().map(|member| member.spec.slots as usize).sum(), "slot")))
 }
 
-fn zones(machines: &[&Member]) -> Result<String> {
+fn zones(machines: &[&Member], is_one_computer: bool) -> Result<String> {
     let zones: BTreeSet<_> = machines.iter().map(|member| member.spec.zone.as_deref()).collect();
     ensure!(zones.len() == 1 || !zones.contains(&None), "some machines have none; give every agent a --zone");
-    Ok(if zones.contains(&None) {
-        "none given".into()
-    } else {
-        zones.into_iter().flatten().collect::<Vec<_>>().join(", ")
-    })
+    let names = Vec::from_iter(zones.into_iter().map(|zone| zone.unwrap_or("none given"))).join(", ");
+    let caveat = "; all machines are on one computer, so only an --archive elsewhere outlives that";
+    Ok(names + if is_one_computer { caveat } else { "" })
 }
 
 fn processors(machines: &[&Member]) -> Result<String> {

@@ -6,8 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::computers::Computers;
 use super::copysets::{can_hold, want};
-use crate::cluster::{Job, JobLogEntry, Members, Post};
+use crate::cluster::{Job, JobLogEntry, JobSpec, Members, Post};
 use crate::types::ids::*;
 
 /// Each new holder takes a copy over the network. So the copysets stay until they are this many times as many as they need be, or
@@ -57,6 +58,7 @@ impl Census {
 /// Divides the machines into groups that hold for each other, and keeps as many copies where they are as it easily can.
 struct Grouping<'a> {
     members: &'a Members,
+    computers: Computers<'a>,
     census: &'a Census,
     size: usize,
     /// The machines that have no group yet, by zone. Those with like numbers of ranks are next to each other.
@@ -67,9 +69,10 @@ struct Grouping<'a> {
 }
 
 impl<'a> Grouping<'a> {
-    fn new(members: &'a Members, census: &'a Census, size: usize) -> Grouping<'a> {
+    fn new(members: &'a Members, census: &'a Census, job: &JobSpec) -> Grouping<'a> {
+        let (computers, size) = (Computers::new(members, job), job.holders() + 1);
         let (free, ties, groups) = Default::default();
-        let mut grouping = Grouping { members, census, size, free, ties, groups };
+        let mut grouping = Grouping { members, computers, census, size, free, ties, groups };
         for (&machine, &ranks) in &census.own {
             grouping.free.entry(grouping.zone(machine)).or_default().insert((ranks, machine));
         }
@@ -109,12 +112,14 @@ impl<'a> Grouping<'a> {
 
     fn best_addition(&self, group: &[MachineId]) -> Option<MachineId> {
         let partners = group.iter().flat_map(|member| self.ties[member].keys().copied());
-        let strangers = self.free.values().filter_map(|free| Some(free.first()?.1));
+        let is_beside = |machine| self.computers.is_beside(machine, group.iter().copied());
+        let strangers =
+            self.free.values().filter_map(|free| Some(free.iter().find(|it| !is_beside(it.1)).or(free.first())?.1));
         let preference = |&machine: &MachineId| {
             let zone = self.zone(machine);
             let same_zone = group.iter().filter(|member| zone.is_some() && self.zone(**member) == zone).count();
             let ties: u32 = group.iter().filter_map(|member| self.ties[member].get(&machine)).sum();
-            (same_zone + 1 >= self.size, Reverse(ties), same_zone, Reverse(self.free[&zone].len()))
+            (same_zone + 1 >= self.size, is_beside(machine), Reverse(ties), same_zone, Reverse(self.free[&zone].len()))
         };
         partners.filter(|machine| self.is_free(*machine)).chain(strangers).min_by_key(preference)
     }
@@ -161,7 +166,7 @@ impl Job {
     pub(crate) fn repair_copysets(&self, members: &Members) -> Option<JobLogEntry> {
         let has_churned = self.posts.iter().any(|post| post.epoch > Epoch(0));
         let before = (has_churned && self.is_well_placed(members)).then(|| self.census())?;
-        let mut holders = Grouping::new(members, &before, self.spec.holders() + 1).into_holders();
+        let mut holders = Grouping::new(members, &before, &self.spec).into_holders();
         let mut planned = Census::default();
         holders.iter().for_each(|(owner, holders)| planned.add(*owner, holders.iter().copied(), before.own[owner]));
         (!holders.is_empty() && before.is_far_worse_than(&planned, members)).then_some(())?;
@@ -197,7 +202,7 @@ impl Job {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::{JobSpec, LogEntry, MachineSpec, Pool};
+    use crate::cluster::{LogEntry, MachineSpec, Pool};
 
     const JOB: JobId = JobId(1);
 
