@@ -59,7 +59,7 @@ pub(crate) mod tests {
 
     /// What was done to the disk.
     #[derive(Default)]
-    struct Disk(Vec<&'static str>);
+    pub struct Disk(Vec<&'static str>);
 
     impl Network for Disk {
         fn send(&mut self, _: MachineId, _: Option<&str>, _: Packet) {}
@@ -83,7 +83,7 @@ pub(crate) mod tests {
         }
     }
 
-    fn spec(id: u64, disk: u64) -> MachineSpec {
+    pub fn spec(id: u64, disk: u64) -> MachineSpec {
         MachineSpec {
             id: MachineId(id),
             disk: DiskId(disk),
@@ -103,12 +103,12 @@ pub(crate) mod tests {
             .collect()
     }
 
-    /// What becomes of a copy from `history(7, 2)`, with or without its records, in a pool with this `log`.
-    fn fate(log: Vec<LogEntry>, disk: u64, has_records: bool) -> Vec<&'static str> {
+    /// That of a copy of rank 0 from `history(7, 2)`.
+    pub fn record() -> Record {
         let mut own = Pool::default();
         history(7, 2).iter().for_each(|log_entry| _ = own.apply(log_entry));
         let (rank, provenance) = (Rank(0), Provenance::of(&own.jobs[&JobId(1)]));
-        let record = Record {
+        Record {
             line: 0,
             rank,
             own: None,
@@ -120,10 +120,14 @@ pub(crate) mod tests {
             relied_on: 0,
             provenance,
             written_in: provenance,
-        };
+        }
+    }
+
+    /// What becomes of that copy, with or without its records, in a pool with this `log`.
+    fn fate(log: Vec<LogEntry>, disk: u64, has_records: bool) -> Vec<&'static str> {
         let (mut machine, mut host) = (Machine::new(spec(9, disk), 1_000, 0), Disk::default());
-        let parcel = Parcel { rank, epoch: Epoch(0), serial: 1 };
-        machine.load(JobId(1), Vec::from_iter(has_records.then_some(record)), vec![parcel]);
+        let parcel = Parcel { rank: Rank(0), epoch: Epoch(0), serial: 1 };
+        machine.load(JobId(1), Vec::from_iter(has_records.then(record)), vec![parcel]);
         machine.handle_log_entries(0, log);
         machine.poll(0, &mut host);
         machine.review_copies(&mut host);
