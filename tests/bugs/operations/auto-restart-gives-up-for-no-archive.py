@@ -1,7 +1,7 @@
 #!/usr/bin/env -S python3 -B
 # Bug O180.
 """A job under --auto-restart loses its archived sets. Then a rank's machine and both holders are away for longer than
---wait-for-copies, and return with their disks. With no set to go back to, the job must wait for them.
+the launcher waits, and return with their disks. With no set to go back to, the job must wait for them.
 
 The program voids them itself, by swapping two folders. With --archive or --undo that folder is removed instead.
 With --control the sets stay, and the job restarts."""
@@ -12,6 +12,7 @@ import sys
 
 from desk import CONTROL, HOLDFAST, PRELUDE, main, need
 
+LONGER_THAN_THE_WAIT = 66
 SOURCE = PRELUDE + r'''
 static void model(char **argv) {
     await("go");
@@ -29,7 +30,7 @@ def scenario(desk):
          "--listen-peer-urls", f"http://127.0.0.1:{port + 1}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     pool = desk.found(6, "--etcd", url)
     job = desk.start("run", pool, "-n", 2, "--checkpoint-every", "1s", "--archive", archive, "--auto-restart",
-                     "--wait-for-copies", "4s", desk.build("model", SOURCE), *([] if sys.argv[1:] else ["swap"]))
+                     desk.build("model", SOURCE), *([] if sys.argv[1:] else ["swap"]))
     job.until_archived()
     (desk.work / "go").touch()
     job.until_printed("gone on")
@@ -41,7 +42,7 @@ def scenario(desk):
     away = [it["machine"] for it in job.events("started") if it["rank"] == rank] + job.events("saved")[-1]["holders"]
     desk.crash(*away)
     need("the loss", lambda: job.events("lost"))
-    job.wait(12)
+    job.wait(LONGER_THAN_THE_WAIT)
     for name in away:
         desk.agent(name, "--etcd", url)
     (desk.work / "end").touch()

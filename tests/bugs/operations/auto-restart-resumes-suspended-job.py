@@ -1,11 +1,12 @@
 #!/usr/bin/env -S python3 -B
 # Bug O183.
-"""A job under --auto-restart is suspended, and a rank's machine and both holders are then away for longer than --wait-for-copies.
+"""A job under --auto-restart is suspended, and a rank's machine and both holders are then away for longer than the launcher waits.
 Nothing may run until the job is resumed. With --control no machine goes."""
 import subprocess
 
 from desk import CONTROL, HOLDFAST, PRELUDE, main, need
 
+LONGER_THAN_THE_WAIT = 66
 SOURCE = PRELUDE + 'static void model(char **argv) { await("end"), say("done"); }'
 
 
@@ -17,7 +18,7 @@ def scenario(desk):
          "--listen-peer-urls", f"http://127.0.0.1:{port + 1}"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     pool = desk.found(6, "--etcd", url)
     job = desk.start("run", pool, "-n", 2, "--checkpoint-every", "1s", "--archive", archive, "--auto-restart",
-                     "--wait-for-copies", "4s", desk.build("model", SOURCE))
+                     desk.build("model", SOURCE))
     job.until_archived()
     count = len(job.events("saved"))
     job.until("more checkpoints", lambda: len(job.events("saved")) > count + 4)
@@ -29,7 +30,7 @@ def scenario(desk):
     if not CONTROL:
         desk.crash(*away)
         need("the loss", lambda: job.events("lost"))
-    job.wait(12)
+    job.wait(LONGER_THAN_THE_WAIT)
     return job.text() == "", f"code {job.code()}, output {job.text()!r}: {job.said(6)}"
 
 
