@@ -1,3 +1,3 @@
 #!/bin/sh
-# Bug V214. Expected to fail.
+# Bug V214.
 exec "$(dirname "$0")/attach-replaces-others-time.py" --without-ledger

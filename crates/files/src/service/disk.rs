@@ -229,14 +229,48 @@ pub(super) fn append(file: &File, bytes: &[u8], failed_at: &mut Option<u64>) -> 
     size().or(Err(Errno::NOTRECOVERABLE))
 }
 
+/// The time of modification, if another program may have set it. A write leaves that equal to the time of the last change.
+pub(super) fn set_time(file: &File) -> Option<Timestamp> {
+    fs::fstat(file).map(status).ok().filter(|it| it.modified != it.changed).map(|it| it.modified)
+}
+
+/// Reads of such blocks, into memory that is aligned alike, bypass the cache.
+const DIRECT_BLOCK: usize = 4096;
+
+/// None unless the kernel vouches for such reads. Some file systems take the flag, and use the cache all the same.
+fn open_direct(file: &File) -> Option<File> {
+    let found = fs::statx(file, c"", AtFlags::EMPTY_PATH, fs::StatxFlags::DIOALIGN).ok()?;
+    let alignments = [found.stx_dio_mem_align, found.stx_dio_offset_align];
+    alignments.iter().all(|it| (1..=DIRECT_BLOCK).contains(&(*it as usize))).then_some(())?;
+    fs::open(link_to(file), OFlags::DIRECT | OFlags::CLOEXEC, Mode::empty()).ok().map(File::from)
+}
+
+fn is_on_disk(direct: &File, offset: u64, bytes: &[u8]) -> bool {
+    let skipped = offset as usize % DIRECT_BLOCK;
+    let (end, mut room) = (skipped + bytes.len(), vec![0; bytes.len() + 3 * DIRECT_BLOCK]);
+    let start = room.as_ptr().align_offset(DIRECT_BLOCK);
+    let blocks = &mut room[start..start + end.next_multiple_of(DIRECT_BLOCK)];
+    direct.read_at(blocks, offset - skipped as u64).is_ok_and(|length| length >= end) && blocks[skipped..end] == *bytes
+}
+
+/// Whether [`write_again`] would replace a time that another program may have set. Only the file's owner may put that back.
+pub(super) fn would_lose_time(file: &File) -> bool {
+    let user = rustix::process::geteuid();
+    let may_set = user.is_root() || fs::fstat(file).is_ok_and(|it| it.st_uid == user.as_raw());
+    !may_set && set_time(file).is_some() && open_direct(file).is_none()
+}
+
 /// Writes at their offsets the `pieces` that an earlier launcher has written, since after a failed sync they may be in the cache
-/// alone. That is no new change, so a time that another program has set since is put back. Only the file's owner may do so.
+/// alone. That is no new change. So if another program has set the file's time since, those that the disk has are left out, and
+/// after any other the time is put back.
 pub(super) fn write_again<'a>(file: &File, pieces: impl IntoIterator<Item = (u64, &'a [u8])>) -> Result<()> {
-    // A write leaves these two times equal.
-    let set = fs::fstat(file).map(status).ok().filter(|it| it.modified != it.changed);
-    let written = pieces.into_iter().try_for_each(|(offset, bytes)| write(file, Some(offset), bytes));
-    if let Some(set) = set {
-        fs::futimens(file, &timestamps((0, fs::UTIME_OMIT), set.modified)).ok();
+    let set = set_time(file);
+    let direct = set.and_then(|_| open_direct(file));
+    let is_due = |&(offset, bytes): &(u64, &[u8])| !direct.as_ref().is_some_and(|it| is_on_disk(it, offset, bytes));
+    let due = Vec::from_iter(pieces.into_iter().filter(is_due));
+    let written = due.iter().try_for_each(|&(offset, bytes)| write(file, Some(offset), bytes));
+    if let Some(set) = set.filter(|_| !due.is_empty()) {
+        fs::futimens(file, &timestamps((0, fs::UTIME_OMIT), set)).ok();
     }
     written
 }
@@ -259,4 +293,16 @@ pub(super) fn write(file: &File, offset: Option<u64>, mut bytes: &[u8]) -> Resul
         }
     }
     Ok(())
+}
+
+#[test]
+fn a_repeated_write_keeps_a_time_that_has_been_set_and_is_left_out_if_the_disk_has_it() {
+    let file = tempfile::tempfile().unwrap();
+    let times = || fs::fstat(&file).map(status).map(|it| (it.modified, it.changed)).unwrap();
+    file.write_all_at(b"across", 4093).and_then(|()| file.set_modified(std::time::UNIX_EPOCH)).unwrap();
+    let before = times();
+    write_again(&file, [(4093, &b"across"[..])]).unwrap();
+    assert!(open_direct(&file).is_none() || times() == before);
+    write_again(&file, [(4093, &b"absent"[..])]).unwrap();
+    assert_eq!((times().0, &read(&file, 4093, 6).unwrap()[..]), ((0, 0), &b"absent"[..]));
 }

@@ -11,6 +11,7 @@ use super::made_writes::Writes;
 use super::names::NameChange;
 use super::unmounted;
 use crate::service::appends::Run;
+use crate::service::disk;
 use crate::service::mounts::Mounts;
 use crate::service::open_files::OpenFiles;
 use crate::service::waiter::{Fate, Record};
@@ -120,7 +121,16 @@ impl OpenFiles {
         let mut notices = Vec::new();
         for (opened, runs) in files.into_values() {
             let are_appends_clear = self.appends.inherit(&runs, &opened.file.get());
+            self.writes.respect_set_time((&opened.file.get(), opened.id));
             if self.writes.can_go_on((&opened.file.get(), opened.id)) && are_appends_clear {
+                if !self.kept.contains(&opened.id) && disk::would_lose_time(&opened.file.get()) {
+                    let doubt = format!(
+                        "a rank was writing {} as the last launcher stopped. Another program may have set its time since, \
+                         which only its owner could keep",
+                        opened.name
+                    );
+                    notices.push(self.go_on_despite(doubt, "note that time if it matters")?);
+                }
                 continue;
             }
             self.writes.repeat_all_of(opened.id);

@@ -131,6 +131,11 @@ impl Scope {
         change <= self.until && !(self.until.saturating_sub(DOUBT_TIME)..change).contains(&boot)
     }
 
+    /// Whether that very file has changed since the doubt was recorded.
+    pub fn precedes_change(&self, file: &Metadata) -> bool {
+        self.is_of(file) && changed(file) > self.until.saturating_sub(DOUBT_TIME)
+    }
+
     pub fn is_of(&self, file: &Metadata) -> bool {
         file.ino() == self.inode
     }

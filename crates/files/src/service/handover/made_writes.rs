@@ -146,11 +146,32 @@ impl MadeWrites {
         }
     }
 
-    /// Whether it is right to leave out the inherited writes to `file` that are made, and to repeat the others.
-    pub fn can_go_on(&self, (file, id): (&File, FileId)) -> bool {
+    fn inherited_in_order(&self, id: FileId) -> Vec<&Inherited> {
         let mut all =
             Vec::from_iter(self.inherited.iter().filter(|(key, _)| key.1 == id).flat_map(|(_, it)| it.values()));
         all.sort_unstable_by_key(|it| it.order);
+        all
+    }
+
+    /// Takes the inherited writes to `file` for made if it has all their bytes, and another program may have set its time since.
+    /// As new writes they would replace that.
+    pub fn respect_set_time(&mut self, (file, id): (&File, FileId)) {
+        let (all, Some(_), Ok(found)) = (self.inherited_in_order(id), disk::set_time(file), file.metadata()) else {
+            return;
+        };
+        let is_earlier = |it: &&Inherited| it.scope.precedes_change(&found) && it.step.range.end <= found.len();
+        let Some(file) = all.iter().all(is_earlier).then(|| readable(file)).flatten() else { return };
+        let last = BTreeMap::from_iter(all.iter().flat_map(|it| pages_of(&it.step.range).zip(&it.step.pages)));
+        if last.iter().all(|(number, page)| disk::read(&file, number * PAGE, PAGE).is_ok_and(|it| hash(&it) == page.1))
+        {
+            let all = self.inherited.iter_mut().filter(|(key, _)| key.1 == id).flat_map(|(_, it)| it.values_mut());
+            all.for_each(|it| (it.is_made, it.begun) = (true, None));
+        }
+    }
+
+    /// Whether it is right to leave out the inherited writes to `file` that are made, and to repeat the others.
+    pub fn can_go_on(&self, (file, id): (&File, FileId)) -> bool {
+        let all = self.inherited_in_order(id);
         let (Some(last), Ok(found), Some(file)) = (all.last(), file.metadata(), readable(file)) else {
             return all.is_empty();
         };
