@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug V213. Expected to fail.
+# Bug V213.
 """A child writes a file anew and lives on, while its rank only waits. Another program writes that file, and then the rank is
 killed. The file must keep the later write, whether the job goes on or stops."""
 from harness import Job, fresh, main

@@ -11,6 +11,7 @@ use std::time::UNIX_EPOCH;
 
 use rustix::fs::{self, Mode, OFlags};
 
+use super::identity::Identity;
 use super::sights::hash;
 use crate::wire::supervisor::{LOCAL, Sight};
 
@@ -31,6 +32,29 @@ pub(super) enum Kind {
 impl Kind {
     pub fn at(path: &Path) -> Kind {
         path.symlink_metadata().map_or(Kind::Nothing, |it| if it.is_dir() { Kind::Folder } else { Kind::Other })
+    }
+}
+
+/// How children have left a file that they have written.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) enum Left {
+    /// They may still be changing it.
+    #[default]
+    Unknown,
+    /// Another process has changed it since.
+    Overwritten,
+    /// Closed, with this checksum of its size and time. A faithful copy has the same.
+    Closed(u64),
+}
+
+impl Left {
+    pub fn of(file: &Identity) -> Left {
+        Left::Closed(hash((file.size, file.modified)) | 2)
+    }
+
+    /// In place of a look. Another machine may have another folder of that name.
+    fn key(path: &Path) -> u64 {
+        hash((path, path.parent().map(super::mounts::folder_identity), "left"))
     }
 }
 
@@ -101,6 +125,29 @@ fn append(mut file: File, entries: impl IntoIterator<Item = Entry>) {
     }
 }
 
+/// One supervisor's way to add to a file how children have left their outputs.
+pub(super) struct LeftNotes {
+    file: PathBuf,
+    /// A lost rank's supervisor may take the second run for another process, so a later one's notes come first.
+    since: u64,
+}
+
+impl LeftNotes {
+    pub fn new(file: &Path) -> LeftNotes {
+        LeftNotes { file: file.into(), since: now() }
+    }
+
+    pub fn add(&self, path: &Path, left: Left) {
+        let found = match left {
+            Left::Unknown => 0,
+            Left::Overwritten => 1,
+            Left::Closed(checksum) => checksum,
+        };
+        let entry = Entry { sight: [Left::key(path), found], kind: Kind::Other, times: [self.since, now()] };
+        open(&self.file, APPENDING).into_iter().for_each(|file| append(file, [entry]));
+    }
+}
+
 fn read(file: &Path) -> HashMap<u64, Vec<Entry>> {
     let (mut bytes, mut by_look) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     open(file, OFlags::RDONLY).map(|mut file| file.read_to_end(&mut bytes));
@@ -163,6 +210,17 @@ impl FirstSights {
         let earliest = *own.min_by_key(|it| it.times[1])?;
         entries.retain(|it| it.times != earliest.times);
         Some(earliest)
+    }
+
+    /// How earlier runs have left `path`, for the first change that this one makes there. The caller's guard has this `mark`.
+    pub fn take_left(&mut self, path: &Path, mark: impl FnOnce() -> Option<u64>) -> Option<Left> {
+        let last = self.past.as_mut()?.remove(&Left::key(path))?.into_iter().max_by_key(|it| it.times[0])?;
+        let start = self.first_starts.get(&mark().filter(|it| !self.unrecorded.contains(it))?)?;
+        match last.sight[1] {
+            found if found == 0 || last.times[1] < *start => None,
+            1 => Some(Left::Overwritten),
+            checksum => Some(Left::Closed(checksum)),
+        }
     }
 
     /// For before the name at `path` is made or removed.

@@ -95,12 +95,19 @@ pub(super) struct Guards {
 
 impl Guards {
     /// Waits for them and for the `relay`, but if that `is_brief` for one [`LOOK`] at most. Returns the calls that they allow, and the relay's events.
-    pub fn poll(&mut self, relay: &OwnedFd, maker: &Maker, is_brief: bool) -> (Vec<Allowed>, PollFlags) {
+    /// Anything to read from the `other` ends the wait too.
+    pub fn poll(
+        &mut self,
+        relay: &OwnedFd,
+        other: Option<&OwnedFd>,
+        maker: &Maker,
+        is_brief: bool,
+    ) -> (Vec<Allowed>, PollFlags) {
         if !self.by_mark.is_empty() && self.looked.is_none_or(|it| it.elapsed() >= LOOK) {
             self.dismiss_unneeded();
         }
         let sockets = || self.by_mark.iter().filter_map(|(mark, it)| Some((*mark, it.socket.as_ref()?)));
-        let all = [relay].into_iter().chain(sockets().map(|(_, socket)| socket));
+        let all = [relay].into_iter().chain(sockets().map(|(_, socket)| socket)).chain(other);
         let mut watched = Vec::from_iter(all.map(|it| PollFd::new(it, PollFlags::IN)));
         poll(&mut watched, Timespec::try_from(LOOK).ok().filter(|_| is_brief || !self.by_mark.is_empty()).as_ref())
             .ok();

@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{self, AtFlags, CWD, StatxAttributes, StatxFlags};
 use serde::{Deserialize, Serialize};
 
+use crate::wire::supervisor::LOCAL;
+
 /// From Linux 6.8 on. Earlier ones answer with an id that they use again.
 const UNIQUE_MOUNT_ID: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 const TMPFS: fs::FsWord = 0x0102_1994;
@@ -68,4 +70,11 @@ impl Mounts {
             None => was_root.then_some((place.as_ref(), false)),
         })
     }
+}
+
+/// Tells a folder from another computer's of the same name, unless both have it on a network file system.
+pub(super) fn folder_identity(folder: &Path) -> String {
+    let is_local = rustix::fs::statfs(folder).is_ok_and(|it| LOCAL.contains(&(it.f_type as u32)));
+    let (device, inode) = folder.metadata().map_or((0, 0), |it| (it.dev(), it.ino()));
+    if is_local { format!("{} {device}:{inode}", crate::boot_id().escape_ascii()) } else { inode.to_string() }
 }
