@@ -1,0 +1,28 @@
+"""A pool whose machines each have their own `/var/tmp`, and programs whose ranks and children use that."""
+from harness import Pool
+from short_models import model
+
+HELPERS = r"""
+#include <dirent.h>
+#include <sys/stat.h>
+char name[99], other[199], line[999];
+long child(const char *command) {
+    sprintf(line, "F=%s; %s", name, command);
+    FILE *pipe = popen(line, "r");
+    long total = sum(pipe);
+    return pclose(pipe) ? -1 : total;
+}
+long total(const char *path) { FILE *file = fopen(path, "r"); long all = file ? sum(file) : -1; if (file) fclose(file); return all; }
+char *in(const char *entry) { sprintf(other, "%s/%s", name, entry); return other; }
+int count(void) { DIR *folder = opendir(name); int all = -2; while (readdir(folder)) all++; closedir(folder); return all; }
+#define CASE(it) if (!strcmp(argv[1], it))
+"""
+
+
+def split_pool(folder):
+    return Pool(folder, machines=3, slots=1, setup=lambda _: "mount -t tmpfs own /var/tmp")
+
+
+def split_model(folder, body):
+    """The `body` sets `found`, which each rank prints. `name` is a pattern for `mkstemp`."""
+    return model(folder, f'long found = 0; strcpy(name, "/var/tmp/splitXXXXXX"); {body} printf("%ld\\n", found);', HELPERS)
