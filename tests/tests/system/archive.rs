@@ -148,8 +148,11 @@ pub fn kill(job: Job) -> String {
 /// who has last changed its files, of which a rename has two.
 pub fn delete_copies_after_kill(site: &Site, stderr: &str) {
     let copies = Vec::from_iter(stderr.lines().filter_map(|line| line.split_once("so a copy is kept as ")));
-    assert!(copies.len() <= 2, "{stderr}");
     let copies = Vec::from_iter(copies.iter().map(|(_, copy)| site.path("work").join(copy)));
+    // Only one request can have been in doubt, and only the rename has two names.
+    let mut names = Vec::from_iter(copies.iter().map(|copy| copy.file_name().unwrap()));
+    names.sort();
+    assert!(names.len() <= 1 || names == ["restart", "restart.new"], "{stderr}");
     for copy in &copies {
         assert!(copy.exists(), "{stderr}");
         fs::remove_dir_all(copy.parent().unwrap()).unwrap();

@@ -27,7 +27,14 @@ fn has_had_children() -> bool {
     IS_COLLECTING.load(Relaxed) || holdfast_image::has_children()
 }
 
+/// Whether the rank has neither a wrapper nor a child.
+pub(super) fn is_alone() -> bool {
+    let agent = crate::runtime::process_slot().and_then(|slot| Pid::from_raw(slot.agent.load(Relaxed) as i32));
+    getppid() == agent && !has_had_children()
+}
+
 /// Whether that process is the rank, a wrapper around it, or one that it has started. One that has ended may have been a child.
+/// Only a supervisor knows of those that have left the rank's group.
 fn is_family(process: Pid) -> bool {
     let is_child =
         || waitid(WaitId::Pid(process), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok();
@@ -112,6 +119,7 @@ impl Details {
         may_be_shutdowns(self.signal())
             && matches!(code as c_int, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL)
             && !Pid::from_raw(sender as i32).is_some_and(is_family)
+            && !crate::runtime::process_slot().is_some_and(|slot| slot.has_had_familys_signal(self.signal()))
     }
 
     /// For one of the launcher's.
