@@ -10,6 +10,7 @@ use holdfast_files::wire::{Answer, Request};
 use libc::c_int;
 use rustix::fs::{Mode, OFlags};
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 
@@ -23,6 +24,8 @@ pub(in crate::files) use holdfast_rank::STREAM_COPY;
 const INPUT_MARK: OFlags = OFlags::from_bits_retain(libc::O_DSYNC as u32);
 
 const SKIPPED_AT_ONCE: u64 = 1 << 20;
+/// What a pipe of the kernel's holds.
+const PIPE_BYTES: u32 = 1 << 16;
 
 /// What is known of the bytes that a stream has yet to give.
 #[derive(Default)]
@@ -73,6 +76,18 @@ impl Files {
     pub(in crate::files) fn would_wait(&mut self, descriptor: c_int) -> bool {
         let is_empty = |it: &Rc<RefCell<Description>>| matches!(&it.borrow().backing, Backing::Input(waiting) if waiting.is_empty());
         self.descriptors.get(&descriptor).is_some_and(is_empty) && self.client.request(&Request::PollInput).is_err()
+    }
+
+    /// How much of standard input can be read without waiting. It reads `ahead` to know.
+    pub(super) fn count_input(&mut self, ahead: &mut VecDeque<u8>) -> rustix::io::Result<c_int> {
+        if ahead.is_empty() && self.client.request(&Request::PollInput).is_ok() {
+            *ahead = self.request_bytes(&Request::Input { wanted: PIPE_BYTES })?.into();
+        }
+        Ok(ahead.len().try_into().unwrap_or(c_int::MAX))
+    }
+
+    pub(in crate::files) fn is_open_stream(&self, descriptor: c_int) -> bool {
+        self.descriptors.get(&descriptor).is_some_and(|it| it.borrow().is_stream())
     }
 
     pub(in crate::files) fn is_blocking_input(&self, descriptor: c_int) -> bool {
