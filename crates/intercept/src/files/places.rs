@@ -147,15 +147,20 @@ fn is_python_library(path: &[u8]) -> bool {
         || parts(path).zip(parts(path).skip(1)).any(standard)
 }
 
+/// The rest of a path that leads into the folder of the process's descriptors.
+fn in_descriptors(path: &[u8]) -> Option<&[u8]> {
+    ["/dev/fd/", "/proc/self/fd/", "/proc/thread-self/fd/"].iter().find_map(|it| path.strip_prefix(it.as_bytes()))
+}
+
 fn descriptor_named(path: &[u8]) -> Option<i32> {
     let standard = [&b"/dev/stdin"[..], b"/dev/stdout", b"/dev/stderr"].iter().position(|name| *name == path);
-    let numbered = path.strip_prefix(b"/dev/fd/").or_else(|| path.strip_prefix(b"/proc/self/fd/"));
+    let numbered = in_descriptors(path);
     standard.map(|number| number as i32).or_else(|| str::from_utf8(numbered?).ok()?.parse().ok())
 }
 
 /// `N` and `/name` for `/proc/self/fd/N/name`, by which a call without a form for open folders reaches into one.
 pub(super) fn below_descriptor(path: &[u8]) -> Option<(i32, &[u8])> {
-    let numbered = path.strip_prefix(b"/dev/fd/").or_else(|| path.strip_prefix(b"/proc/self/fd/"))?;
+    let numbered = in_descriptors(path)?;
     let (number, rest) = numbered.split_at(numbered.iter().position(|&byte| byte == b'/')?);
     Some((str::from_utf8(number).ok()?.parse().ok()?, rest))
 }

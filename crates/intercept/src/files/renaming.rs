@@ -51,7 +51,7 @@ impl Files {
     /// For the open folders that a call's names are relative to. Nothing is in one that has been removed, whatever has its name now.
     pub(super) fn follow_folders(&mut self, name: Name, operation: &NameOperation) -> Result<()> {
         let source = match *operation {
-            NameOperation::Rename { from, .. } | NameOperation::Link { from, .. } => Some(from),
+            NameOperation::Rename { from, .. } | NameOperation::Link { from, .. } => Some(from.past_own_links()),
             _ => None,
         };
         for relative in source.iter().chain([&name]).filter(|it| !it.text.starts_with(b"/")) {
