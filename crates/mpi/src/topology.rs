@@ -116,9 +116,29 @@ pub fn balance(size: i32, lengths: &mut [i32]) -> Result {
     divisors.sort_unstable();
     divisors.dedup();
     let mut best = Vec::new();
-    factorise(rest, free, &divisors, &mut Vec::new(), &mut best);
+    if crate::abi::is_for_open_mpi() {
+        best = deal_primes(rest, free, &divisors);
+    } else {
+        factorise(rest, free, &divisors, &mut Vec::new(), &mut best);
+    }
     lengths.iter_mut().filter(|length| **length == 0).zip(best).for_each(|(length, factor)| *length = factor as i32);
     Ok(())
+}
+
+/// Open MPI's `count` factors, falling. Each prime, from the largest, goes to the factor that is then the smallest.
+fn deal_primes(mut rest: i64, count: usize, divisors: &[i64]) -> Vec<i64> {
+    let (mut primes, mut factors) = (Vec::new(), vec![1; count]);
+    for &divisor in &divisors[1..] {
+        while rest % divisor == 0 {
+            primes.push(divisor);
+            rest /= divisor;
+        }
+    }
+    for prime in primes.into_iter().rev() {
+        factors.iter_mut().min().into_iter().for_each(|smallest| *smallest *= prime);
+    }
+    factors.sort_unstable_by(|a, b| b.cmp(a));
+    factors
 }
 
 /// Tries the falling sequences of `left` more factors, and keeps the one whose ends differ least. Ties go as in
