@@ -8,6 +8,8 @@ use crate::kernel::Plain;
 /// What programs size their buffers by. It is fixed, so that it does not depend on the launcher's file system.
 const BLOCK: u32 = 4096;
 
+pub(super) const PIPE_MODE: u32 = libc::S_IFIFO | 0o600;
+
 /// Where the program wants a file's attributes.
 pub(super) enum StatusInto<'a> {
     Stat(&'a mut libc::stat),
@@ -15,6 +17,11 @@ pub(super) enum StatusInto<'a> {
 }
 
 impl StatusInto<'_> {
+    /// For what is no file at the launcher.
+    pub fn put_plain(self, mode: u32, size: u64) -> usize {
+        self.put(Status { mode, size, links: 1, ..Default::default() })
+    }
+
     pub fn put(self, status: Status) -> usize {
         match self {
             StatusInto::Stat(into) => {
