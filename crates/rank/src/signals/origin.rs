@@ -27,10 +27,15 @@ fn has_had_children() -> bool {
     IS_COLLECTING.load(Relaxed) || holdfast_image::has_children()
 }
 
-/// Whether the rank has neither a wrapper nor a child.
-pub(super) fn is_alone() -> bool {
+/// True for a stranger's request to end, in a protected job. No replay would repeat what the handler does, and a flag that it sets
+/// could stop every rank early. The rank dies of the signal, unless a wrapper or a child might not outlast that.
+pub(super) fn keeps_from_handler(details: Details) -> bool {
+    let is_kept = crate::link::IS_PROTECTED.load(Relaxed) && details.is_strangers_shutdown();
     let agent = crate::runtime::process_slot().and_then(|slot| Pid::from_raw(slot.agent.load(Relaxed) as i32));
-    getppid() == agent && !has_had_children()
+    if is_kept && getppid() == agent && !has_had_children() {
+        super::die_of(details.signal());
+    }
+    is_kept
 }
 
 /// Whether that process is the rank, a wrapper around it, or one that it has started. One that has ended may have been a child.
@@ -68,7 +73,7 @@ pub(super) enum Origin {
     /// The rank or its child, which send it again in a replay. Its handler runs at once.
     Family,
     /// `SIGTERM` or its like, which concerns one machine, and must not follow the rank to the next. Its handler runs at once,
-    /// or not at all if it [is a stranger's](Details::is_strangers_shutdown).
+    /// or not at all if it [is a stranger's](keeps_from_handler).
     Machine,
     /// `abort`, or another process's `SIGABRT`. Its handler runs at once.
     Abort,
@@ -114,7 +119,7 @@ impl Details {
     }
 
     /// Whether a process outside the job asks the rank to end, as at its machine's shutdown.
-    pub fn is_strangers_shutdown(self) -> bool {
+    fn is_strangers_shutdown(self) -> bool {
         let [_, code, sender, _] = self.0;
         may_be_shutdowns(self.signal())
             && matches!(code as c_int, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL)
