@@ -46,6 +46,15 @@ The sleep is a wait in the kernel that the program never made, so `signals-repla
 - `usual-order.py`, `late-sound-copy-deleted.py`, `doctor`'s test and one of spinning threads in `mpi/epochs.rs` each ran out of time once, and are unchanged. That they were only starved is inferred from the load.
 - Two runs of `cuts-amid-gaps.py` that ran out of time had got to steps 257 and 258, which looked like a hang at a boundary. Their seeds passed later, like 19 other runs, with steady progress.
 
+## Crowding all scripts
+
+**Decision.** Look for races by running every script of a fixed bug eight to four cores, each in its namespaces. Run the suite itself the other way round, with room to spare.
+
+A pass of about 1,150 scripts takes 14 minutes on eight cores. It leaves out those that need an idle machine or write gigabytes. HUNTS
+
+The schedule changed for [three tests that were starved](bugs/t210-tests-starve-beside-heavy-writers.md). Costly scripts have a lane each, the heaviest writers run one at a time beside no test with a deadline,
+and the scripts of open bugs run last. Three light scripts to a lane were not tried, since two already fit the time.
+
 ## What is left
 
 - `seats-restart-beside-a-learner.py` once found no majority 30 s after its machines were back, while a build starved it. Its logs were not kept, and 20 later runs whose fault landed all resumed.

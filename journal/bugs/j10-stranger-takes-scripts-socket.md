@@ -2,7 +2,5 @@
 
 - **Found by** an independent review of the guards.
 - **How it shows.** Another user of the launcher's computer binds the names of a script's sockets. The job ends with an error.
-- **Cause,** by reading. The names from `kills_of` in `intercept/src/stand_in.rs` have no part that outsiders cannot see.
-- **Test.** `tests/bugs/guards/stranger-takes-scripts-socket.py` is expected to fail.
-
-**Open.**
+- **Cause,** at da218ec9. The names of a script's sockets had no part that outsiders could not see.
+- **No longer shows.** The finder's script held in both runs on format 8, whose scripts pass signals on in another way. It has no test of its own.
