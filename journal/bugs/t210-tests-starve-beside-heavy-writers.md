@@ -7,7 +7,7 @@
   | Processor seconds | da218ec9 | Format 8 |
   | --- | --- | --- |
   | S2 | 13.7, 14.0, 13.4 | 12.2, 12.6, 12.5 |
-  | S11 | 30.1, 30.7, 30.5 | 33.1, 31.6, 46.4 |
+  | S11 | 30.1, 30.7, 30.5 | 33.1, 31.6; and 46.4 when other scripts came to share the cores |
 
 - **Cause,** inferred and not reproduced. The longest scripts start first, so both ran just while all scripts that write 8 to 30 GB did, although each had a lane of its own.
   The networks test fails in the same words on shared cores, and on a disk of 12 MB/s, where etcd loses its majority.
