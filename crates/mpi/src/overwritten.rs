@@ -14,7 +14,7 @@ enum Seen {
     Posted(usize, Ticket),
     /// Another request has been put there.
     Overwritten(Ticket),
-    /// The program has ended that receive all the same.
+    /// The program has asked about that receive all the same.
     Copied,
 }
 
@@ -30,9 +30,9 @@ pub fn note_request(address: usize, receive: Option<Ticket>) {
     }
 }
 
-/// The program waits for an operation, or frees it.
+/// The program waits for an operation, tests it or frees it.
 #[inline]
-pub fn note_end(ended: Ticket) {
+pub fn note_use(ended: Ticket) {
     match SEEN.get() {
         Seen::Posted(_, ticket) if ticket == ended => SEEN.set(Seen::Nothing),
         Seen::Overwritten(ticket) if ticket == ended => SEEN.set(Seen::Copied),
