@@ -3,10 +3,11 @@
 - **Found by** independent testing of what users do, on machines that each have their own `/tmp`.
 - **How it showed.** A rank made a file by `mkstemp`, had `sort -o` fill it, and read it. It found the file empty, and the job printed 0 for 15150, with code 0 and no fault.
 - **Cause.** A rank's temporary names lead to the launcher, and a child's to its machine. A pool on one host has one `/tmp`, so no test could show it.
-- **Fix.** The supervisor and the launcher pass copies (`files/src/service/split_folders`, `rank_supervisor/temporary_uses.rs`). Where no copy can help, the job stops and names the file.
-- **Tests.** In `tests/bugs/process`: `child-shares-ranks-temporary-files.py` and `childs-copy-outlives-loss.py`. The simulator checks that each child gets its own reply.
+- **Test.** `tests/bugs/process/child-shares-ranks-temporary-files.py` is expected to fail.
 
-## The design
+**Open.** A fix that passed copies was built, and undone, since it made jobs wrong that are right without it. It is in the history, as "Give children on other computers their rank's temporary files".
+
+## The design that was undone
 
 1. The launcher locks one byte of each of its temporary folders. A supervisor that finds that lock has the same folder, and asks nothing.
 2. Otherwise each of a child's calls on a temporary name waits for the launcher. The reply has the file, if that is the job's and the machine lacks this version, and the folders above it.
@@ -40,7 +41,25 @@ The answer to a child's request now carries bytes, which changes a frame.
 The job stops, and names the file, if it has over 16 MiB or is a link; if a rank reads it while one of its children still lives; or if it has a new name of the kinds above.
 A rank that only asks whether its child has left such a file, and can do without it, stops too.
 
-## V220: what is still open
+Nothing heard of a command's or a script's reads, and links into a temporary folder were not followed (V220).
 
-Nothing hears of a command's or a script's reads. So one that reads a file which a child has left on its machine finds the launcher's, or none. `command-misses-childs-temporary-file.py` is expected to fail.
-A name that leads into a temporary folder through a link is not followed either. To close the first, the commands' filter would have to pick reads while the claims have such a name.
+## Why it was undone
+
+Half an hour of independent testing found twelve bugs in it. Nine struck jobs that are right without it. And 2,000 small scratch files took 32 s, for 3.6 s.
+
+| Id | Trigger | Effect | Cause |
+| --- | --- | --- | --- |
+| V225 | The launcher's older copy undoes a child's write | Wrong, with code 0 | The change has no `Use`, so the version has no writer. `bring_up_to_date` (`split_folders/copies.rs`, the arm `Some(_) => !is_alike`) then writes the launcher's unchanged file over the machine's newer one. |
+| V226 | A rank finds another machine's scratch file, and its child does not | Wrong, with code 0 | Every rank sees a delivered file, but `is_for_children` (`split_folders/mod.rs`) gives it only to the maker's children, and `bring_up_to_date` counts no miss. |
+| V227 | A child's subfolder is not delivered as the job's | Wrong, with code 0, or a stop | From reading: `end_temporary_uses` delivers the file first, and `write_delivery` makes the folders above it without the fact `FOLDER`. So `is_wanted` is false for the folder's own delivery, and its version is stranded. |
+| V228 | A rank's cleanup stops at a child's scratch file | A needless stop | `check_read` (`split_folders/requests.rs`) stops at a `List` if any name below is only on the machine. |
+| V229 | Machines' own scratch files stop the job | A needless stop | The first machine's file is delivered. The second's `Extend` is then based on it (`note_childs_change`), though that machine never got it, and `hides_changes` stops the first's child. A second file that is written anew is stranded, and `check_read` stops its rank. |
+| V230 | An earlier job's temporary copy stops the same job | A needless stop | The first run's delivery is at the launcher, and is not the new job's, so `is_wanted` is false. Its copies are on the machines, and `bring_up_to_date` (the arm `None if is_jobs`) takes them for the machines' own. |
+| V231 | A child's scratch file fills the launcher's disk and ends the job | A needless stop | `take_delivery` stops at any error, `ENOSPC` too. From reading, so does `put_copy` on a full machine. Each file is synced by itself. |
+| V232 | A child does not start in its rank's temporary directory | Still wrong, as without the fix | From reading: nothing asks for a copy of the rank's directory before the child starts, and the machine lacks it. |
+| V233 | A child silently misses some of its rank's temporary files | Still wrong, as without the fix | `split_name` (`rank_supervisor/temporary_uses.rs`) passes over the temporary folder itself, so its listing fetches nothing. A link is a `Make` of the new name alone. From reading, the mode is no part of what is compared. |
+| V234 | Two ranks of a machine copy one program at once | Still wrong, as without the fix | From reading: both supervisors get the copy, and one has it open for writing in `Copy::put` (`split_folders/messages.rs`) as the other's child executes it. |
+| V235 | A lost child's temporary file stops its rank's cleanup | A needless stop | The first run's name keeps its writer on the same machine, so `end_childrens_uses` (`split_folders/mod.rs`) strands it. The new supervisor does not know it, and delivers nothing. |
+| V236 | A shared folder below a machine's own /tmp stops the job | A needless stop | `is_launchers` and `case` compare only the temporary folder itself. So the child's write looks like a change on both sides. |
+
+Copies make two versions of each file, and every kind of change then needs a rule. The next try should keep one version: give a rank and its children the same folder, on the rank's machine or at the launcher.

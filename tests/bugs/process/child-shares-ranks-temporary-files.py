@@ -1,5 +1,5 @@
 #!/usr/bin/env -S python3 -B
-# Bug Z2.
+# Bug Z2. Expected to fail.
 """On machines with temporary folders of their own, ranks and their children pass files both ways. Each rank must find 10.
 Where a file cannot be passed, the job may stop and name it. No copy may stay on a machine once its rank has removed the file."""
 from pathlib import Path

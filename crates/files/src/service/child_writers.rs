@@ -82,13 +82,6 @@ impl FileService {
     ) {
         if identity(&root) != theirs {
             name.extend(format!("{ELSEWHERE}{theirs})").bytes());
-        } else if !matches!(effect, Effect::Contend | Effect::Open { .. }) {
-            let path = Path::new(OsStr::from_bytes(&name));
-            match effect {
-                Effect::Write(_) if self.files.claims.is_held(&name) => {}
-                Effect::Write(_) => self.files.set_childs_file(path, Some(rank)),
-                _ => self.files.set_childs_file(path, None),
-            }
         }
         if let Err(what) = self.files.judge(rank, Path::new(OsStr::from_bytes(&name)), effect) {
             self.stop(format!("a child of rank {rank} {what}"));

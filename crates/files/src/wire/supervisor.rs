@@ -83,13 +83,11 @@ pub struct Question {
     pub changed_at: u64,
     /// One if an earlier run has found something else there, and has then changed that itself; or may have set this mode.
     pub differs: u64,
-    /// One if it only reads a copy of the launcher's file, and that has not changed since the first run began.
-    pub is_old_copy: u64,
 }
 
 impl From<libc::seccomp_notif> for Question {
     fn from(call: libc::seccomp_notif) -> Question {
-        Question { call, sight: [0; 2], changed_at: 0, differs: 0, is_old_copy: 0 }
+        Question { call, sight: [0; 2], changed_at: 0, differs: 0 }
     }
 }
 

@@ -55,7 +55,7 @@ struct Output {
 }
 
 /// Whether a process of that `tree` has `path` open for writing, as the mode of a descriptor's link shows.
-pub(super) fn has_writer(tree: u64, path: &Path) -> bool {
+fn has_writer(tree: u64, path: &Path) -> bool {
     let entries = |folder: &Path| folder.read_dir().into_iter().flatten().flatten().map(|it| it.path());
     let is_in_tree = |it: &PathBuf| it.file_name().and_then(|it| tree_of(it.to_str()?.parse().ok()?)) == Some(tree);
     let mut links = entries("/proc".as_ref()).filter(is_in_tree).flat_map(|it| entries(&it.join("fd")));
