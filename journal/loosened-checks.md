@@ -273,3 +273,16 @@ All is by reading. [The reasons](rare-failures.md) are those of whoever made the
 | The simulator's `a_loss_before_the_first_save_has_the_first_generation_go_to_memory` | **Looser,** after a change by design: the second generation may be the one that is saved. It allows that even where no rank stood by the program's start. A new test demands that branch, and a save under each seed. It has since been tightened to allow the second only where a rank stood by, which has had no second reader. |
 | `history.py`, `harness.py` | **As strict,** in the view of somebody who did not make the change. It consents to a halt only if it has itself destroyed the disk that is away, which it now also knows [if it has put back a predecessor's](promise-check.md#seed-703161). |
 | The simulator's `every_promise_holds_under_faults_amid_a_batch` | **As strict, together with the new test beside it.** It is unchanged, but four of its seeds no longer reach their fault. The new one has the same seeds, faults, delay and checker, and demands that all five reach theirs. Its first loss comes 14 s sooner, so its batches **may carry shorter logs.** |
+
+## Changes for the races that crowded cores showed
+
+Each verdict is by somebody who did not make the change, from reading it.
+
+| Test | Verdict |
+| --- | --- |
+| `planted-links.py`, `cold_start.rs` | **As strict.** The first waits for a set from after the planting. The second needs all three seats that it resumes. |
+| `damaged-copy-blocks-the-good-one.py` | **As strict.** It makes a new pool only if its fault has missed, and never after a verdict. |
+| The two tests that kill a launcher before `finish_historian` | **Weaker** as first changed, since any two copies were allowed. They now allow only those of one request, as the reader asked. |
+| `computer-has-all-copies.py`, in place of its finder's script | **Stricter** on placement, but it destroyed no computer. It now does, and compares the output, as the reader asked. It does not use the Slurm template. |
+| Scripts that have gained a lane, the disk or the machine | **The same assertions and limits, in milder conditions.** |
+| `burst-needs-nobody.py`, `crashed-job-says-where.py`, the recipes | Their parts on [options that were held back](held-back.md) are gone. |
