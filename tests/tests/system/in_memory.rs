@@ -6,6 +6,7 @@ use holdfast_testbed::cores::Lane;
 use holdfast_testbed::event::{History, Kind};
 use holdfast_testbed::job::{Job, Outcome};
 use holdfast_testbed::pool::{Hardware, Pool};
+use holdfast_testbed::process::Signal;
 use holdfast_testbed::promises;
 use holdfast_testbed::site::Site;
 
@@ -171,10 +172,12 @@ fn a_job_restarts_from_a_set_that_was_saved_from_memory() {
 
 #[test]
 fn a_job_that_is_stopped_is_saved_from_memory_and_goes_on_where_it_was() {
-    let Pairs { mut job, pool, _lane } = Pairs::start(1, &format!("{SAVED_ONCE} --archive archive"), "historian", "1");
+    let Pairs { mut job, pool, _lane } =
+        Pairs::start(1, &format!("{SAVED_ONCE} --archive archive --on-sigterm stop"), "historian", "1");
     until_next_in_memory(&mut job);
-    pool.holdfast("stop", "1").finish().succeeded();
-    let first = job.finish().stdout;
+    job.process().signal(Signal::TERM);
+    let Outcome { code, stdout: first, stderr, .. } = job.finish();
+    assert_eq!(code, Some(85), "{stderr}");
     let mut job = pool.holdfast("restart", "archive");
     job.until_printed(1);
     let (outcome, times) = Pairs { job, pool, _lane }.finish();
