@@ -3,9 +3,31 @@
 - **Found by** independent testing of what users do, on machines that each have their own `/tmp`.
 - **How it showed.** A rank made a file by `mkstemp`, had `sort -o` fill it, and read it. It found the file empty, and the job printed 0 for 15150, with code 0 and no fault.
 - **Cause.** A rank's temporary names lead to the launcher, and a child's to its machine. A pool on one host has one `/tmp`, so no test could show it.
-- **Test.** `tests/bugs/process/child-shares-ranks-temporary-files.py` is expected to fail.
+- **Test.** `tests/bugs/process/child-shares-ranks-temporary-files.py` is expected to fail. `split-temporary-file-stops-job.py` beside it tests the stops.
 
-**Open.** A fix that passed copies was built, and undone, since it made jobs wrong that are right without it. It is in the history, as "Give children on other computers their rank's temporary files".
+**Open.** The two plain cases now stop the job. A fix that passed copies was built, and undone, since it made jobs wrong that are right without it. It is in the history, as "Give children on other computers their rank's temporary files".
+
+## What stops
+
+The launcher locks one byte of `/tmp` and of `/var/tmp`. A supervisor that finds that lock as a child starts has the same folder, and does nothing more. Otherwise (`service/split_folders.rs`):
+
+1. A child that opens a missing name for reading or update waits for the launcher. The job stops if the child's own rank has written that file, it is not empty, and the rank's children have not changed that name since.
+2. When the rank has no child left, the supervisor tells the size of each file that they have written, and a hash of its first 64 KiB. If the launcher has other contents, which have not changed since the child opened its own, the job stops when that rank opens the file for reading. It also stops at a read of an older descriptor, unless the child has replaced the file.
+
+Removing, listing and probing stop nothing. Nor does a shared folder that is mounted in a temporary one.
+It costs the launcher two descriptors. On a machine with its own folders, it costs a wait for each failed open there, and one for every 256 files that children leave.
+Two kinds of job stop although they may be right: one whose child opens such a file and can do without it, and one whose rank opens it for reading and uses nothing that the child has changed.
+
+## What can still be wrong
+
+- The rank opens a name that only its child has made, and takes `ENOENT` for an answer. That cannot be told from a probe.
+- Another rank, a command or a script reads the child's file, or a child opens another rank's.
+- The rank reads while one of its children lives, or writes part of the file before it reads.
+- The machine has an older file of that name, or the child only appends to it, or the rank's file is empty.
+- The two files have one size, and differ only after 64 KiB.
+- One side learns of the file by `stat`, a listing or a pattern, or uses it through a link, after a renaming, or as its directory (V232, V233).
+- The job has `--tmp`, or the launcher's folder is on a network file system.
+- The child runs in a replay, or the launcher is replaced between the write and the read.
 
 ## The design that was undone
 

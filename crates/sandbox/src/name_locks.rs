@@ -44,17 +44,21 @@ impl NameLocks {
         Some(self.folder.as_ref()?.try_clone().ok()?.into())
     }
 
-    /// Gives the kind of lock that the call leaves in its argument.
     fn call(&mut self, name: &[u8], jobs: Range<i64>, command: c_int, kind: c_int) -> Option<c_int> {
         let folder = self.folder.take().or_else(|| File::open("/dev/shm").ok())?;
-        let folder = self.folder.insert(folder).as_raw_fd();
+        let folder = self.folder.insert(folder);
         // FNV-1a, which all builds agree on. Its upper bits hardly depend on a name's end.
         let step = |hash: u64, byte: &u8| (hash ^ u64::from(*byte)).wrapping_mul(0x100_0000_01b3);
         let hash = name.iter().fold(0xcbf2_9ce4_8422_2325, step);
         let first = ((hash ^ hash >> 40) % (1 << 40)) as i64 * JOBS;
-        let (l_start, l_len) = (first + jobs.start, jobs.end - jobs.start);
-        let mut lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
-        // SAFETY: these commands take a pointer to such a structure.
-        (unsafe { libc::fcntl(folder, command, &raw mut lock) } == 0).then_some(lock.l_type.into())
+        lock_bytes(folder, first + jobs.start..first + jobs.end, command, kind)
     }
+}
+
+/// Gives the kind of lock that the call leaves in its argument.
+pub(crate) fn lock_bytes(folder: &File, bytes: Range<i64>, command: c_int, kind: c_int) -> Option<c_int> {
+    let (l_start, l_len) = (bytes.start, bytes.end - bytes.start);
+    let mut lock = libc::flock { l_type: kind as i16, l_whence: 0, l_start, l_len, l_pid: 0 };
+    // SAFETY: these commands take a pointer to such a structure.
+    (unsafe { libc::fcntl(folder.as_raw_fd(), command, &raw mut lock) } == 0).then_some(lock.l_type.into())
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ffi::{CStr, CString};
+use std::fs::File;
 use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 
@@ -53,6 +54,23 @@ impl TemporaryFolders {
     pub fn root_of(&self, path: &Path) -> Option<&'static Path> {
         let root = TEMPORARY.into_iter().map(Path::new).find(|root| path.starts_with(root))?;
         (!self.lasting.iter().any(|it| path.starts_with(it))).then_some(root)
+    }
+
+    /// Lets the job's machines tell whether they have this very `root`, for as long as the file is open. It is a lock on one byte.
+    pub fn mark(&self, root: &Path) -> Option<File> {
+        self.lock(root, libc::F_OFD_SETLK, libc::F_RDLCK).map(|it| it.0)
+    }
+
+    /// Whether the job's launcher has done so.
+    pub fn is_marked(&self, root: &Path) -> bool {
+        self.lock(root, libc::F_OFD_GETLK, libc::F_WRLCK).is_some_and(|it| it.1 != libc::F_UNLCK)
+    }
+
+    fn lock(&self, root: &Path, command: libc::c_int, kind: libc::c_int) -> Option<(File, libc::c_int)> {
+        // The bytes below that bit are for `NameLocks`.
+        let (folder, byte) = (File::open(root).ok()?, (1 << 62 | self.id >> 3) as i64);
+        let kind = crate::name_locks::lock_bytes(&folder, byte..byte + 1, command, kind)?;
+        Some((folder, kind))
     }
 
     /// Under `--tmp rank`, the folder in `root` that holds the ranks' own.
