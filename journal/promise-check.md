@@ -597,3 +597,9 @@ recorded (P8), and P4 is checked for ranks that the pool has not declared lost.
 | P54 | A test of a pool that starts with two machines. None shrinks to two and compares the output. |
 | P58 under `attach` | The script of [L41](bugs/l41-attach-and-stdin.md) |
 | P65 | `make portability-check`, which was not run. A test checks the versions of glibc that are asked for. |
+
+## Format 8, before the fixes of H960 to H965
+
+Somebody who wrote none of the code recorded 67 jobs with a new program and checker: 8.7 million messages, 499 lost machines, 1,476 restores and 827 moves, on pools of 3 to 9 machines.
+The faults included power cuts, old and empty disks, splits and notices. No message was wrong, and no saved work was lost. Of 164 promises, 55 held and 103 were not tested.
+P1, P7, P9, P15, P21 and P119 were broken, by [H960](bugs/h960-tracers-log-bars-restore.md), [H961](bugs/h961-shutdown-cuts-job-short.md), [H964](bugs/h964-idle-voters-leave-early.md) and [H965](bugs/h965-voters-leave-amid-short-cut.md). No time limit was judged.

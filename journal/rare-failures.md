@@ -50,7 +50,7 @@ The sleep is a wait in the kernel that the program never made, so `signals-repla
 
 **Decision.** Look for races by running every script of a fixed bug eight to four cores, each in its namespaces. Run the suite itself the other way round, with room to spare.
 
-A pass of about 1,150 scripts takes 14 minutes on eight cores. It leaves out those that need an idle machine or write gigabytes. HUNTS
+A pass of about 1,150 scripts takes 14 minutes on eight cores. It leaves out those that need an idle machine or write gigabytes. Five passes were made, on five stages of the code. The first found [R420](bugs/r420-restored-thread-finds-no-arena.md), a crash at every restore, as one failure of one script. The others had no failure.
 
 The schedule changed for [three tests that were starved](bugs/t210-tests-starve-beside-heavy-writers.md). Costly scripts have a lane each, the heaviest writers run one at a time beside no test with a deadline,
 and the scripts of open bugs run last. Three light scripts to a lane were not tried, since two already fit the time.
