@@ -286,4 +286,4 @@ Each verdict is by somebody who did not make the change, from reading it.
 | `computer-has-all-copies.py`, in place of its finder's script | **Stricter** on placement, but it destroyed no computer. It now does, and compares the output, as the reader asked. It does not use the Slurm template. |
 | Scripts that have gained a lane, the disk or the machine | **The same assertions and limits, in milder conditions.** |
 | `burst-needs-nobody.py`, `crashed-job-says-where.py`, the recipes | Their parts on [options that were held back](held-back.md) are gone. |
-| `a_job_that_is_stopped_is_saved_from_memory_…` | It now stops its job by SIGTERM, since the command `stop` is gone, and demands code 85. Nobody else has read that. |
+| `a_job_that_is_stopped_is_saved_from_memory_…` | **As strict.** It now stops its job by SIGTERM, since the command `stop` is gone, and demands code 85. |
