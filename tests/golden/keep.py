@@ -11,6 +11,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 sys.path.insert(0, str(HERE.parent / "bugs/process"))
+import harness
 from harness import Job, Pool, cleanups, fresh, wait_for
 
 SOURCE = r"""
@@ -44,6 +45,8 @@ def copy_data_folders(pool, target, *left_out):
 def keep(number):
     root, golden = fresh(Path("/tmp"), f"golden{number}"), HERE / f"format-{number}"
     cleanups.append(lambda: shutil.rmtree(root))
+    # The files name the build's folder.
+    harness.HOLDFAST = shutil.copytree(harness.HOLDFAST.parents[1], root / "release", symlinks=True) / "bin/holdfast"
     work = fresh(root, "job")
     subprocess.run(["mpicc.mpich", "-O1", "-s", "-xc", "-o", work / "count", "-"], input=SOURCE, text=True, check=True)
     os.environ.clear()
@@ -62,6 +65,8 @@ def keep(number):
     job.process.kill()
     pool.close()
     copy_data_folders(pool, root / "live", "seats")
+    # That is a whole build, too large to keep.
+    (root / "archive/release.tar.lz4").unlink()
     for name, parts in ("data-folders", ["idle", "live"]), ("archive", ["archive", "job", "home"]):
         subprocess.run(["tar", "-cJf", golden / f"{name}.tar.xz", "-C", root, *parts], check=True)
     print(*pool.ports.values())
