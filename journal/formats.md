@@ -86,3 +86,16 @@ since agents of two formats never meet and a job keeps its release.
 
 `upgrade-keeps-archives.py` gives `restart` a script in place of each old release, so no test runs an old job to its end. That was done by hand for formats 1 and 7, with builds of f0bf633c and 73455493.
 Each archived `ocean` on a local pool, and was cancelled after a fifth of its steps. The build of 329c514c then asked for `--release`, and with that handed over. Both outputs equalled stock MPICH's. Formats 2 to 6 were not tried so.
+
+## Format 9
+
+Format 8 was released as commit 8c2eb46b. Packets, shared memory and the fold's rules change after it. That needed no new migration: since format 8,
+every earlier history is converted and begins a new era, and `restart` hands every earlier archive to its release.
+
+Format 8's archive is the first to carry its release. That copy made the golden archive 67 MB instead of 141 kB, so `keep.py` leaves it out.
+`upgrade-keeps-archives.py` first sees it missed, and then packs a script in its place.
+
+Two things were tried by hand with a build of 8c2eb46b, on loopback, when only the number had been raised:
+
+- It archived 8,000 steps of `ocean` on two ranks, and was cancelled after a quarter. `restart` of format 9 unpacked the release and handed over, with no option. The output equalled stock MPICH's.
+- Four of its agents were killed after a finished and a cancelled job. Agents of format 9 took their folders, last name first, listed both jobs, and ran a third with stock MPICH's output.

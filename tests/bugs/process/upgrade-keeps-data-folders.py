@@ -13,7 +13,7 @@ from golden_files import FORMAT_99, contents, unpack
 from harness import HOLDFAST, Job, Pool, cleanups, fresh, main, wait_for
 
 PORTS = {2: (28030, 20970, 29180), 3: (22870, 20040, 20220), 4: (25040, 26140, 26250), 5: (25820, 29850, 20140),
-         6: (20670, 21520, 25950), 7: (28440, 29440, 29540)}
+         6: (20670, 21520, 25950), 7: (28440, 29440, 29540), 8: (24160, 22190, 21730)}
 
 
 class OldPool(Pool):
