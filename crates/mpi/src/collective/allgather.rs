@@ -51,7 +51,7 @@ async fn by_tiers(team: Team<'_>, tiers: Tiers, blocks: &Blocks) {
             }
         }
     }
-    tiers.descend(|child| send(team, child, of(0..team.size)));
+    team.tell_children(tiers.descent(), |child| send(team, child, of(0..team.size)));
 }
 
 /// Blocks go round a ring for the odd factor of p, and then partners at distances ..., 4, 2, 1 swap all that they have. The

@@ -30,7 +30,7 @@ pub async fn notify(team: Team<'_>, values: impl Iterator<Item = (usize, usize)>
             }
         }
     }
-    tiers.descend(|child| pass_on(team, child, &mut notes, |to| tiers.block(child).contains(to)));
+    team.tell_children(tiers.descent(), |child| pass_on(team, child, &mut notes, |to| tiers.block(child).contains(to)));
     notes.sort_unstable();
     notes.into_iter().map(|[_, from, value]| (from, value)).collect()
 }
