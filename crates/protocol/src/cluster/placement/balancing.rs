@@ -21,6 +21,8 @@ const WORTHWHILE: Busy = 400;
 const SCATTERED: u32 = 140;
 /// With over so many machines for each spare, losses will soon need those, and their ranks would have to move twice more.
 const MACHINES_A_SPARE: usize = 8;
+/// A machine with ranks of its own takes more than so many at once, for each core, only if no other has time.
+const TAKEN_A_CORE: usize = 4;
 
 /// The share of the time for which a machine's cores are busy, in hundredths of a percent.
 type Busy = u32;
@@ -29,6 +31,10 @@ type Busy = u32;
 struct Load {
     busy: Busy,
     busy_a_rank: Busy,
+    /// What another machine's rank would add. One that has time may only have cheap ranks, so it is at least the job's mean.
+    busy_a_stranger: Busy,
+    /// How many it takes in this plan.
+    taken: usize,
     /// Those that are to leave first come last: other machines' ranks, and then its own last, which are neighbours.
     ranks: Vec<Rank>,
     /// A rank that has a core to itself is no faster for its neighbours' leaving.
@@ -41,7 +47,7 @@ struct Load {
 
 impl Load {
     fn busy_with_a_stranger(&self) -> Busy {
-        self.busy + self.busy_a_rank * SCATTERED / 100
+        self.busy + self.busy_a_stranger
     }
 }
 
@@ -63,7 +69,7 @@ impl Plan {
         }
         let taker = self.loads.get_mut(&to).expect("chosen from these");
         taker.busy = if goes_back { taker.busy + taker.busy_a_rank } else { taker.busy_with_a_stranger() };
-        taker.room = taker.room.saturating_sub(1);
+        (taker.room, taker.taken) = (taker.room.saturating_sub(1), taker.taken + 1);
         self.homes.insert(rank, to);
     }
 }
@@ -162,12 +168,13 @@ impl Job {
                 load.room > 0 && load.busy_with_a_stranger() < limit && !self.posts[rank.0 as usize].names(**id)
             };
             // Where spares are plenty, slots are exceeded only once those have enough to do. Neighbours that stay together
-            // exchange less over the network, and make fewer copysets.
+            // exchange less over the network, and make fewer copysets. But the job stands still until the last has arrived.
             let preference = |(id, load): &(&MachineId, &Load)| {
                 let busy = load.busy_with_a_stranger();
                 let has_time = busy <= mean;
                 let is_favoured = has_time && load.is_spare == favours_spares;
-                (!is_favoured, !(has_time && last_takers.get(&giver) == Some(*id)), busy)
+                let has_enough = !load.is_spare && load.taken >= TAKEN_A_CORE * load.cores;
+                (!is_favoured, has_enough, !(has_time && last_takers.get(&giver) == Some(*id)), busy)
             };
             let other = || plan.loads.iter().filter(can_take).min_by_key(preference).map(|(id, _)| *id);
             let Some(taker) = goes_back.or_else(other) else { return };
@@ -187,15 +194,16 @@ impl Job {
             let (cores, is_spare) = (member.spec.cores.max(1) as usize, self.own_residents(machine) == 0);
             // A machine takes its own ranks back before any other's.
             let room = if origins.contains(&machine) { 0 } else { self.room_for_strangers(machine, member) };
-            if ranks.is_empty() && room > 0 {
-                let busy_a_rank = mean / member.spec.slots.max(1);
-                spares.push((machine, Load { busy: 0, busy_a_rank, ranks, cores, room, is_spare }));
-            } else if let Some(slack) = slacks.get(&machine).filter(|_| !ranks.is_empty()) {
+            let (count, mean_a_rank) = (ranks.len() as u32, mean / member.spec.slots.max(1));
+            let load = |busy, busy_a_rank: Busy| {
+                let busy_a_stranger = busy_a_rank.max(mean_a_rank) * SCATTERED / 100;
+                Load { busy, busy_a_rank, busy_a_stranger, taken: 0, ranks, cores, room, is_spare }
+            };
+            if count == 0 && room > 0 {
+                spares.push((machine, load(0, mean_a_rank)));
+            } else if let Some(slack) = slacks.get(&machine).filter(|_| count > 0) {
                 let busy = (100 - slack) * 100;
-                loads.insert(
-                    machine,
-                    Load { busy, busy_a_rank: busy / ranks.len() as u32, ranks, cores, room, is_spare },
-                );
+                loads.insert(machine, load(busy, busy / count));
             }
         }
         let in_use = self.takers().into_iter().filter(|taker| self.own_residents(*taker) == 0).count();
