@@ -65,7 +65,9 @@ impl Job {
         let process_slots = self.processes.values().map(|process| arena.process_slot(process.process_slot));
         self.overhead.files +=
             u64::from(process_slots.map(|it| it.waited_for_files.swap(0, Relaxed)).max().unwrap_or(0));
-        let on_pages = arena.take_fresh_page_time().as_secs_f64() / self.cores_in_use() as f64;
+        let on_pages = arena.take_fresh_page_time();
+        self.spilling.memory.charge(on_pages);
+        let on_pages = on_pages.as_secs_f64() / self.cores_in_use() as f64;
         self.overhead.logging += (taken.as_secs_f64() + on_pages) * self.processes.len() as f64;
     }
 }

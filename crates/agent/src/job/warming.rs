@@ -27,6 +27,11 @@ impl Job {
         self.warming.reserve.take_if(|_| !is_allowed);
     }
 
+    /// The agents of a local pool share one computer's memory.
+    pub(super) fn has_memory_to_itself(&self) -> bool {
+        self.warming.may_reserve && self.services.spawner.local_pool.is_none()
+    }
+
     /// An empty machine may get all of another's `ranks`, and has no logs to take its memory. One whose ranks share cores may get a guest.
     pub(super) fn reserve_for_arrivals(&mut self, ranks: usize, image_bytes: u64) {
         self.warming.expected = ranks;
@@ -35,7 +40,7 @@ impl Job {
             self.services.blob_store.hasten(true);
         }
         let budget = self.log_budget().min(self.services.log_budget);
-        let may_reserve = self.warming.may_reserve && self.services.spawner.local_pool.is_none();
+        let may_reserve = self.has_memory_to_itself();
         // With those ranks it becomes the keeper of as many, and of two generations.
         let kept =
             if may_reserve && self.is_kept_in_memory { (2 * ranks as u64 * image_bytes).min(2 * budget) } else { 0 };
