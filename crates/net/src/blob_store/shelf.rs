@@ -31,16 +31,11 @@ const SPARE_MIN: u64 = 256 << 10;
 /// Parcels leave this much of the disk, or a fiftieth of a small one, for small writes.
 const RESERVE_MAX: u64 = 64 << 20;
 
-/// With so much room, and for so many parcels, those that are on their way cannot fill the disk.
-const AMPLE: u64 = 2 << 30;
-const AMPLE_TO_GROWTH: u64 = 64;
-
 /// The longest name of a parcel, in bytes. Escaped, it still fits in a file name.
 pub(super) const NAME_MAX: usize = 80;
 
 pub(super) struct Shelf {
     folder: PathBuf,
-    is_in_memory: bool,
     scratch_count: AtomicU64,
     /// Paths with their sizes, oldest first.
     spares: Mutex<Vec<(PathBuf, u64)>>,
@@ -94,7 +89,6 @@ impl Shelf {
         }
         Ok((
             Self {
-                is_in_memory: rustix::fs::statfs(&folder).is_ok_and(|it| it.f_type == libc::TMPFS_MAGIC),
                 folder,
                 scratch_count: AtomicU64::new(0),
                 spares: Mutex::default(),
@@ -173,15 +167,10 @@ impl Shelf {
         let growth = size.saturating_sub(draft.file.metadata()?.len());
         // New blocks take the place of spares that were of no use, so that the two never add up.
         self.trim_spares(self.spare_bytes().saturating_sub(growth - growth % SPARE_MIN));
-        let free = self.free_bytes()?;
-        if growth > free {
+        if growth > self.free_bytes()? {
             return Err(ErrorKind::StorageFull.into());
         }
         draft.file.set_len(size)?;
-        // In memory, blocks are pages that must be zeroed, which the writes do on idle time and `fallocate` at the ranks' cost.
-        if self.is_in_memory && free >= AMPLE.max(AMPLE_TO_GROWTH * growth) {
-            return Ok(draft);
-        }
         match rustix::fs::fallocate(&draft.file, FallocateFlags::empty(), 0, size) {
             Ok(()) | Err(Errno::OPNOTSUPP | Errno::INTR) => Ok(draft),
             Err(error) => Err(error.into()),
