@@ -40,6 +40,8 @@ impl Coalescing {
             None => are_messages().then_some(Hold { began: now, check_after: FIRST_CHECK }),
             Some(hold) if is_called || now >= hold.began + LONGEST => None,
             Some(hold) if now < hold.began + hold.check_after => Some(hold),
+            // The other ranks here stand still during a replay, so none has anything to add.
+            Some(_) if host.jobs.values().any(Job::replays_on_free_cores) => None,
             Some(Hold { began, .. }) => (are_messages() && host.jobs.values().any(Job::has_runnable_rank))
                 .then(|| Hold { began, check_after: (2 * (now - began)).min(LONGEST) }),
         };
