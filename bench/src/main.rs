@@ -10,6 +10,7 @@ mod latency;
 mod matrix;
 mod plot;
 mod program;
+mod replay;
 mod report;
 mod scale;
 mod stall;
@@ -33,6 +34,8 @@ enum Benchmark {
     Analyse(report::Options),
     /// The time and the stall for draining a machine, or the speed after shrinking to half and growing back
     Drain(drain::Options),
+    /// The phases of one loss, and the time of a replayed step
+    Replay(replay::Options),
     /// The solver, protected but undisturbed, against stock MPICH
     Undisturbed(undisturbed::Options),
     /// Any programs that are built for MPICH, protected but undisturbed, against stock MPICH
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
         Benchmark::Goodput(options) => goodput::measure(&options),
         Benchmark::Analyse(options) => report::analyse(&options),
         Benchmark::Drain(options) => drain::measure(&options),
+        Benchmark::Replay(options) => replay::measure(&options),
         Benchmark::Undisturbed(options) => undisturbed::measure(&options),
         Benchmark::Program(options) => program::measure(&options),
         Benchmark::Pingpong(options) => latency::pingpong(&options),

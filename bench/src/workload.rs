@@ -25,6 +25,9 @@ pub struct Options {
     /// Cores of each machine [default: 8 for fine and heavy, 2 for large, otherwise 1]
     #[arg(long)]
     cores_each: Option<usize>,
+    /// Ranks for each core [default: 1 for fine, heavy and large, otherwise 16]
+    #[arg(long)]
+    ranks_a_core: Option<usize>,
     /// Further cores of each machine, which get no ranks
     #[arg(long, default_value_t = 0)]
     idle_cores: usize,
@@ -185,7 +188,7 @@ impl Workload {
         let cores_each = options.cores_each.unwrap_or(usual_cores);
         let machines = options.machines.unwrap_or(if options.is_large() { 9 } else { 24 / cores_each });
         let spares = spares.max(3usize.saturating_sub(machines));
-        let slots = ranks_per_core * cores_each;
+        let slots = options.ranks_a_core.unwrap_or(ranks_per_core) * cores_each;
         println!("{}", describe_host());
         println!(
             "{}: {machines} machines and {spares} spares, each of {cores_each} cores and {slots} ranks",
