@@ -6,6 +6,7 @@ On [real machines](real-step.md) packets cost more of the core than the ranks do
 **The rule** (`agent/src/coalescing.rs`). The agent leaves notes of messages unread while every core has a rank to run. It reads them when the last rank waits, a rank polls in vain, or anything else is noted or printed,
 and after 16 ms at the latest. After 1, 2, 4 and 8 ms it asks the kernel whether any rank is runnable, since one that seems awake may be blocked in a call of its own.
 It goes on hearing packets, so holders, pings and roll calls wait for none of this. A note that asks for credit waits in the same way, so the credit rides on data.
+In [a replay](replay-waits.md) whose ranks have a core each, the first check ends the hold.
 
 ## Options
 

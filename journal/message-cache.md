@@ -15,7 +15,7 @@ copy in memory, is now a round trip. On 64 real machines a replayed step took 10
 
 A machine copies such messages to one replica of their receiver, in batches, once the determinants behind them are stable. A restored
 receiver takes them from there, and its sender compares checksums with what it makes again. The cache is never needed: any
-part may be missing.
+part may be missing. It [goes on after a move](replay-waits.md).
 
 ## What failed
 
