@@ -105,7 +105,7 @@ fn found(machines: usize, cores_each: usize, slots: usize, imitation: Option<&Im
     let hardware = |cores: &[usize]| Hardware {
         cores: cores.to_vec(),
         agent_options: format!("--slots {slots}"),
-        disk_size: imitation.map(|_| DISK_BYTES * cores_each as u64 / sharing as u64),
+        disk_size: imitation.map(|_| DISK_BYTES * cores_each as u64),
     };
     let founders: Vec<_> = all[..needed].chunks(cores_each).flat_map(|cores| vec![hardware(cores); sharing]).collect();
     let mut site = Site::open(&all[needed.min(all.len() - 1)..]);
