@@ -33,11 +33,19 @@ pub(crate) struct Outbox {
     /// How far the current connection has been written.
     sent: u64,
     end: u64,
+    /// Where the last frame ends that is to be acknowledged promptly.
+    prompt_below: u64,
 }
 
 impl Outbox {
     /// Adds the frame that `start` and `rest` make up. A large `rest` is not copied.
     pub fn push(&mut self, start: &[u8], rest: Bytes) {
+        self.push_answer(start, rest);
+        self.prompt_below = self.end;
+    }
+
+    /// The same, for a frame that may be acknowledged late.
+    pub fn push_answer(&mut self, start: &[u8], rest: Bytes) {
         let open = |chunk: &Chunk| chunk.start >= self.sent && chunk.body.is_empty() && chunk.head.len() < HEAD_MAX;
         if !self.chunks.back().is_some_and(open) {
             let copied = start.len() + if rest.len() < COPY_BELOW { rest.len() } else { 0 };
@@ -60,6 +68,14 @@ impl Outbox {
 
     pub fn has_unsent(&self) -> bool {
         self.sent < self.end
+    }
+
+    pub fn has_sent_all_but_answers(&self) -> bool {
+        self.sent >= self.prompt_below
+    }
+
+    pub fn awaits_prompt_acknowledgement(&self) -> bool {
+        self.acknowledged < self.prompt_below
     }
 
     /// The earliest offset that can be sent again. A frame starts there, so a peer that lost its state can too.
