@@ -64,6 +64,46 @@ fn frames_arrive_once_and_in_order_and_idle_links_need_no_ticks() {
 }
 
 #[test]
+fn neither_end_wakes_soon_for_an_answer_which_is_acknowledged_in_the_end() {
+    let (mut a, mut b, _proxies) = proxied_pair();
+    deliver(&mut a, &mut b, "ping");
+    drive(&mut a, &mut b, |a, b| a.links.deadline().is_none() && b.links.deadline().is_none());
+    let answered = Instant::now();
+    b.links.send_answer(1, b"pong", Default::default());
+    drive(&mut a, &mut b, |a, _| !a.frames.is_empty());
+    for node in [&a, &b] {
+        assert!(node.links.deadline().is_none_or(|due| due > answered + Duration::from_secs(3)));
+    }
+    a.links.deadline().into_iter().for_each(|due| a.links.tick(due));
+    drive(&mut a, &mut b, |_, b| b.links.backlog(1) == 0);
+}
+
+#[test]
+fn a_frame_behind_an_answer_has_both_acknowledged_promptly() {
+    let (mut a, mut b, _proxies) = proxied_pair();
+    deliver(&mut a, &mut b, "ping");
+    drive(&mut a, &mut b, |a, b| a.links.deadline().is_none() && b.links.deadline().is_none());
+    b.links.send_answer(1, b"pong", Default::default());
+    drive(&mut a, &mut b, |a, _| a.frames.len() == 1);
+    b.links.send(1, "more");
+    drive(&mut a, &mut b, |a, _| a.frames.len() == 2);
+    a.links.tick(Instant::now() + Duration::from_millis(200));
+    assert!(a.links.deadline().is_none(), "it still owes an acknowledgement");
+    assert!(b.links.deadline().is_none_or(|due| due <= Instant::now() + Duration::from_secs(1)));
+}
+
+#[test]
+fn an_answer_survives_a_silent_break_though_no_question_follows() {
+    let (mut a, mut b, [proxy, _]) = proxied_pair();
+    deliver(&mut a, &mut b, "ping");
+    proxy.silence_existing();
+    b.links.send_answer(1, b"pong", Default::default());
+    b.links.flush();
+    b.links.tick(Instant::now() + Duration::from_secs(7));
+    drive(&mut a, &mut b, |a, _| a.frames == [(2, "pong".into())]);
+}
+
+#[test]
 fn frames_survive_connections_that_are_cut_at_any_byte() {
     let (mut a, mut b, proxies) = proxied_pair();
     proxies.iter().for_each(|proxy| proxy.faults().cut_within = Some(1 << 20));
