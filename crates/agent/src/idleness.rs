@@ -3,6 +3,8 @@
 use holdfast_protocol::Millis;
 use rustix::thread::sched_getaffinity;
 
+use crate::procfs;
+
 /// The kernel counts in hundredths of a second, whatever its own tick.
 const TICK: Millis = 10;
 
@@ -24,7 +26,7 @@ pub(crate) fn is_runnable(pid: u32) -> bool {
 }
 
 fn stat_field<T: std::str::FromStr>(pid: u32, number: usize) -> Option<T> {
-    let line = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    let line = procfs::read_start(&format!("/proc/{pid}/stat"))?;
     // The fields that count from 3 follow the name, which may have anything in it.
     line.rsplit_once(") ")?.1.split(' ').nth(number - 3)?.parse().ok()
 }

@@ -6,6 +6,7 @@
 use holdfast_protocol::Millis;
 use std::time::Duration;
 
+use crate::procfs;
 use crate::strain::Strain;
 
 const USUAL: f64 = 800.0;
@@ -43,7 +44,7 @@ impl Patience {
     }
 
     pub fn follow_load(&mut self, now: Millis) {
-        self.observe(&std::fs::read_to_string("/proc/loadavg").unwrap_or_default(), now);
+        self.observe(&procfs::read_start("/proc/loadavg").unwrap_or_default(), now);
     }
 
     fn observe(&mut self, loadavg: &str, now: Millis) {

@@ -5,6 +5,8 @@
 
 use holdfast_protocol::Millis;
 
+use crate::procfs;
+
 const SAMPLE_EVERY: Millis = 200;
 /// In percent of the time: the kernel's and the hypervisor's together, and the hypervisor's alone.
 const OUTSIDE_PROGRAMS: u64 = 50;
@@ -28,7 +30,7 @@ impl Strain {
     /// The silence that others should allow this machine now.
     pub fn grace(&mut self, now: Millis) -> Millis {
         if self.sampled.is_none_or(|(at, _)| now >= at + SAMPLE_EVERY) {
-            self.observe(&std::fs::read_to_string("/proc/stat").unwrap_or_default(), now);
+            self.observe(&procfs::read_start("/proc/stat").unwrap_or_default(), now);
         }
         self.grace.max(if now < self.until { GRACE.0 } else { 0 })
     }
