@@ -12,6 +12,7 @@ in its socket. A connection is stalled when we wait and *nothing* arrives. Even 
 beside it; whichever hears from the peer first wins. A slow path or a paused peer delays both alike, so no estimate of
 the round trip is needed. The oldest and the newest dial are kept, one for slow paths and one for healed ones.
 If the peer's kernel has acknowledged our bytes, the dial waits 8 s instead of 1, since a busy peer only gets busier by it.
+For a pong or a roll call's answer the wait begins 4 s later, so that [its acknowledgement can ride](quiet-packets.md) on the next question.
 A connection that has carried nothing for 20 s is closed, and the link goes on over the next.
 
 TLS broke this once. At 10 kB/s a 16 KiB record takes longer than a second, the receiver had nothing to acknowledge, and
