@@ -94,7 +94,7 @@ fn a_frame_behind_an_answer_has_both_acknowledged_promptly() {
 
 #[test]
 fn an_answer_survives_a_silent_break_though_no_question_follows() {
-    let (mut a, mut b, [proxy, _]) = proxied_pair();
+    let (mut a, mut b, [proxy, _back]) = proxied_pair();
     deliver(&mut a, &mut b, "ping");
     proxy.silence_existing();
     b.links.send_answer(1, b"pong", Default::default());
