@@ -58,6 +58,15 @@ impl Outbox {
         (self.end - self.acknowledged) as usize
     }
 
+    pub fn unsent_bytes(&self) -> usize {
+        (self.end - self.sent) as usize
+    }
+
+    /// How far it has been written, if some of that is unacknowledged.
+    pub fn in_flight_below(&self) -> Option<u64> {
+        (self.acknowledged < self.sent).then_some(self.sent)
+    }
+
     pub fn has_unsent(&self) -> bool {
         self.sent < self.end
     }
