@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::atomic::Ordering::SeqCst;
 
+use holdfast_protocol::io::limits::WINDOW;
 use holdfast_shm::{OutcomeHeader, Port};
 use rustix::thread::Pid;
 use rustix::time::ClockId;
@@ -174,12 +175,17 @@ impl Runtime {
         messages
     }
 
-    fn has_owed_messages(&self) -> bool {
+    /// They must all be seen before any is read, so those that are missing get as much credit as a stream can have.
+    fn has_owed_messages(&mut self) -> bool {
         let mut counts = BTreeMap::new();
         self.poll_runs.owed.iter().for_each(|port| *counts.entry(*port).or_insert(0) += 1);
-        counts
-            .into_iter()
-            .all(|(port, count)| self.ports.sources.find(port).is_some_and(|end| end.has(&self.link.arena, count)))
+        counts.into_iter().all(|(port, count)| {
+            let has_them = self.ports.sources.find(port).is_some_and(|end| end.has(&self.link.arena, count));
+            if !has_them {
+                self.ask_for_credit(port, WINDOW);
+            }
+            has_them
+        })
     }
 
     fn leave_run(&mut self, is_answer: bool) {

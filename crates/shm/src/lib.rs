@@ -6,6 +6,7 @@ mod arena;
 mod checksums;
 mod connection;
 mod copying;
+mod credit;
 mod damage;
 mod demands;
 mod doorbell;

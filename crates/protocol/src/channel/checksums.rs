@@ -36,7 +36,7 @@ impl Streams {
                 head.map(|head| head.advanced(tapes, stream, at))
             } else {
                 if self.direct.carries(stream.reversed()) {
-                    inbound.catch_up(context, tapes, stream);
+                    inbound.catch_up(context, tapes, &mut self.credit_pool, stream);
                 }
                 // A segment that lies wholly before the sender's checkpoint may have none, and needs none.
                 let next = inbound.checksums.beyond(at - 1).next().filter(|next| next.at <= segment_end(at - 1));

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::inbound::REPORT_EVERY;
+use super::credit::REPORT_EVERY;
 use super::{Streams, is_between_ranks, sent_by};
 use crate::cluster::Job;
 use crate::io::host::Tapes;

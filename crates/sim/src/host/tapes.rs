@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use holdfast_protocol::io::host::{Report, Tapes};
+use holdfast_protocol::io::limits::{CreditLimits, WINDOW};
 use holdfast_protocol::{Offset, Rank, Stream};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -45,6 +46,7 @@ pub(crate) struct Inbox {
     shared: bool,
     read: Offset,
     report_at: Option<Offset>,
+    credit: Offset,
 }
 
 /// One job's streams on one node.
@@ -109,6 +111,14 @@ impl Memory {
         if on_tape < to {
             self.has_read_directly(stream, from.max(on_tape)..to);
         }
+    }
+
+    /// Stops the run if the senders on other machines, whose windows are tiny, have been granted more than the `limits`.
+    pub fn check_credit(&mut self, stream: Stream, credit: Offset, limits: CreditLimits) {
+        self.inbox(stream).credit = credit;
+        let windows = self.inboxes.values().map(|inbox| inbox.credit.saturating_sub(inbox.read));
+        let granted: u64 = windows.filter(|it| *it < WINDOW / 2).map(|it| it.saturating_sub(limits.least)).sum();
+        assert!(granted <= limits.pool, "{granted} bytes are granted from a pool of {}", limits.pool);
     }
 
     pub fn log_bytes(&self) -> u64 {

@@ -5,7 +5,7 @@ use holdfast_sim::{DIVERGED, Scenario, run_seeds};
 use crate::THREADS;
 
 /// Only these runs come to those.
-pub const MARKS: [&str; 1] = ["links wait for acknowledgements"];
+pub const MARKS: [&str; 2] = ["links wait for acknowledgements", "credit is revoked"];
 
 #[test]
 fn every_promise_holds_with_tiny_windows_and_links() {
