@@ -64,6 +64,11 @@ impl Streams {
         self.started.len()
     }
 
+    /// As [`Streams::all_written`], for a hint that is asked for again and again.
+    pub fn lately_written(&self, now: Millis, tapes: &mut dyn Tapes) -> u64 {
+        self.lately_written.get(now, self.outbound.len(), || self.all_written(tapes))
+    }
+
     /// How much the ranks here have written, from their start.
     pub fn all_written(&self, tapes: &mut dyn Tapes) -> u64 {
         self.outbound.keys().map(|stream| self.written(tapes, *stream)).sum()
