@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-# Bug Q3. Expected to fail.
+# Bug Q3.
 # Needs idle cores, since it loads or times its pool.
-"""199 ranks each send 4 MiB to rank 0, which takes them in turn into one buffer. Rank 0's machine keeps 4 MiB of
-each sender's in memory, whatever its budget: three times all that the machine has. Nothing limits the memory here, so nothing
+"""199 ranks each send 4 MiB to rank 0, which takes them in turn into one buffer. Rank 0's machine must not keep
+each sender's in memory, which is three times all that the machine has. Nothing limits the memory here, so nothing
 is killed. --control has each rank send only when it is asked to."""
 import time
 

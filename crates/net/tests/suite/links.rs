@@ -272,3 +272,16 @@ fn a_peer_that_stands_still_is_not_deaf_while_its_kernel_delays_an_acknowledgeme
         drive(&mut a, &mut b, |_, b| b.frames.pop().is_some());
     }
 }
+
+#[test]
+fn a_peer_that_is_asked_to_acknowledges_a_little_without_waiting_for_its_timer() {
+    let (mut a, mut b, _proxies) = proxied_pair();
+    // Neither has a tick again during the test.
+    [&mut a, &mut b].into_iter().for_each(|node| node.links.tick(Instant::now() + Duration::from_secs(3_600)));
+    a.links.send(b.id, "a little");
+    assert_eq!(a.links.unsent(b.id), a.links.backlog(b.id));
+    drive(&mut a, &mut b, |_, b| b.frames.len() == 1);
+    assert!(a.links.unsent(b.id) == 0 && a.links.backlog(b.id) > 0);
+    a.links.ask_for_acknowledgement(b.id);
+    drive(&mut a, &mut b, |a, b| a.links.backlog(b.id) == 0);
+}

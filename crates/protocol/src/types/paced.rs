@@ -7,7 +7,7 @@ use crate::types::ids::Millis;
 
 /// For how long a walk over so many streams is not repeated. Under 1,024 it may be at once.
 pub fn rest_after_walk(streams: usize) -> Millis {
-    streams as Millis / 1024 * 32
+    streams as Millis / 1024 * 64
 }
 
 /// What the last walk has found, and until when that is used.
