@@ -17,9 +17,16 @@ pub(crate) struct End {
     pub cursor: Option<Cursor>,
     /// For a source, the index of the direct connection with its peer.
     pub connection: Option<usize>,
+    /// For a source: its sender is taken to be waiting for any message up to the one with this number.
+    pub urgent_until: u64,
 }
 
 impl End {
+    fn new(port: Port, cursor: Option<Cursor>) -> End {
+        let offset = cursor.map_or(0, |cursor| cursor.offset);
+        End { port, offset, messages: 0, cursor, connection: None, urgent_until: 0 }
+    }
+
     /// The cursor, moved past what has been read directly as far as the tape reaches.
     #[inline]
     pub fn place(&self, arena: &Arena) -> Option<Cursor> {
@@ -70,7 +77,7 @@ impl Ends {
     #[inline(never)]
     fn search(&mut self, port: Port) -> usize {
         let index = *self.indices.entry(port).or_insert_with(|| {
-            self.all.push(End { port, offset: 0, messages: 0, cursor: None, connection: None });
+            self.all.push(End::new(port, None));
             self.all.len() - 1
         });
         self.hints[hint(port)] = index as u32;
@@ -90,7 +97,7 @@ impl Ends {
     pub fn resume(&mut self, places: &[(Port, Cursor)]) {
         for &(port, cursor) in places {
             let index = self.index(port);
-            self.all[index] = End { port, offset: cursor.offset, messages: 0, cursor: Some(cursor), connection: None };
+            self.all[index] = End::new(port, Some(cursor));
         }
     }
 

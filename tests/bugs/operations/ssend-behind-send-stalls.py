@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug Q7. Expected to fail.
+# Bug Q7.
 # Needs idle cores, since it loads or times its job.
 """A synchronous send that follows a plain one waits 250 ms for a receiver that has posted both."""
 
