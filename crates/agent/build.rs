@@ -2,8 +2,13 @@
 
 use std::path::Path;
 
-const SOURCES: [&str; 4] =
-    ["../shm/src", "../image-format/src", "../files/src/wire", "../protocol/src/types/envelope.rs"];
+const SOURCES: [&str; 5] = [
+    "../shm/src",
+    "../image-format/src",
+    "../files/src/wire",
+    "../protocol/src/types/backpressure.rs",
+    "../protocol/src/types/envelope.rs",
+];
 
 fn add(path: &Path, sum: &mut crc32fast::Hasher) -> std::io::Result<()> {
     if path.is_dir() {

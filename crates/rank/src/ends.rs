@@ -5,6 +5,9 @@ use holdfast_protocol::types::envelope::Envelope;
 use holdfast_shm::{Arena, Cursor, Port};
 use std::collections::BTreeMap;
 
+use crate::intake::Intake;
+use crate::leads::Lead;
+
 /// How many ends can be found without a search.
 const HINTS: usize = 32;
 
@@ -19,12 +22,25 @@ pub(crate) struct End {
     pub connection: Option<usize>,
     /// For a source: its sender is taken to be waiting for any message up to the one with this number.
     pub urgent_until: u64,
+    /// For a source.
+    pub intake: Intake,
+    /// For a log.
+    pub lead: Lead,
 }
 
 impl End {
     fn new(port: Port, cursor: Option<Cursor>) -> End {
         let offset = cursor.map_or(0, |cursor| cursor.offset);
-        End { port, offset, messages: 0, cursor, connection: None, urgent_until: 0 }
+        End {
+            port,
+            offset,
+            messages: 0,
+            cursor,
+            connection: None,
+            urgent_until: 0,
+            intake: Intake::default(),
+            lead: Lead::default(),
+        }
     }
 
     /// The cursor, moved past what has been read directly as far as the tape reaches.
