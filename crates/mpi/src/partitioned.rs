@@ -8,7 +8,7 @@ use crate::communicator::Comm;
 use crate::error::{Result, ensure, error};
 use crate::header::{Context, Header, Pattern, Traffic};
 use crate::matching::{Receipt, Ticket};
-use crate::progress::matcher;
+use crate::progress::{matcher, wait_for_room};
 use crate::request::{Persistent, Work};
 
 /// Sends and receives pair off in the order in which they were made, not started, so each pair has a context of its own.
@@ -49,6 +49,7 @@ impl Sender {
         let (left, ticket) = pending
             .ok_or_else(|| error!(Request, "partition {place} is ready already, or the request is not started"))?;
         ready[place] = true;
+        drop(ready);
         self.send_or_await(left - 1, ticket);
         Ok(())
     }
@@ -56,7 +57,10 @@ impl Sender {
     fn send_or_await(&self, left: usize, ticket: Ticket) {
         self.pending.set((left > 0).then_some((left, ticket)));
         if left == 0 {
-            self.header.inspect(|&header| matcher().send(header, &self.data));
+            if let Some(header) = self.header {
+                wait_for_room(&header);
+                matcher().send(header, &self.data);
+            }
             matcher().complete(ticket, Receipt::default());
         }
     }
@@ -66,7 +70,8 @@ impl Persistent for Sender {
     fn start(&self) -> Result<Work> {
         let ticket = matcher().begin();
         self.ready.borrow_mut().fill(false);
-        self.send_or_await(self.ready.borrow().len(), ticket);
+        let partitions = self.ready.borrow().len();
+        self.send_or_await(partitions, ticket);
         Ok(Work::Ticket(ticket))
     }
 }

@@ -3,6 +3,7 @@
  *   send      by MPI_Send
  *   isend     by MPI_Isend, with two requests open
  *   bcast     by MPI_Bcast
+ *   parts     by a partitioned send
  *   threads   by MPI_Send, while a second thread of each rank waits for a message
  *   wildcard  rank 2 sends too, and is the slow one. Rank 1 takes each step's two messages by MPI_ANY_SOURCE
  *   answers   by MPI_Bsend, so that the logs fill. Rank 1 writes a line to a file for each, and tells rank 2 */
@@ -17,6 +18,7 @@
 enum { WORDS = 1 << 17, LAST = 30000 };
 static long field[2][WORDS];
 static int me;
+static MPI_Request parts;
 
 static void *listener(void *unused) {
   MPI_Recv(NULL, 0, MPI_INT, me ^ 1, LAST, W, MPI_STATUS_IGNORE);
@@ -29,12 +31,14 @@ static void send(const char *how, int step) {
   MPI_Wait(&requests[step % 2], MPI_STATUS_IGNORE);
   words[0] = words[WORDS - 1] = step;
   if (IS("isend")) MPI_Isend(words, WORDS, MPI_LONG, 1, step, W, &requests[step % 2]);
+  else if (IS("parts")) field[0][0] = field[0][WORDS - 1] = step, MPI_Start(&parts), MPI_Pready(0, parts), MPI_Wait(&parts, MPI_STATUS_IGNORE);
   else if (IS("bcast")) MPI_Bcast(words, WORDS, MPI_LONG, 0, W);
   else (IS("answers") ? MPI_Bsend : MPI_Send)(words, WORDS, MPI_LONG, 1, step, W);
 }
 
 static void receive(const char *how, int step) {
   if (IS("bcast")) MPI_Bcast(field[0], WORDS, MPI_LONG, 0, W);
+  else if (IS("parts")) MPI_Start(&parts), MPI_Wait(&parts, MPI_STATUS_IGNORE);
   else MPI_Recv(field[0], WORDS, MPI_LONG, IS("wildcard") ? MPI_ANY_SOURCE : 0, step, W, MPI_STATUS_IGNORE);
   if (field[0][0] != step || field[0][WORDS - 1] != step) MPI_Abort(W, 9);
 }
@@ -48,6 +52,8 @@ int main(int argc, char **argv) {
   MPI_Comm_rank(W, &me);
   FILE *log = IS("answers") && me == 1 ? fopen("log", "w") : NULL;
   if (IS("answers")) MPI_Buffer_attach(malloc(1 << 30), 1 << 30);
+  if (IS("parts") && me == 0) MPI_Psend_init(field[0], 1, WORDS, MPI_LONG, 1, 0, W, MPI_INFO_NULL, &parts);
+  if (IS("parts") && me == 1) MPI_Precv_init(field[0], 1, WORDS, MPI_LONG, 0, 0, W, MPI_INFO_NULL, &parts);
   if (IS("threads")) pthread_create(&thread, NULL, listener, NULL);
   for (int step = 0; step < count; step++) {
     if (me == 0) send(how, step);

@@ -11,7 +11,7 @@ from harness import *
 
 def test():
     program, ahead = build("ahead.c"), {}
-    for how, ranks, machines in (("send", 2, 1), ("isend", 2, 2), ("bcast", 2, 1), ("threads", 2, 2), ("wildcard", 3, 2)):
+    for how, ranks, machines in (("send", 2, 1), ("isend", 2, 2), ("bcast", 2, 1), ("parts", 2, 1), ("threads", 2, 2), ("wildcard", 3, 2)):
         job, code = run("-n", ranks, "--machines", machines, "--log-budget", "128M", program, how, 120, seconds=100)
         if code != 0:
             bug(f"{how} ends with {code}: {job.last_error()}")
