@@ -12,8 +12,11 @@
 
 **Wrong guess:** that a count of vain polls tells a program that waits from one that does not. With 200 between two receives, the limit that doubled for each eight was none.
 
-**What remains.** A program that polls for seconds between two receives takes in 64 MiB for each (`long-polls-drain.py`, expected to fail). On stock MPICH, whose large sends wait for their receives, the same rank stays at 3 MiB. Such a program cannot be told from one that waits for a message behind those, which it must find;
-the cure would be to look past messages without taking them, beyond the sender's credit too. A collective waits for room with the library's lock, and one-sided and partitioned sends wait without serving, until the limit is raised.
+**Long polls.** A program that polled for seconds between two receives took in 64 MiB for each of them, at every such spell. Unexpected messages now count against their
+[sender's lead](../flow-control.md), which follows the longest spell (`long-polls-drain.py`: 50 MiB for 251). A message behind 72 MiB is then first found after 8 s with the least lead, and 1 s with the greatest.
+
+**What remains.** Such a program cannot be told from one that waits for a message behind the backlog, which it must find. On stock MPICH, whose large sends wait for their receives, the same rank stays at 3 MiB.
+A collective waits for room with the library's lock, and one-sided sends wait without serving, until the limit is raised.
 
 **Attacked** with the last two rows above, which failed; with a message behind 100 MiB; and with `MPI_Waitany`, `MPI_Testany` and `MPI_Request_get_status` beside a stream of eager sends.
 The first two of those calls starve the receive, which the standard allows, and MPICH's `MPI_Waitany` does too.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug Q4. Expected to fail.
+# Bug Q4.
 # Needs idle cores, since it loads or times its pool.
 """Rank 0 takes a field of 1 MiB a step from each of four members, by MPI_ANY_SOURCE and the step's tag. While it
 waits for the slowest, it takes all later fields of the others into its own heap, which no budget counts. Nothing limits

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug M16. Expected to fail.
+# Bug M16.
 """No fault. Seconds of polls between two receives move the backlog into the rank's own memory, so its sender is never held back."""
 import sys
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug Q2. Expected to fail.
+# Bug Q2.
 # Needs idle cores, since it loads or times its job.
 """Rank 0 streams fields to a server that logs a line for each. That write waits for room in the logs, which only the server's receives give.
 
