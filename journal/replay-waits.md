@@ -12,7 +12,7 @@ That run's losses fall into two groups. The steps are estimated from the times o
 | Ranks on the lost machine | Steps to replay | Seconds until they had caught up |
 | --- | --- | --- |
 | 37, 28, 27, 38, 27, 31, 22, 38 | 17 to 40 | 3.9 to 6.0, which is about 2.5 s and 70 ms a step |
-| 37, 35, 35, 35 | 42 to 65 | 9.0 to 15.7 |
+| 37, 35, 35, 35 | 42 to 65 | 9.0 to 15.7, which is 2.5 s and 150 to 300 ms a step |
 
 All of the second group had more than their own 32 ranks, and followed a large batch of moves. **A move ended the cache of a rank's streams until its next snapshot,** and moves come just after a commit.
 One pair without the cache is enough, since the others wait for it at the next halo. That this slowed those four is likely, and not shown: one of them also met a generation, and two losses took 4 s to detect.
