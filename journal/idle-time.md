@@ -39,6 +39,25 @@ little ends the haste. With that, on the same machines:
 times real speed for 13, and the guests' hosts still stopped the job for 5 s afterwards: 19 s in all, against about 17 s
 for the two apart.
 
+## Haste against patience, where steps wait for the network
+
+The machines above had little idle time. At [16,000 ranks](largest-run-format-8.md) the median one waits for 60% of a step, and a generation still costs 11 s. Does haste pay there?
+
+`bench/run goodput --imitate --machines 3 --delay-ms D` ran `main` with a generation every 50 s and no losses, on four cores of a loaded host. The settings were read from files, and changed between
+generations. The cost is the steps' time over that of the quiet ones around them. There was one run for each delay, and their outputs were not compared.
+
+| Transfers | 10 ms, a quarter idle: cost; saved after, s | 25 ms, two fifths idle | Longest step, s |
+| --- | --- | --- | --- |
+| In haste; the first is on fresh pages | 19.2, 16.8; 22, 21 | 17.4, 16.6; 24, 22 | 8.5 |
+| Polite for 9 s, as a first generation is | 17.9; 25 | | 8.7 |
+| **Polite to the end** | 12.0; 30 | 9.9, 9.2; 30, 27 | 3.3 |
+| That, with a pause of 50 ms after each step | 10.9, 14.3; 38, 40 | | 2.3 |
+
+So on the imitation patience saves a third or more, and pauses add nothing. A commit that is 8 s later adds about 1.3 s to an interval's two replays. A job that has once been hurried stays so, since haste itself halves its pace.
+**The rule is unchanged,** because real machines once said the opposite, and the imitation has no hypervisor to wake. They have to decide.
+
+Hashing a wholly rewritten image's pages took under a tenth of the polite threads' time on one host, which is a thousandth of the run. It stays.
+
 ## Guests go to the idlest machines
 
 The slowest of its 16 hosts sets the pace of a replay, and of the job until the guests have left. They used to be chosen by
