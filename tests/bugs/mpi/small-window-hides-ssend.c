@@ -3,7 +3,7 @@
 #include <mpi.h>
 #include <stdio.h>
 
-static char block[1 << 20];
+static char block[1800000];
 
 int main(int argc, char **argv) {
     int me, size;
