@@ -2,6 +2,7 @@
 # Bug Q3.
 """As file-after-polls-hangs.py, but the polls that the replay leaves out had taken more than the stream's first window."""
 import sys
+
 sys.dont_write_bytecode = True
 from harness import *
 
