@@ -60,7 +60,17 @@ On four cores of a host that other work overloaded, one run each. The first four
 | Swapping 100 MiB by `MPI_Send` with a lead of 8, the first time | | 0.3 to 0.4 s, and later 0.2 |
 | The same while other ranks work | | 0.3 s |
 
-HOTPATH
+**The hot path.** Nanoseconds for two ranks, the best of 21 rounds in each of four runs, in turn with the build before. The host was loaded, and medians varied by a third.
+
+| | Before | After |
+| --- | --- | --- |
+| A round trip of 8 B, on one machine | 653, 677, 684, 1,092 | 695, 731, 747, 1,101 |
+| A message of 8 B in a stream | 172, 172, 174, 180 | 177, 177, 179, 180 |
+| An exchange by `MPI_Irecv` and `MPI_Isend` | 497, 535, 601, 743 | 542, 543, 554, 731 |
+| A message of 1 MiB in a stream, in thousands | 114, 116, 120, 131 | 111, 128, 138, 147 |
+| The same between two machines of one host | 275, 277, 281, 497 | 277, 278, 281, 286 |
+
+So a small message costs about 5 ns more, and a round trip perhaps 40. The main job was not timed.
 
 ## What remains
 

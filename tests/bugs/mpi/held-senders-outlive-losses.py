@@ -10,7 +10,7 @@ from harness import *
 
 def test():
     program = build("ahead.c")
-    for how, ranks, machines in (("send", 2, 1), ("wildcard", 3, 3)):
+    for how, ranks, machines in (("send", 6, 3), ("threads", 2, 3), ("wildcard", 3, 3)):
         job = Job("-n", ranks, "--machines", machines, "--log-budget", "64M", "--checkpoint-every", "1s", program, how, 400)
         for step, victims in ((50, [0]), (100, [1]), (150, [0, 1])):
             job.expect(f"step {step}\n", 90)
