@@ -140,6 +140,7 @@ thread_local! {
     static MESSAGES: Cell<u64> = const { Cell::new(0) };
     static HAS_COMMUNICATED: Cell<bool> = const { Cell::new(false) };
     static IS_NAMED: Cell<bool> = const { Cell::new(false) };
+    static IS_PAST_RECORDS: Cell<bool> = const { Cell::new(false) };
 }
 /// Holds each thread's [`Reader`]. The destructor of a `thread_local!` would allocate from the program's heap.
 static READERS: OnceLock<libc::pthread_key_t> = OnceLock::new();
@@ -160,6 +161,12 @@ pub(crate) fn prepare() {
 pub(crate) fn name_this_thread() {
     IS_NAMED.set(true);
     MESSAGES.set(MESSAGES.get() + 1);
+}
+
+/// For the `live` of [`clock_reading`](crate::clock_reading), in a rank with threads: whether the caller's readings are recorded,
+/// it has passed the last on record, and no other thread may yet be given one of this clock.
+pub fn is_past_recorded_readings() -> bool {
+    IS_PAST_RECORDS.get()
 }
 
 pub(crate) fn is_named() -> bool {
@@ -283,6 +290,14 @@ impl Runtime {
         unread.find(|&(_, key)| wanted(key.0) && (is_replay || self.unnumbered.has_later(key)))
     }
 
+    /// `last` is what the clock of `key` has given last.
+    fn is_past_records(&mut self, key @ (thread, messages, ..): Key, last: i64) -> bool {
+        !self.has_more_to_replay()
+            && (self.unnumbered.unread.is_empty()
+                || !self.unnumbered.has_unread(thread, messages)
+                    && self.first_due(key, last..i64::MAX, |_| true).is_none())
+    }
+
     fn is_replay_at(&mut self, key: Key) -> bool {
         self.has_more_to_replay() || self.may_be_repeating() || self.unnumbered.has_later(key)
     }
@@ -319,10 +334,12 @@ impl Runtime {
                 let restored_at = runtime.unnumbered.restored_at;
                 let since = |at| (now - if (restored_at..=now).contains(&at) { at } else { restored_at }).max(0.0);
                 let behind = clock.later.zip(latest).map(|(later, (value, at))| later(value, since(at)));
+                IS_PAST_RECORDS.set(runtime.is_past_records(key, last));
                 let value = runtime.read_afresh(clock, key, run, || {
                     let value = i64::from_le_bytes(behind.unwrap_or_else(live)).min(ceiling.unwrap_or(i64::MAX));
                     value.max(floor).max(shown).to_le_bytes()
                 });
+                IS_PAST_RECORDS.set(false);
                 if run.tick != previous {
                     run.held = Held::new(now);
                 } else if ceiling == Some(i64::from_le_bytes(run.tick)) {
