@@ -25,7 +25,7 @@ pub fn note_processor() {
 /// but `rax` and `rdx`, which have its result.
 ///
 /// # Safety
-/// The function must take no arguments and use no x87 register, and the caller must have stepped over the red zone.
+/// The function must take no arguments beyond `rdi` and `rsi`, and use no x87 register, and the caller must have stepped over the red zone.
 #[unsafe(naked)]
 pub unsafe extern "C" fn switch() {
     naked_asm!(

@@ -77,6 +77,7 @@ static BEFORE_DLOPEN: EntryPoint = holdfast_rank::entry_point!(|name: *mut *cons
         {
             *name = path.into_raw();
         }
+        loaded::lazy_binding::before_loading(name.add(1).cast::<libc::c_int>().read());
         (!(*name).is_null()).then(|| crate::library_ids::before_loading(CStr::from_ptr(*name)));
         hidden!("dlopen", EntryPoint) as usize
     }

@@ -22,12 +22,14 @@ static SEARCHED: Mutex<BTreeMap<usize, Option<Trampolines>>> = Mutex::new(BTreeM
 pub(crate) fn install() {
     const INT3: u8 = 0xcc;
     patch_new_objects();
+    loaded::lazy_binding::after_mapping();
     // SAFETY: the loader has filled in the structure, and changes it only on the thread that calls its empty function.
     unsafe {
         // A debugger would put its byte back into the middle of our jump.
         if _r_debug.breakpoint.read() != INT3 {
             let on_change = entry_point!(|_none: usize| if is_list_whole() {
                 patch_new_objects();
+                loaded::lazy_binding::after_mapping();
             });
             redirect::try_jump(_r_debug.breakpoint as usize, on_change);
         }
