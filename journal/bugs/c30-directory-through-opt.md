@@ -9,11 +9,14 @@
 **Fix, in part.** If the launcher's `PWD` leads to its directory through a link, ranks get both paths. A name below that `PWD` which would pass for an installed file's is taken for the job's.
 That still goes by text alone, so it is the same on every machine. Such files are now read through the launcher, like the job's others, and can be written.
 
-**What is left.** Any other link from an installed folder to a job's file is still read on the machine. Two ways were weighed, and neither was built:
+**Fix for other links.** A path in an installed folder is walked on the rank's machine, link by link (`into_directory` in `intercept/src/files/links.rs`). If it comes to the job's directory, the rest is the launcher's. The machine need not have that directory.
+This was first rejected because the answer could differ between machines. But links are installed files, which machines have alike, and each that is followed is noted as one. So a replay passes over a machine where it differs.
+The guard of a child's second run follows such links too. Stopping the job at such a path was rejected, since it would stop those that read a constant input by it.
 
-- To resolve each installed path gives an answer that differs between machines, and so needs a record for each. Threads make such calls outside the recorded order.
-- To stop the job at such a path would stop those that read a constant input by it, and are right today.
+**Cost.** A `readlink` for each part of such a path, two or three times a call; not measured. Python's folders and those of `HOLDFAST_LOCAL_PATHS` are not walked.
 
-**Test.** `tests/bugs/mpi/directory-through-opt.py` for the fix, and `other-link-in-opt.py` beside it for the rest.
+**What is left.** A link to a folder that the job writes outside its directory, a temporary one or one of `--allow-write`, is still read on the machine. Such links often lead to each machine's own software or data, which the launcher may lack.
 
-Open for other links.
+**Test.** `tests/bugs/mpi/directory-through-opt.py` and `other-link-in-opt.py`.
+
+Open for links that lead elsewhere.

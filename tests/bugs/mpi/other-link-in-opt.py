@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Bug C30. Expected to fail.
+# Bug C30.
 """A job's file that is named through a link in /opt, by which the job was not launched, passes for an installed one, so a rank reads it stale."""
 import os
 import subprocess
@@ -24,9 +24,9 @@ def test():
     if (control := stale_reads(program, os.path.abspath("link"))) != (0, "0"):
         cannot(f"through a link elsewhere, the code and the count of stale reads are {control}")
     code, stale = stale_reads(program, "/opt/run")
-    if code == 0 and stale != "0":
-        bug(f"{stale} of 200 reads were stale, and the code is 0")
-    holds("no read was stale, or the job has stopped")
+    if (code, stale) != (0, "0"):
+        bug(f"{stale} of 200 reads were stale, and the code is {code}")
+    holds("no read was stale")
 
 
 main(test)

@@ -26,7 +26,7 @@ impl<'a> Name<'a> {
 
 impl NameOperation<'_> {
     /// Whether it acts on what a link at the path's end leads to.
-    fn follows_link(&self) -> bool {
+    pub(super) fn follows_link(&self) -> bool {
         use NameOperation::*;
         match *self {
             Open { flags, .. } => flags & libc::O_NOFOLLOW == 0,
@@ -49,6 +49,46 @@ impl Files {
     pub(super) fn past_launch_link(&self, path: Vec<u8>) -> Vec<u8> {
         self.launch_link.as_ref().and_then(|it| it.follow(&path, &self.places)).unwrap_or(path)
     }
+}
+
+/// What a link of this machine's says.
+pub(super) fn read_link(path: &[u8]) -> Option<Vec<u8>> {
+    holdfast_rank::marked::readlink(path).ok().map(std::ffi::CString::into_bytes)
+}
+
+/// The job's own name for a path in an installed folder, and the links on the way, if those lead into the job's directory.
+/// Machines have such links alike, as they have the files around them. One at the path's end counts if the call `follows` it.
+pub(super) fn into_directory(
+    path: &[u8],
+    follows: bool,
+    places: &Places,
+    read_link: impl Fn(&[u8]) -> Option<Vec<u8>>,
+) -> Option<(Vec<u8>, Vec<Vec<u8>>)> {
+    /// As many as Linux follows.
+    const LINKS_MAX: usize = 40;
+    if !places.is_installed_by_folder(path) {
+        return None;
+    }
+    let (mut walked, mut rest, mut links) = (Vec::new(), path.to_vec(), Vec::new());
+    while let Some(tail) = rest.strip_prefix(b"/").filter(|_| links.len() <= LINKS_MAX) {
+        let (part, after) = rest.split_at(1 + tail.iter().position(|&byte| byte == b'/').unwrap_or(tail.len()));
+        let next = places::tidy(&[&walked, part].concat());
+        let whole = [&next, after].concat();
+        // The launcher follows the links from here on, and this machine may not have the directory.
+        if places::is_within(&next, &places.launched_in) && places.is_in_directory(&whole) {
+            return Some((whole, links));
+        } else if places.of(&next) == places::Place::Machine {
+            return None;
+        }
+        (walked, rest) = match (follows || !after.is_empty()).then(|| read_link(&next)).flatten() {
+            Some(text) => {
+                links.push(next);
+                (if text.starts_with(b"/") { Vec::new() } else { walked }, [b"/", &text[..], after].concat())
+            }
+            None => (next, after.to_vec()),
+        };
+    }
+    None
 }
 
 /// The name by which the launcher's shell has entered the job's directory, if that leads through a link.
@@ -93,6 +133,32 @@ mod tests {
         ] {
             let name = Name { folder: libc::AT_FDCWD, text: text.as_bytes(), argument: 0 };
             assert_eq!(name.past_own_links().text, plain.as_bytes(), "{text}");
+        }
+    }
+
+    #[test]
+    fn an_installed_link_is_followed_only_into_the_jobs_directory() {
+        let places = Places::new(b"/data/a", b"/opt/local");
+        let links = [
+            ("/opt/run", "/data/a"),
+            ("/opt/local", "/data/a"),
+            ("/opt/all", "../data"),
+            ("/etc/state", "/opt/run/state"),
+            ("/opt/loop", "loop"),
+        ];
+        let read_link = |path: &[u8]| links.iter().find(|it| it.0.as_bytes() == path).map(|it| it.1.into());
+        for (path, follows, followed) in [
+            ("/opt/run/state", false, Some("/data/a/state")),
+            ("/opt//all/./a/sub/", true, Some("/data/a/sub/")),
+            ("/etc/state", true, Some("/data/a/state")),
+            ("/etc/state", false, None),
+            ("/opt/all/b/state", true, None),
+            ("/opt/local/wind", true, None),
+            ("/opt/run/venv/lib/python3.11/os.py", true, None),
+            ("/opt/loop/x", true, None),
+        ] {
+            let found = into_directory(path.as_bytes(), follows, &places, read_link);
+            assert_eq!(found.map(|it| it.0), followed.map(Vec::from), "{path}");
         }
     }
 

@@ -90,6 +90,14 @@ impl Places {
         is_within(&path, b"/dev/shm") && self.is_temporary(&path)
     }
 
+    /// Whether the path counts as installed only for the system's folder that it begins with.
+    pub fn is_installed_by_folder(&self, path: &[u8]) -> bool {
+        INSTALLED.iter().any(|root| is_within(path, root.as_bytes()))
+            && !is_python_library(path)
+            && self.of(path) == Place::Installed
+            && !self.declared_local.iter().any(|root| is_within(&tidy(path), root))
+    }
+
     /// The place of an absolute path, by its text alone, so that the answer is the same on every machine.
     pub fn of(&self, path: &[u8]) -> Place {
         let path = tidy(path);
