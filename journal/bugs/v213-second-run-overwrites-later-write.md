@@ -30,3 +30,5 @@ Without a record the second run writes the file anew, as before. That is so if:
 | At the second run's end, the file must begin with the bytes that it had before. | By then the later write is gone, and others may have read the older bytes. |
 
 A stand-in whose bytes must begin with the file's, as for [lent files](../lent-files.md), needs no knowledge of the writer. But it stops a child whose output has times in it.
+
+The guard and the records were read again for a rule, and none was built. The writer's process is not among what a file system keeps, so only the bytes could tell: a second run that writes to a stand-in, compared with the file's beginning. That has the stop above, for jobs that are right today.
