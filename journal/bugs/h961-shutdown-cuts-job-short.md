@@ -7,6 +7,6 @@
   That also mends H962 (a handler's `MPI_Abort` ended the job after one such signal) and H963 (a handler's line was published, and no replay repeated it).
 - **A first version let every rank die of it.** Independent testing showed that this ended jobs whose wrapper or child is lost with the rank (R434), and that it took detached helpers (R431) and wrappers' `kill` commands (R430) for strangers.
   Now the supervisor, which sees every `kill` of the rank's processes, notes theirs in the process slot.
-- **What is left** ([R432](r432-forwarded-sigterm-cuts-job-short.md)). The signal still arrives if a wrapper forwards it, if the program takes it by `sigwait` or `signalfd`, or if the rank has a child and the sender has already ended.
+- **What was left** is [R432](r432-forwarded-sigterm-cuts-job-short.md): wrappers, `sigwait`, and senders that have ended.
   Always dropping it would spare the replay, but `caught-signal-ends-job.py` demands that a signalled rank is replaced. Tried with `sigtimedwait`, that script showed that a rank which takes the signal so and raises it again counts as crashing by itself.
 - **Test.** `tests/bugs/operations/sigterm-cuts-job-short.py`.

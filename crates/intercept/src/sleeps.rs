@@ -3,7 +3,7 @@
 //! They stay on the program's stack, since a handler runs within them and may never return.
 
 use holdfast_rank::entry_point;
-use holdfast_rank::signals::{Sleep, handled};
+use holdfast_rank::signals::{Sleep, handled, keeps_from_program};
 use holdfast_rank::stack::{self, EntryPoint};
 use libc::{CLOCK_REALTIME, EINTR, c_int, c_uint, clockid_t, siginfo_t, sigset_t, timespec};
 
@@ -182,8 +182,39 @@ unsafe fn take_from(semaphore: *mut libc::sem_t, real: Take) -> c_int {
 /// As for libc's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigwait(set: *const sigset_t, signal: *mut c_int) -> c_int {
-    // SAFETY: the caller keeps the contract, and the function has that type.
-    after_wait(unsafe { libcs!("sigwait", unsafe extern "C" fn(*const sigset_t, *mut c_int) -> c_int)(set, signal) })
+    loop {
+        // SAFETY: the caller keeps the contract.
+        unsafe {
+            match take_signal(set, std::ptr::null_mut(), std::ptr::null()) {
+                -1 if last_error() == rustix::io::Errno::INTR => {}
+                -1 => return last_error().raw_os_error(),
+                taken => {
+                    signal.write(taken);
+                    return after_wait(0);
+                }
+            }
+        }
+    }
+}
+
+/// libc's `sigtimedwait`, which passes over a stranger's request to end.
+///
+/// # Safety
+/// As for that.
+unsafe fn take_signal(set: *const sigset_t, details: *mut siginfo_t, limit: *const timespec) -> c_int {
+    // SAFETY: the caller keeps the contract, the function has that type, and the details consist of integers.
+    unsafe {
+        let real =
+            libcs!("sigtimedwait", unsafe extern "C" fn(*const sigset_t, *mut siginfo_t, *const timespec) -> c_int);
+        let mut own = std::mem::zeroed();
+        let details = if details.is_null() { &raw mut own } else { details };
+        loop {
+            let taken = real(set, details, limit);
+            if taken < 0 || !keeps_from_program(&*details) {
+                return taken;
+            }
+        }
+    }
 }
 
 #[unsafe(no_mangle)]
@@ -213,12 +244,10 @@ fn through_pauses(limit: Option<i64>, wait: impl Fn(Option<i64>) -> c_int) -> c_
 /// As for libc's.
 #[unsafe(no_mangle)]
 unsafe extern "C" fn sigtimedwait(set: *const sigset_t, details: *mut siginfo_t, limit: *const timespec) -> c_int {
-    // SAFETY: the caller keeps the contract, and the function has that type.
+    // SAFETY: the caller keeps the contract.
     unsafe {
-        let real =
-            libcs!("sigtimedwait", unsafe extern "C" fn(*const sigset_t, *mut siginfo_t, *const timespec) -> c_int);
         after_wait(through_pauses(limit.as_ref().copied().map(from_timespec), |left| {
-            real(set, details, left.map(to_timespec).as_ref().map_or(limit, std::ptr::from_ref))
+            take_signal(set, details, left.map(to_timespec).as_ref().map_or(limit, std::ptr::from_ref))
         }))
     }
 }

@@ -168,6 +168,7 @@ impl Job {
             replays: start.replays,
             restored: start.manifest.image.is_some(),
             is_durable: self.protected && self.services.spawner.local_pool.is_none(),
+            is_protected: self.protected,
             is_killed: process.is_killed.clone(),
             has_named_pool: self.services.spawner.local_pool.is_none(),
             replay: Replay { arena, tape: process.replay, journal: start.replay.clone() },

@@ -85,7 +85,7 @@ fn is_locked_elsewhere(name: &str) -> bool {
 }
 
 /// None at the launcher.
-fn parent_of(process: &Pid) -> Option<Pid> {
+pub(super) fn parent_of(process: &Pid) -> Option<Pid> {
     let status = fs::read_to_string(format!("/proc/{}/stat", process.as_raw_pid())).ok()?;
     let parent = Pid::from_raw(status.rsplit(')').next()?.split_whitespace().nth(1)?.parse().ok()?)?;
     (parent != rustix::process::getpid() && !parent.is_init()).then_some(parent)

@@ -3,6 +3,7 @@
 use std::ffi::c_int;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
+use holdfast_image_format::supervision::{IS_WRAPPER, SIGNALLED, WAS_SENT};
 use holdfast_shm::Mail;
 use rustix::process::{Pid, WaitId, WaitIdOptions, getpgid, getpgrp, getpid, getppid, waitid};
 
@@ -14,6 +15,14 @@ static KEPT: [[AtomicU64; 4]; 65] = [const { [const { AtomicU64::new(0) }; _] };
 const PASSED: u64 = u64::from_le_bytes(*b"passed  ");
 
 static IS_COLLECTING: AtomicBool = AtomicBool::new(false);
+
+/// Whether the supervisor's answer for a signal that has come has this bit. None without a supervisor.
+fn ask_supervisor(signal: c_int, bit: u64) -> Option<bool> {
+    // SAFETY: the request takes no pointer.
+    let ask = || unsafe { holdfast_image_format::syscall!(libc::SYS_seccomp, SIGNALLED, signal) };
+    let answer = std::iter::repeat_with(ask).find(|answer| !matches!(answer, Err(error) if error.0 == libc::EINTR));
+    answer?.ok().map(|answer| answer & bit != 0)
+}
 
 /// Runs a `wait` for a child. The kernel may collect the last before it delivers that one's signal.
 pub fn collecting<T>(wait: impl FnOnce() -> T) -> T {
@@ -38,13 +47,25 @@ pub(super) fn keeps_from_handler(details: Details) -> bool {
     is_kept
 }
 
-/// Whether that process is the rank, a wrapper around it, or one that it has started. One that has ended may have been a child.
-/// Only a supervisor knows of those that have left the rank's group.
-fn is_family(process: Pid) -> bool {
+/// Likewise for a signal that the program has waited for, or that a wrapper gets. What that passes on would seem to be its own.
+pub fn keeps_from_program(details: &libc::siginfo_t) -> bool {
+    // SAFETY: those are its first words.
+    let details = unsafe { std::ptr::from_ref(details).cast::<Details>().read() };
+    match may_be_shutdowns(details.signal()) && details.origin() == Origin::Machine {
+        true if crate::runtime::under_agent() => keeps_from_handler(details),
+        true => details.is_strangers_shutdown() && ask_supervisor(details.signal(), IS_WRAPPER) == Some(true),
+        false => false,
+    }
+}
+
+/// Whether that process is the rank, a wrapper around it, or one that it has started. Only a supervisor knows of those that
+/// have left the rank's group, and whether one that has ended since it sent the `signal` can have been a child.
+fn is_family(process: Pid, signal: c_int) -> bool {
     let is_child =
         || waitid(WaitId::Pid(process), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT).is_ok();
+    let was_child = |_| has_had_children() && ask_supervisor(signal, WAS_SENT) != Some(false);
     getppid() == Some(process)
-        || getpgid(Some(process)).map_or_else(|_| has_had_children(), |group| group == getpgrp() || is_child())
+        || getpgid(Some(process)).map_or_else(was_child, |group| group == getpgrp() || is_child())
 }
 
 /// What timers, users and scripts send. A profiler's `SIGPROF` is of no use at another moment.
@@ -123,8 +144,11 @@ impl Details {
         let [_, code, sender, _] = self.0;
         may_be_shutdowns(self.signal())
             && matches!(code as c_int, libc::SI_USER | libc::SI_QUEUE | libc::SI_TKILL)
-            && !Pid::from_raw(sender as i32).is_some_and(is_family)
-            && !crate::runtime::process_slot().is_some_and(|slot| slot.has_had_familys_signal(self.signal()))
+            && !Pid::from_raw(sender as i32).is_some_and(|sender| is_family(sender, self.signal()))
+            && match crate::runtime::process_slot() {
+                Some(slot) => !slot.has_had_familys_signal(self.signal()),
+                None => ask_supervisor(self.signal(), WAS_SENT) != Some(true),
+            }
     }
 
     /// For one of the launcher's.
