@@ -2,14 +2,13 @@
 # Bug R432.
 """A stranger's SIGTERM must not stop the solver early with code 0: whether a wrapper would pass it on, the program takes it by
 sigwait, or its sender has ended while the rank has a child. What the job itself sends must still arrive."""
-import os
 import signal
 import subprocess
 import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from harness import Job, build, fresh, main, wait_for
+from harness import Job, build, fresh, is_descendant, main, wait_for
 
 FORWARDS = """import signal, subprocess, sys
 child = subprocess.Popen(sys.argv[1:])
@@ -43,7 +42,7 @@ def run(cwd, command, is_for_wrapper, is_strangers=True):
     ready = cwd / "ready"
     job.until("the start", lambda: ready.exists() and (FORWARDS not in command or (cwd / "handled").exists()))
     if is_strangers:
-        target = program_of(job)
+        target = find_program()
         target = parent(target) if is_for_wrapper else target
         subprocess.run(["sh", "-c", f"kill -TERM {target}"], check=True)
         (cwd / "sent").touch()
@@ -52,11 +51,16 @@ def run(cwd, command, is_for_wrapper, is_strangers=True):
     return job.wait(), job.stdout
 
 
-def program_of(job):
-    pid = job.where(0)["pid"]
-    while Path(f"/proc/{pid}/comm").read_text() != "takes_sigterm\n":
-        pid = int(Path(f"/proc/{pid}/task/{pid}/children").read_text().split()[0])
-    return pid
+def is_program(pid):
+    try:
+        return Path(f"/proc/{pid}/comm").read_text() == "takes_sigterm\n" and is_descendant(pid)
+    except OSError:
+        return False
+
+
+def find_program():
+    pids = (int(it.name) for it in Path("/proc").glob("[0-9]*"))
+    return next(it for it in pids if is_program(it) and not is_program(parent(it)))
 
 
 def test(folder):
