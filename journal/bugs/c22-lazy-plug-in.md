@@ -17,7 +17,7 @@ Stubs in a generated library were weighed. They would have to be in the global s
 
 **Cost.** One `dlsym` for each function that such a library imports, and a pass over its scope's symbols if the global one lacks any; not measured. A library that brings a function later can no longer be unloaded.
 
-**What is left.** `dlopen` still fails without that breakpoint: under a debugger, Valgrind or ThreadSanitizer. From glibc 2.41 on the loader calls it only after relocating. That is from memory of its release, and was not run.
+**What is left.** `dlopen` still fails without that breakpoint: under a debugger, Valgrind or ThreadSanitizer. It also fails on glibc 2.41, whose loader calls it only after relocating; 2.28 and 2.36 work. There only the first new library is seen in time, before those that it needs. So every call between libraries would have to go through our resolver, also in jobs that are right today, and that was not built.
 
 **Test.** `tests/bugs/mpi/lazy-plug-in.py`. By hand, the output was that of MPICH for libraries from `ld` and `gold`, with and without IBT, for a missing function in a dependency, for vector and variadic arguments, and for missing data.
 
