@@ -11,12 +11,12 @@ That still goes by text alone, so it is the same on every machine. Such files ar
 
 **Fix for other links.** A path in an installed folder is walked on the rank's machine, link by link (`into_directory` in `intercept/src/files/links.rs`). If it comes to the job's directory, the rest is the launcher's. The machine need not have that directory.
 This was first rejected because the answer could differ between machines. But links are installed files, which machines have alike, and each that is followed is noted as one. So a replay passes over a machine where it differs.
-The guard of a child's second run follows such links too. Stopping the job at such a path was rejected, since it would stop those that read a constant input by it.
+The guard of a child's second run follows such links too: before, a child that appended through one did so twice after a loss, with code 0. Stopping the job at such a path was rejected, since it would stop those that read a constant input by it.
 
 **Cost.** A `readlink` for each part of such a path, two or three times a call; not measured. Python's folders and those of `HOLDFAST_LOCAL_PATHS` are not walked.
 
 **What is left.** A link to a folder that the job writes outside its directory, a temporary one or one of `--allow-write`, is still read on the machine. Such links often lead to each machine's own software or data, which the launcher may lack.
 
-**Test.** `tests/bugs/mpi/directory-through-opt.py` and `other-link-in-opt.py`.
+**Test.** `tests/bugs/mpi/directory-through-opt.py` and `other-link-in-opt.py`, and `tests/bugs/process/child-appends-through-opt.py`.
 
 Open for links that lead elsewhere.
