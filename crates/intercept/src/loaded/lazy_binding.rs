@@ -80,22 +80,27 @@ fn look_up(handle: usize, name: &CStr) -> Option<usize> {
 }
 
 /// Removes the names that are defined by the objects from `first_new` on, or by any that they need.
+/// The loader also knows a library by its inode. So a needed name that no object has may stand for any of them.
 fn forget_needed_definitions(first_new: usize, missing: &mut BTreeSet<&CStr>) {
     let (mut searched, mut needed, mut has_grown) = (BTreeSet::new(), BTreeSet::<Vec<u8>>::new(), true);
+    let mut known_names = BTreeSet::<Vec<u8>>::new();
     while std::mem::take(&mut has_grown) && !missing.is_empty() {
         let mut index = 0;
         each_object(|object, headers| {
             index += 1;
-            let is_needed = |name: &[u8]| needed.contains(file_name(name));
-            let is_in_scope = index > first_new
-                || is_needed(path_of(object).to_bytes())
-                || names(object, headers, DT_SONAME).any(|it| is_needed(it.to_bytes()));
+            let own_names =
+                || names(object, headers, DT_SONAME).chain([path_of(object)]).map(|it| file_name(it.to_bytes()));
+            let is_in_scope = index > first_new || own_names().any(|it| needed.contains(it));
             if is_in_scope && searched.insert(index) {
                 has_grown = true;
+                known_names.extend(own_names().map(Vec::from));
                 needed.extend(names(object, headers, DT_NEEDED).map(|it| file_name(it.to_bytes()).into()));
                 each_definition(object, headers, |name| _ = missing.remove(name));
             }
         });
+    }
+    if !missing.is_empty() && !needed.is_subset(&known_names) {
+        each_object(|object, headers| each_definition(object, headers, |name| _ = missing.remove(name)));
     }
 }
 
