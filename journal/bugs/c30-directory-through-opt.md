@@ -13,7 +13,7 @@ That still goes by text alone, so it is the same on every machine. Such files ar
 This was first rejected because the answer could differ between machines. But links are installed files, which machines have alike, and each that is followed is noted as one. So a replay passes over a machine where it differs.
 The guard of a child's second run follows such links too: before, a child that appended through one did so twice after a loss, with code 0. Stopping the job at such a path was rejected, since it would stop those that read a constant input by it.
 
-**Cost.** A `readlink` for each part of such a path, two or three times a call; not measured. Python's folders and those of `HOLDFAST_LOCAL_PATHS` are not walked.
+**Cost.** A `readlink` for each part of such a path, two or three times a call. On a loaded host, in one run of 20,000 calls each, a `stat` four to seven folders deep in `/usr` took 13 to 18 µs of CPU instead of 6, and an open with a read 13 to 20 instead of 8. Through a link into the job's directory they take over 100 µs, as for any file of the job's, and [threads' reads must replay](a301-threads-read-through-opt.md). Python's folders and those of `HOLDFAST_LOCAL_PATHS` are not walked.
 
 **What is left.** A link to a folder that the job writes outside its directory, a temporary one or one of `--allow-write`, is still read on the machine. Such links often lead to each machine's own software or data, which the launcher may lack.
 
