@@ -10,7 +10,7 @@ But programs that rely on buffering run today, and must go on running.
 
 1. **A sender waits for the receiving program** (`rank/src/leads.rs`). No message begins while its receiver is more than a *lead* behind. Unexpected messages count as unreceived.
    A lead is a sixteenth of the logs' budget, from 8 to 64 MiB. A rank's busy streams share four leads, and each has at least 4 MiB.
-   On top come the attached buffer, and the stream's longest recent message once for each open request and once more. So `MPI_Isend` and `MPI_Bsend` do not wait for what the program keeps buffers for.
+   On top come the attached buffer, and the stream's longest recent message once for each open request and once more. So `MPI_Isend` and `MPI_Bsend` do not wait for what the program keeps buffers for. A request also stands for all that a non-blocking collective sends ([Q300](bugs/q300-ibcast-waits-for-receivers.md)).
 2. **A cycle of waits doubles the lead** (`rank/src/standstills.rs`). After 5 ms a sender probes its receiver. A rank that waits for one other passes the probe on, unless
    something is on its way that would end the wait before it. Each edge is checked by a stream's offset. A probe that comes back is followed round by word to the cycle's other senders.
 3. **Where no cycle can show a standstill, the lead follows the receiver's longest pause.** It grows by a lead for each second in which the probes end *in doubt*, and for each 15 s in any case.

@@ -43,7 +43,7 @@ pub struct Outgoing {
     pub bytes: u64,
     /// How many requests the program has open. Each may stand for an earlier message, whose buffer it keeps.
     pub requests: u64,
-    /// The size of its buffer for buffered sends.
+    /// What else it keeps buffers for: buffered sends, and non-blocking collectives, which send many messages for one request.
     pub attached: u64,
 }
 
