@@ -74,7 +74,7 @@ So a small message costs about 5 ns more, and a round trip perhaps 40. The main 
 
 ## What remains
 
-- A program that relies on buffering *and* waits in doubt stalls once, for a second a lead: 72 MiB take 8 s with the least lead, and 1 s with the greatest.
+- A program that relies on buffering *and* waits in doubt stalls once for each receiver, for a second a lead: 72 MiB take 8 s with the least lead, and 1 s with the greatest. So does one that ends its requests early ([Q301](bugs/q301-stall-for-each-receiver.md)).
 - The other side of that: a wildcard receiver whose steps take 10 s lets each fast sender get 11 leads ahead. Leads never shrink.
 - The bounds are for each rank. A wildcard receiver may hold a lead of each of its senders, and a machine's logs four leads of each of its ranks.
 - One-sided calls wait for no lead. Nor does a collective of a rank in which several threads have used MPI, or that has one-sided requests to serve.

@@ -28,6 +28,8 @@ const LEAST: u64 = 2 * REPORT_EVERY;
 const WHILE_IN_DOUBT: f64 = 1.0;
 /// and in any case, since it may be waiting by other means than MPI.
 const IN_ANY_CASE: f64 = 15.0;
+/// In doubt it adds this much at a time, since a rank may have to wait for many receivers in turn, each for a little.
+const STEP: u64 = 1 << 20;
 /// No gap between two looks counts for longer, since the process may have been stopped or moved.
 const GAP_MAX: f64 = 1.0;
 /// Probes follow each other after half of the wait so far, and looks after a quarter, within these seconds.
@@ -151,15 +153,16 @@ impl Runtime {
         if is_ahead {
             let earned = self.note_pause(port.peer, sent, received);
             let lead = &mut self.ports.logs.all[index].lead;
-            lead.extra = lead.extra.max(whole * earned);
+            lead.extra = lead.extra.max(earned);
         } else if let Some(pause) = self.leads.pauses.get_mut(&port.peer) {
             pause.sent = None;
         }
         is_ahead
     }
 
-    /// Sends a probe if one is due. Gives the whole leads that the pause has earned.
+    /// Sends a probe if one is due. Gives the bytes that the pause has earned.
     fn note_pause(&mut self, peer: u32, sent: Offset, received: Offset) -> u64 {
+        let whole = self.whole_lead();
         let (now, Leads { pauses, searches, .. }) = (seconds(ClockId::Monotonic), &mut self.leads);
         let pause = pauses.entry(peer).or_default();
         if pause.search == 0 || pause.received != received {
@@ -170,7 +173,8 @@ impl Runtime {
             *searches += 1;
             (pause.search, pause.began_after, pause.probe_after) = (*searches, pause.lasted, pause.lasted + PROBES.0);
         }
-        let earned = (pause.in_doubt / WHILE_IN_DOUBT).max(pause.lasted / IN_ANY_CASE) as u64;
+        let by_doubt = (whole as f64 * pause.in_doubt / WHILE_IN_DOUBT) as u64 / STEP * STEP;
+        let earned = by_doubt.max(whole * (pause.lasted / IN_ANY_CASE) as u64);
         if pause.lasted >= pause.probe_after {
             pause.probe_after = pause.lasted + ((pause.lasted - pause.began_after) / 2.0).clamp(PROBES.0, PROBES.1);
             self.begin_search(peer);
