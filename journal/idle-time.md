@@ -54,7 +54,23 @@ generations. The cost is the steps' time over that of the quiet ones around them
 | That, with a pause of 50 ms after each step | 10.9, 14.3; 38, 40 | | 2.3 |
 
 So on the imitation patience saves a third or more, and pauses add nothing. A commit that is 8 s later adds about 1.3 s to an interval's two replays. A job that has once been hurried stays so, since haste itself halves its pace.
-**The rule is unchanged,** because real machines once said the opposite, and the imitation has no hypervisor to wake. They have to decide.
+But the imitation has no hypervisor to wake, so real machines had to decide.
+
+One job of `main` ran on 135 of them, with `--checkpoint-every 32s --no-balancing`, no losses, and a quiet step of 1.8 to 2.1 s. Each row is one generation, in this order:
+
+| Transfers | Cost to the job, s | Saved after, s |
+| --- | --- | --- |
+| **In haste;** the job's first generation | 10.5 | 8 |
+| Polite to the end | 11.5 | 19 |
+| **In haste** | 10.6 | 11 |
+| Polite to the end, with a pause of 50 ms after each step | 14.4 | 27 |
+| Polite to the end | 11.8 | 20 |
+| By the usual rule, which was haste by then; the machines had grown slower | 13.6 | 13 |
+
+A first, polite generation of 8c2eb46b cost 12.5 and 14.8 s in two other jobs. Nothing hides there: the cost is the processor time of the bytes, on cores that [the virtual machines share](quiet-step.md#the-step-is-the-slowest-machines-computing).
+
+**So haste stays,** and the imitation misled. The commit "Let a generation live on idle time where the interval has room for it" makes patience the rule for intervals of 90 s or more.
+That design lost by these figures, and is only in the history. The commit itself was built, but never timed.
 
 Hashing a wholly rewritten image's pages took under a tenth of the polite threads' time on one host, which is a thousandth of the run. It stays.
 
