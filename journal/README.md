@@ -16,6 +16,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Notices, and one order for all transfers](notices.md)
 - [Slow machines lend ranks to spares](relief.md), and then [balancing over all machines](balancing.md)
 - [Caching a machine's internal messages](message-cache.md)
+- [What a replay waits for](replay-waits.md)
 - [When a machine and both of its holders come back](rescue.md)
 - [Syncing determinants: the same promise at every size](syncing.md)
 - [Counting plain waits late, in every rank](late-waits.md), and [clocks that tick](clock-ticks.md)
@@ -23,10 +24,12 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Pools in which most machines have never met](first-contact.md)
 - [Full disks](full-disks.md)
 - [Sender logs on disk, and senders that wait](log-on-disk.md)
+- [Flow control: a sender waits for the receiving program](flow-control.md)
+- [One bound for a machine's inboxes, and one for its links](credit.md)
 - [Coordinators](coordinators.md)
 - [Every coordinator answers, or is declared destroyed](no-old-disk-votes.md)
 - [A checkpoint is of the history whose roll calls let it be sealed](copies-across-a-fork.md)
-- [A rank that arrives keeps three copies](own-copy-on-arrival.md)
+- [A rank that arrives keeps three copies](own-copy-on-arrival.md), and [the room for own copies](room-for-own-copies.md)
 - [What a witness has reported outlasts it](reported-reliance.md)
 - [Which etcd is shipped, and how entries are numbered](etcd-version.md)
 - [A replay's checksums go wherever the receiver's state goes](replay-checksums.md)
@@ -79,6 +82,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [Pages that are already mapped](mapped-pages.md), and [touching memory before ranks wait for it](touched-memory.md)
 - [Small messages inside a machine](small-messages.md)
 - [One write for each neighbour and exchange](coalescing.md)
+- [The packets of a quiet step](quiet-packets.md)
 - [The direct path between ranks](direct-path.md), and [piggybacks on it](direct-piggybacks.md)
 - [Merged sends](merged-sends.md)
 - [Bulk messages between machines](bulk-messages.md)
@@ -120,7 +124,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 - [The slow checks, with format 8](slow-checks-of-format-8.md)
 - [Verdicts on checks that were loosened or replaced](loosened-checks.md)
 - [Where the main job's time goes at 16,000 ranks](where-time-goes.md)
-- [The main job at 16,000 ranks, with format 8](largest-run-format-8.md)
+- [The main job at 16,000 ranks, with format 8](largest-run-format-8.md), and [with format 9](largest-run-format-9.md)
 - [The unlanded work that followed 36260a08](unlanded-after-36260a08.md), and [its run on 1,000 machines](largest-run.md)
 - [Four doubts from a review of 36260a08](unexplained-after-36260a08.md)
 - [Which process is the rank](joining.md), and [joining before any constructor](joining-before-constructors.md)
@@ -134,6 +138,7 @@ A figure is of the code as it was then. [ARCHITECTURE.md](../ARCHITECTURE.md) sa
 
 - [Goodput: what a loss costs, and what was done about it](goodput.md)
 - [Real machines](real-machines.md), [where a step goes there](real-step.md), and [their imitation on one host](imitation.md)
+- [The quiet step on real machines: collectives, and balancing over more takers](quiet-step.md)
 - [Scale on one host](scale.md)
 - [A projection to 40 TB](projection.md)
 - [What the fixes cost an undisturbed job](cost-of-the-fixes.md)

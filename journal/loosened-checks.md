@@ -287,3 +287,21 @@ Each verdict is by somebody who did not make the change, from reading it.
 | Scripts that have gained a lane, the disk or the machine | **The same assertions and limits, in milder conditions.** |
 | `burst-needs-nobody.py`, `crashed-job-says-where.py`, the recipes | Their parts on [options that were held back](held-back.md) are gone. |
 | `a_job_that_is_stopped_is_saved_from_memory_…` | **As strict.** It now stops its job by SIGTERM, since the command `stop` is gone, and demands code 85. |
+
+## With format 9
+
+Each verdict is by a model that did not make the change. *The release* is 8c2eb46b.
+
+| Test | Verdict |
+| --- | --- |
+| `forwarded-sigterm-cuts-job-short.py` | **Stricter** in all. It was expected to fail, and waited for a restore that a dropped signal never causes. It keeps the demand for code 0 and complete output in six cases, all of which the release fails, and adds three in which the job's own signal must arrive. It runs one rank for two, and has **lost** the manual `--control`. The nested case waits only for the outer wrapper, so it could miss a fault now and then. |
+| `lazy-plug-in.py` | **Stricter.** The old case is kept, and five are added. |
+| `other-link-in-opt.py` | **Stricter.** A stopped job no longer passes. |
+| `threads-clock-behind.py` | **Stricter.** The old case and limit are kept, and a thread that reads the clock is added. The manual control without a thread is gone. |
+| `all-to-all-fakes-dead-links.py` | **Looser** on pings, with a patience of 5 s for 0.8 and a smaller exchange, and **stricter** on memory. Accepted: the release still fails it on both counts, and the old script held in one run of the new build. |
+| `idle-streams-slow-the-job.py` | It has 300 ranks for 618, and compares processor time with a control's where it counted steps. **Accepted:** the release takes 11 times the control's, where 4 are allowed. |
+| `fast-sender-stops-job-for-good.py`, removed | **Accepted.** `senders-keep-near.py` checks the cause more strictly, but no test now runs that program on small disks to its end. It was expected to fail, so no passing check is lost. |
+| `spill-damage.c`, `spill-damage-later.c`, `spill-unreadable.c` | **As strict,** by reading. They use `MPI_Bsend` for `MPI_Send`, with the same bytes and assertions. That they had to change shows a cost: a sender to a rank that waits for a file now stalls for 15 s a lead. |
+| `writes_after_polls.c`, `process/harness.py`, and five scripts' headers | **As strict.** The first two only gain a case and a parameter. |
+| `a_short_message_climbs_from_16000_ranks_in_five_hops` | **Stricter,** after a change by design. It now demands three, and is named so. |
+| `upgrade-keeps-archives.py`, `upgrade-keeps-data-folders.py` | **Stricter,** by reading. Formats 1 to 7 keep their checks, and format 8 is added. |
