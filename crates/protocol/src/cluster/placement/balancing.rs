@@ -174,7 +174,7 @@ impl Job {
                 let has_time = busy <= mean;
                 let is_favoured = has_time && load.is_spare == favours_spares;
                 let has_enough = !load.is_spare && load.taken >= TAKEN_A_CORE * load.cores;
-                (!is_favoured, has_enough, !(has_time && last_takers.get(&giver) == Some(*id)), busy)
+                (!is_favoured, !has_time, has_enough, !(has_time && last_takers.get(&giver) == Some(*id)), busy)
             };
             let other = || plan.loads.iter().filter(can_take).min_by_key(preference).map(|(id, _)| *id);
             let Some(taker) = goes_back.or_else(other) else { return };
@@ -309,6 +309,33 @@ mod tests {
         report(&mut pool, &[&[5][..], &[45; 30], &[70; 9]].concat());
         let residents = |machine| pool.jobs[&JOB].posts.residents_of(MachineId(machine)).len();
         assert!(residents(1) <= 11 && (41..=43).all(|spare| residents(spare) == 0));
+    }
+
+    /// How many ranks each machine has after one report, in a pool with so many of its spares left.
+    fn balanced(slacks: &[u8], spares: u64) -> Vec<usize> {
+        let machines = slacks.len() as u64;
+        let mut pool = pool_of(machines as u32, 1);
+        (machines + spares + 1..=machines + 3).for_each(|spare| _ = pool.apply(&LogEntry::Lost(MachineId(spare))));
+        report(&mut pool, slacks);
+        (1..=machines).map(|machine| pool.jobs[&JOB].posts.residents_of(MachineId(machine)).len()).collect()
+    }
+
+    #[test]
+    fn a_machine_with_cheap_ranks_takes_no_more_dear_ones_than_it_has_time_for() {
+        // Each adds 5 to its 24 percent, and the mean is 57.
+        assert_eq!(balanced(&[&[5, 5][..], &[45; 18], &[76], &[45; 19]].concat(), 3)[20], 16 + 6);
+    }
+
+    #[test]
+    fn no_machine_takes_more_than_four_ranks_while_another_has_time() {
+        let residents = balanced(&[&[5][..], &[45; 30], &[80; 9]].concat(), 3);
+        assert!(residents[0] < 16 - 4 && residents.iter().all(|count| *count <= 16 + 4), "{residents:?}");
+    }
+
+    #[test]
+    fn a_machine_with_time_takes_more_than_four_before_one_without_takes_any() {
+        let residents = balanced(&[&[44; 3][..], &[90; 5], &[5; 6]].concat(), 2);
+        assert!(residents[..3] == [16; 3] && residents.iter().any(|count| *count > 16 + 4), "{residents:?}");
     }
 
     #[test]
