@@ -5,4 +5,4 @@
 - **Cause,** by reading. The agent walks over all streams, idle or not, in `Job::tidy`, `measure_space` and `Streams::all_written`.
 - **Fix.** [Periodic work visits active streams](../credit.md), and walks for hints rest in proportion to their length. With 127,000 streams a machine, a ring made 78 steps in 20 s, where it had made 9 to 13, and an agent took 9% of a core in place of 70%. That is one run on a loaded host.
 - **Cost.** With so many streams those hints are seconds old.
-- **Test.** `tests/bugs/limits/idle-streams-slow-the-job.py`, which now compares the agents' processor time with and without 30,000 idle streams.
+- **Test.** `tests/bugs/limits/idle-streams-slow-the-job.py`, which now compares the agents' processor time with and without 30,000 idle streams, over 20 steps. On a loaded host the ratio was 2.0 to 2.4 in nine runs, against a limit of 4, and 8.6 in one run without the fix. Over six steps, which see one walk or two, it had been 2 to 3.

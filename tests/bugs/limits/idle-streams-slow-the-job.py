@@ -7,6 +7,9 @@ from pathlib import Path
 
 from rig import Fault, Job, Pool, until, verdict
 
+# The agents walk over all streams, and over all ranks, every few seconds. A short measurement would see one walk or two.
+STEPS = 20
+
 
 def worked(pool):
     """The seconds for which the agents' event loops have run."""
@@ -17,7 +20,7 @@ def cost_of_steps(pool, program, name):
     job = Job(pool, pool.size * pool.slots, program, 64, 500, *["ring"] * (name == "ring"), options=["--checkpoint-every", "600s"], name=name)
     assert until(lambda: len(job.lines()) >= 3, 200), job.last_words()
     steps, before = len(job.lines()), worked(pool)
-    assert until(lambda: len(job.lines()) >= steps + 6, 200), job.last_words()
+    assert until(lambda: len(job.lines()) >= steps + STEPS, 200), job.last_words()
     cost = (worked(pool) - before) / (len(job.lines()) - steps) / pool.size
     job.launcher.terminate()
     job.launcher.wait(60)
