@@ -8,6 +8,7 @@ use crate::communicator::Comm;
 use crate::error::{Result, ensure, error};
 use crate::header::{Context, Header, Pattern, Traffic};
 use crate::matching::{Receipt, Ticket};
+use crate::pacing;
 use crate::progress::{matcher, wait_for_room};
 use crate::request::{Persistent, Work};
 
@@ -58,8 +59,9 @@ impl Sender {
         self.pending.set((left > 0).then_some((left, ticket)));
         if left == 0 {
             if let Some(header) = self.header {
-                wait_for_room(&header);
+                wait_for_room(&header, false);
                 matcher().send(header, &self.data);
+                pacing::note_send_of(ticket, &header);
             }
             matcher().complete(ticket, Receipt::default());
         }

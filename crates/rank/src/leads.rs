@@ -1,6 +1,6 @@
 //! When a sender waits for its receiver (journal/flow-control.md).
 //!
-//! A send is complete once it is in the log. So that the log is not the only limit, a rank begins no message while the
+//! A send is complete once it is in the log. So that the log is not the only limit, a blocking call waits while the
 //! receiving program is more than a *lead* behind, beyond what the sending program keeps buffers for.
 //! A program that relies on buffering needs a longer lead. It gets one at once if [`crate::standstills`] finds a cycle of
 //! waits. Where no cycle can show that, the lead follows the receiver's longest pause, and so not the length of the run.
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use crate::intake::REPORT_EVERY;
 use crate::link::seconds;
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, under_agent, visit};
 
 /// A whole lead is this part of the logs' budget, within these bounds.
 const BUDGET_TO_LEAD: u64 = 16;
@@ -36,17 +36,65 @@ const GAP_MAX: f64 = 1.0;
 const PROBES: (f64, f64) = (5e-3, 0.5);
 const NAPS: (f64, f64) = (100e-6, 0.1);
 
-/// A message that is about to be sent.
+/// A message that is about to be sent, or whose request is about to end.
 #[derive(Clone, Copy)]
 pub struct Outgoing {
     /// Where it goes.
     pub port: Port,
-    /// Its length.
-    pub bytes: u64,
-    /// How many requests the program has open. Each may stand for an earlier message, whose buffer it keeps.
+    /// Its length, unless it has been sent.
+    pub bytes: Option<u64>,
+    /// How many operations the program has under way. Each may stand for an earlier message.
     pub requests: u64,
-    /// What else it keeps buffers for: buffered sends, and non-blocking collectives, which send many messages for one request.
+    /// The size of its buffer for buffered sends, or the greatest number if the call must not wait for the receiver.
     pub attached: u64,
+}
+
+/// What has become of a non-blocking send.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    /// The program keeps its buffer.
+    Started,
+    /// A call that may wait has ended its request.
+    Awaited,
+    /// A call that must not wait has ended it. The program might have kept the buffer for as long as it took.
+    Dropped,
+}
+
+/// The bytes of a stream's non-blocking sends that hold no call back.
+#[derive(Default)]
+struct Allowance {
+    open: u64,
+    /// So many of them count from the next message after this offset, as those of a blocking send do.
+    awaited: u64,
+    awaited_at: Offset,
+    dropped: u64,
+}
+
+impl Allowance {
+    fn catch_up(&mut self, sent: Offset) {
+        if std::mem::replace(&mut self.awaited_at, sent) != sent {
+            self.open -= std::mem::take(&mut self.awaited);
+        }
+    }
+
+    fn bytes(&mut self, sent: Offset, behind: u64) -> u64 {
+        self.catch_up(sent);
+        self.dropped = self.dropped.min(behind);
+        self.open + self.dropped
+    }
+}
+
+/// Says that non-blocking sends of so many bytes to that rank have come to a `stage`.
+pub fn note_request(peer: u32, bytes: u64, stage: Stage) {
+    let Some(mut runtime) = under_agent().then(visit) else { return };
+    let sent = runtime.ports.logs.find(Port { peer, lane: Lane::Data }).map_or(0, |end| end.offset);
+    let allowance = runtime.leads.allowances.entry(peer).or_default();
+    allowance.catch_up(sent);
+    match stage {
+        Stage::Started => allowance.open += bytes,
+        Stage::Awaited => allowance.awaited += bytes,
+        Stage::Dropped => (allowance.open, allowance.dropped) = (allowance.open - bytes, allowance.dropped + bytes),
+    }
 }
 
 /// A sender's account of one stream.
@@ -85,6 +133,7 @@ pub(crate) struct Leads {
     searches: u64,
     /// By receiver.
     pauses: BTreeMap<u32, Pause>,
+    allowances: BTreeMap<u32, Allowance>,
 }
 
 impl Leads {
@@ -147,6 +196,8 @@ impl Runtime {
         if behind <= most {
             (lead.free_until, lead.longest) = (sent + (most - behind).min(LEAST), 0);
         }
+        let allowance = leads.allowances.get_mut(&port.peer).map_or(0, |it| it.bytes(sent, behind));
+        let attached = attached.saturating_add(allowance);
         // One more, so that a single long message never holds up the next.
         let is_ahead =
             behind.saturating_sub(most) > (requests + 1).saturating_mul(lead.longest).saturating_add(attached);

@@ -34,10 +34,10 @@ impl Overdraft {
 }
 
 impl Runtime {
-    /// Whether the machine's logs keep a message of this length from beginning.
+    /// Whether the machine's logs keep a message of this length from beginning, if there is one.
     #[inline]
-    pub fn lacks_room(&self, length: u64) -> bool {
-        self.link.arena.is_full() && self.ports.overdraft.0 + length >= OVERDRAFT
+    pub fn lacks_room(&self, length: Option<u64>) -> bool {
+        self.link.arena.is_full() && length.is_some_and(|length| self.ports.overdraft.0 + length >= OVERDRAFT)
     }
 
     /// The same for a file request. Only the launcher is needed to end that, so no backlog of messages can.

@@ -2,7 +2,11 @@
  * most that it has been ahead.
  *   send      by MPI_Send
  *   isend     by MPI_Isend, with two requests open
- *   bcast     by MPI_Bcast
+ *   waitany   the same, but by MPI_Waitany, and `test` by a loop of MPI_Test
+ *   short     by MPI_Isend of 4 KiB each, and then MPI_Waitall
+ *   start     by a persistent send
+ *   shift     by MPI_Isendrecv
+ *   bcast     by MPI_Bcast, and `ibcast` by MPI_Ibcast
  *   parts     by a partitioned send
  *   threads   by MPI_Send, while a second thread of each rank waits for a message
  *   wildcard  rank 2 sends too, and is the slow one. Rank 1 takes each step's two messages by MPI_ANY_SOURCE
@@ -15,7 +19,7 @@
 #include <unistd.h>
 #define IS(name) !strcmp(how, name)
 #define W MPI_COMM_WORLD
-enum { WORDS = 1 << 17, LAST = 30000 };
+enum { WORDS = 1 << 17, LAST = 30000, SHORT = 512, SHORTS = WORDS / SHORT };
 static long field[2][WORDS];
 static int me;
 static MPI_Request parts;
@@ -27,10 +31,19 @@ static void *listener(void *unused) {
 
 static void send(const char *how, int step) {
   static MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
-  long *words = field[step % 2];
-  MPI_Wait(&requests[step % 2], MPI_STATUS_IGNORE);
+  MPI_Request shorts[SHORTS];
+  int slot = step % 2;
+  if (IS("waitany") && step >= 2) MPI_Waitany(2, requests, &slot, MPI_STATUS_IGNORE);
+  for (int ended = 0; IS("test") && !ended;) MPI_Test(&requests[slot], &ended, MPI_STATUS_IGNORE);
+  long *words = field[IS("start") ? 0 : slot];
+  MPI_Wait(&requests[slot], MPI_STATUS_IGNORE);
   words[0] = words[WORDS - 1] = step;
-  if (IS("isend")) MPI_Isend(words, WORDS, MPI_LONG, 1, step, W, &requests[step % 2]);
+  for (int at = 0; IS("short") && at < SHORTS; at++) MPI_Isend(words + at * SHORT, SHORT, MPI_LONG, 1, step, W, &shorts[at]);
+  if (IS("short")) MPI_Waitall(SHORTS, shorts, MPI_STATUSES_IGNORE);
+  else if (IS("isend") || IS("waitany") || IS("test")) MPI_Isend(words, WORDS, MPI_LONG, 1, step, W, &requests[slot]);
+  else if (IS("shift")) MPI_Isendrecv(words, WORDS, MPI_LONG, 1, step, NULL, 0, MPI_INT, MPI_PROC_NULL, 0, W, &requests[slot]);
+  else if (IS("ibcast")) MPI_Ibcast(words, WORDS, MPI_LONG, 0, W, &requests[slot]);
+  else if (IS("start")) MPI_Start(&parts), MPI_Wait(&parts, MPI_STATUS_IGNORE);
   else if (IS("parts")) field[0][0] = field[0][WORDS - 1] = step, MPI_Start(&parts), MPI_Pready(0, parts), MPI_Wait(&parts, MPI_STATUS_IGNORE);
   else if (IS("bcast")) MPI_Bcast(words, WORDS, MPI_LONG, 0, W);
   else (IS("answers") ? MPI_Bsend : MPI_Send)(words, WORDS, MPI_LONG, 1, step, W);
@@ -38,8 +51,10 @@ static void send(const char *how, int step) {
 
 static void receive(const char *how, int step) {
   if (IS("bcast")) MPI_Bcast(field[0], WORDS, MPI_LONG, 0, W);
+  else if (IS("ibcast")) MPI_Ibcast(field[0], WORDS, MPI_LONG, 0, W, &parts), MPI_Wait(&parts, MPI_STATUS_IGNORE);
+  else if (IS("short")) for (int at = 0; at < SHORTS; at++) MPI_Recv(field[0] + at * SHORT, SHORT, MPI_LONG, 0, step, W, MPI_STATUS_IGNORE);
   else if (IS("parts")) MPI_Start(&parts), MPI_Wait(&parts, MPI_STATUS_IGNORE);
-  else MPI_Recv(field[0], WORDS, MPI_LONG, IS("wildcard") ? MPI_ANY_SOURCE : 0, step, W, MPI_STATUS_IGNORE);
+  else MPI_Recv(field[0], WORDS, MPI_LONG, IS("wildcard") ? MPI_ANY_SOURCE : 0, IS("start") ? 0 : step, W, MPI_STATUS_IGNORE);
   if (field[0][0] != step || field[0][WORDS - 1] != step) MPI_Abort(W, 9);
 }
 
@@ -54,6 +69,7 @@ int main(int argc, char **argv) {
   if (IS("answers")) MPI_Buffer_attach(malloc(1 << 30), 1 << 30);
   if (IS("parts") && me == 0) MPI_Psend_init(field[0], 1, WORDS, MPI_LONG, 1, 0, W, MPI_INFO_NULL, &parts);
   if (IS("parts") && me == 1) MPI_Precv_init(field[0], 1, WORDS, MPI_LONG, 0, 0, W, MPI_INFO_NULL, &parts);
+  if (IS("start") && me == 0) MPI_Send_init(field[0], WORDS, MPI_LONG, 1, 0, W, &parts);
   if (IS("threads")) pthread_create(&thread, NULL, listener, NULL);
   for (int step = 0; step < count; step++) {
     if (me == 0) send(how, step);

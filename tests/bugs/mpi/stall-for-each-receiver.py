@@ -1,25 +1,20 @@
 #!/usr/bin/env python3
-# Bug Q301. Expected to fail.
-# Needs idle cores, since it times its job.
-"""No fault. A master starts sends of 12 MiB to each of 12 workers, which wait for a later message by MPI_ANY_SOURCE. If it ends
-the requests that are over, it stalls for each worker in turn."""
+# Bug Q301.
+"""No fault. A master starts 96 MiB of sends to each worker, and ends requests as it goes. The workers wait until all have started.
+If MPI_Isend waits for a lead of 8 MiB, which grows once in 15 s, that takes minutes."""
 import sys
 
 sys.dont_write_bytecode = True
 from harness import *
 
 
-def seconds(program, how):
-    job, code = run("-n", 13, "--machines", 2, "--log-budget", "128M", "--log-disk", "1G", program, how, 12, seconds=100)
-    if code != 0:
-        cannot(f"{how} ends with {code}: {job.last_error()}")
-    return float(job.last_line())
-
-
 def test():
     program = build("starts.c")
-    kept, tested = seconds(program, "kept"), seconds(program, "tested")
-    (bug if tested > 5 + 2 * kept else holds)(f"the sends start in {tested} s, and in {kept} s if their requests stay open")
+    for how in ("tested", "freed", "awaited"):
+        job, code = run("-n", 3, "--machines", 2, "--log-budget", "128M", "--log-disk", "1G", program, how, 96, seconds=100)
+        if code != 0:
+            bug(f"{how} ends with {code}: {job.last_error()}")
+    holds("the master's calls returned first")
 
 
 main(test)

@@ -20,7 +20,7 @@ mod start {
     use super::*;
 
     pub fn access(file: &Opened, direction: Direction, place: Place, data: Buffer) -> Result<Work> {
-        file.access(direction, place, &data).map(status_of).map(Work::Over)
+        file.access(direction, place, &data).map(status_of).map(|status| Work::Over(status, 0))
     }
 
     pub fn access_together(file: &Opened, direction: Direction, place: Place, data: Buffer) -> Result<Work> {
