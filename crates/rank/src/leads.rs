@@ -131,6 +131,8 @@ pub(crate) struct Leads {
     /// How many streams have carried more than the least lead.
     busy: u64,
     searches: u64,
+    /// The most that one pause has been in doubt. It counts for each that is, since receivers are waited for in turn.
+    longest_doubt: f64,
     /// By receiver.
     pauses: BTreeMap<u32, Pause>,
     allowances: BTreeMap<u32, Allowance>,
@@ -157,6 +159,7 @@ impl Leads {
     pub fn note_doubt(&mut self, search: u64) {
         if let Some(pause) = self.pauses.values_mut().find(|pause| pause.search == search) {
             pause.in_doubt += (pause.lasted - std::mem::replace(&mut pause.doubted_after, pause.lasted)).min(GAP_MAX);
+            self.longest_doubt = self.longest_doubt.max(pause.in_doubt);
         }
     }
 }
@@ -214,7 +217,7 @@ impl Runtime {
     /// Sends a probe if one is due. Gives the bytes that the pause has earned.
     fn note_pause(&mut self, peer: u32, sent: Offset, received: Offset) -> u64 {
         let whole = self.whole_lead();
-        let (now, Leads { pauses, searches, .. }) = (seconds(ClockId::Monotonic), &mut self.leads);
+        let (now, Leads { pauses, searches, longest_doubt, .. }) = (seconds(ClockId::Monotonic), &mut self.leads);
         let pause = pauses.entry(peer).or_default();
         if pause.search == 0 || pause.received != received {
             *pause = Pause { received, looked_at: now, ..Pause::default() };
@@ -224,7 +227,8 @@ impl Runtime {
             *searches += 1;
             (pause.search, pause.began_after, pause.probe_after) = (*searches, pause.lasted, pause.lasted + PROBES.0);
         }
-        let by_doubt = (whole as f64 * pause.in_doubt / WHILE_IN_DOUBT) as u64 / STEP * STEP;
+        let in_doubt = if pause.in_doubt > 0.0 { *longest_doubt } else { 0.0 };
+        let by_doubt = (whole as f64 * in_doubt / WHILE_IN_DOUBT) as u64 / STEP * STEP;
         let earned = by_doubt.max(whole * (pause.lasted / IN_ANY_CASE) as u64);
         if pause.lasted >= pause.probe_after {
             pause.probe_after = pause.lasted + ((pause.lasted - pause.began_after) / 2.0).clamp(PROBES.0, PROBES.1);
