@@ -1,10 +1,10 @@
-/* ssend-behind-many HOW: rank 1 posts 41 receives from rank 0, and waits for rank 2, which waits for rank 0. That sends its last
+/* ssend-behind-many HOW: rank 1 posts 1,001 receives from rank 0, and waits for rank 2, which waits for rank 0. That sends its last
  * message by MPI_Ssend if HOW is `ssend`, and prints how long it took. */
 #include <mpi.h>
 #include <stdio.h>
 #include <string.h>
 #define W MPI_COMM_WORLD
-enum { PLAIN = 40 };
+enum { PLAIN = 1000 };
 
 int main(int argc, char **argv) {
   int me;
