@@ -194,7 +194,8 @@ impl Runtime {
         if sent > LEAST && !std::mem::replace(&mut lead.is_busy, true) {
             leads.busy += 1;
         }
-        let most = (LEADS_IN_ALL * whole / leads.busy.max(1)).clamp(LEAST, whole).saturating_add(lead.extra);
+        let share = (LEADS_IN_ALL * whole / leads.busy.max(1)).clamp(LEAST, whole);
+        let most = share.saturating_add(lead.extra);
         let (received, behind) = (lead.received, sent - lead.received);
         if behind <= most {
             (lead.free_until, lead.longest) = (sent + (most - behind).min(LEAST), 0);
@@ -205,7 +206,7 @@ impl Runtime {
         let is_ahead =
             behind.saturating_sub(most) > (requests + 1).saturating_mul(lead.longest).saturating_add(attached);
         if is_ahead {
-            let earned = self.note_pause(port.peer, sent, received);
+            let earned = self.note_pause(port.peer, sent, received, share);
             let lead = &mut self.ports.logs.all[index].lead;
             lead.extra = lead.extra.max(earned);
         } else if let Some(pause) = self.leads.pauses.get_mut(&port.peer) {
@@ -214,8 +215,8 @@ impl Runtime {
         is_ahead
     }
 
-    /// Sends a probe if one is due. Gives the bytes that the pause has earned.
-    fn note_pause(&mut self, peer: u32, sent: Offset, received: Offset) -> u64 {
+    /// Sends a probe if one is due. Gives the bytes that the pause has earned beyond the stream's `share`.
+    fn note_pause(&mut self, peer: u32, sent: Offset, received: Offset, share: u64) -> u64 {
         let whole = self.whole_lead();
         let (now, Leads { pauses, searches, longest_doubt, .. }) = (seconds(ClockId::Monotonic), &mut self.leads);
         let pause = pauses.entry(peer).or_default();
@@ -227,8 +228,9 @@ impl Runtime {
             *searches += 1;
             (pause.search, pause.began_after, pause.probe_after) = (*searches, pause.lasted, pause.lasted + PROBES.0);
         }
-        let in_doubt = if pause.in_doubt > 0.0 { *longest_doubt } else { 0.0 };
-        let by_doubt = (whole as f64 * in_doubt / WHILE_IN_DOUBT) as u64 / STEP * STEP;
+        // In doubt a lead grows from a whole one, or else each new busy stream would take back what the others have earned.
+        let grown = whole + (whole as f64 * *longest_doubt / WHILE_IN_DOUBT) as u64 / STEP * STEP;
+        let by_doubt = if pause.in_doubt > 0.0 { grown - share } else { 0 };
         let earned = by_doubt.max(whole * (pause.lasted / IN_ANY_CASE) as u64);
         if pause.lasted >= pause.probe_after {
             pause.probe_after = pause.lasted + ((pause.lasted - pause.began_after) / 2.0).clamp(PROBES.0, PROBES.1);
