@@ -8,14 +8,16 @@ But programs that rely on buffering run today, and must go on running.
 
 ## The rules
 
-1. **A sender waits for the receiving program** (`rank/src/leads.rs`). No message begins while its receiver is more than a *lead* behind. Unexpected messages count as unreceived.
+1. **A sender waits for the receiving program** (`rank/src/leads.rs`). No blocking send begins while its receiver is more than a *lead* behind. Unexpected messages count as unreceived.
    A lead is a sixteenth of the logs' budget, from 8 to 64 MiB. A rank's busy streams share four leads, and each has at least 4 MiB.
-   On top come the attached buffer, and the stream's longest recent message once for each open request and once more. So `MPI_Isend` and `MPI_Bsend` do not wait for what the program keeps buffers for. A request also stands for all that a non-blocking collective sends ([Q300](bugs/q300-ibcast-waits-for-receivers.md)).
+   On top come the attached buffer, the non-blocking sends whose requests have not been waited for, and the stream's longest recent message once for each operation under way and once more.
+   **No non-blocking call or test waits for a lead** (`mpi/src/pacing.rs`, [Q301](bugs/q301-stall-for-each-receiver.md)). The call that waits for the request does, and only for what was waited for before that send.
 2. **A cycle of waits doubles the lead** (`rank/src/standstills.rs`). After 5 ms a sender probes its receiver. A rank that waits for one other passes the probe on, unless
    something is on its way that would end the wait before it. Each edge is checked by a stream's offset. A probe that comes back is followed round by word to the cycle's other senders.
 3. **Where no cycle can show a standstill, the lead follows the receiver's longest pause.** It grows by a lead for each second in which the probes end *in doubt*, and for each 15 s in any case.
+   What one stream of a rank has earned in doubt, each other gets as soon as it is in doubt too.
 4. **Full logs do not stop those who drain them** (`rank/src/room.rs`). A rank may still send 64 KiB and an eighth of what it receives. File requests wait only for the launcher.
-5. **A waiting rank serves whoever waits for it.** A probe makes it fill its posted receives from that sender, and so does a synchronous send for the next 16 messages ([Q7](bugs/q7-ssend-behind-send-stalls.md)).
+5. **A waiting rank serves whoever waits for it.** A probe makes it fill its posted receives from that sender, and so does a synchronous send for the messages before it and the next 16 ([Q7](bugs/q7-ssend-behind-send-stalls.md), [Q302](bugs/q302-ssend-behind-many.md)).
    A sender that has been in a cycle serves all of its own posted receives before its lead is doubled, since the others may need only a collective carried forward.
 
 A receiver reports every 2 MiB (`rank/src/intake.rs`): in the log's own header on the same machine, and otherwise through the agents, which only relay (`types/backpressure.rs`).
@@ -74,7 +76,8 @@ So a small message costs about 5 ns more, and a round trip perhaps 40. The main 
 
 ## What remains
 
-- A program that relies on buffering *and* waits in doubt stalls once for each receiver, for a second a lead: 72 MiB take 8 s with the least lead, and 1 s with the greatest. So does one that ends its requests early ([Q301](bugs/q301-stall-for-each-receiver.md)).
+- A program that relies on buffering *and* waits in doubt stalls once, for a second a lead, and for a probe's round trip at each further receiver: 72 MiB take 8 s with the least lead, and 1 s with the greatest.
+- A sender that ends its requests only by tests, by freeing them, or by waiting for any of several that are not all long sends to one rank, is held back by no lead (`testing-sender-runs-ahead.py`).
 - The other side of that: a wildcard receiver whose steps take 10 s lets each fast sender get 11 leads ahead. Leads never shrink.
 - The bounds are for each rank. A wildcard receiver may hold a lead of each of its senders, and a machine's logs four leads of each of its ranks.
 - One-sided calls wait for no lead. Nor does a collective of a rank in which several threads have used MPI, or that has one-sided requests to serve.
