@@ -1,6 +1,6 @@
 //! When a sender waits for its receiver (journal/flow-control.md).
 //!
-//! A send is complete once it is in the log. So that the log is not the only limit, a rank begins no message while the
+//! A send is complete once it is in the log. So that the log is not the only limit, a blocking call waits while the
 //! receiving program is more than a *lead* behind, beyond what the sending program keeps buffers for.
 //! A program that relies on buffering needs a longer lead. It gets one at once if [`crate::standstills`] finds a cycle of
 //! waits. Where no cycle can show that, the lead follows the receiver's longest pause, and so not the length of the run.
@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use crate::intake::REPORT_EVERY;
 use crate::link::seconds;
-use crate::runtime::Runtime;
+use crate::runtime::{Runtime, under_agent, visit};
 
 /// A whole lead is this part of the logs' budget, within these bounds.
 const BUDGET_TO_LEAD: u64 = 16;
@@ -36,17 +36,65 @@ const GAP_MAX: f64 = 1.0;
 const PROBES: (f64, f64) = (5e-3, 0.5);
 const NAPS: (f64, f64) = (100e-6, 0.1);
 
-/// A message that is about to be sent.
+/// A message that is about to be sent, or whose request is about to end.
 #[derive(Clone, Copy)]
 pub struct Outgoing {
     /// Where it goes.
     pub port: Port,
-    /// Its length.
-    pub bytes: u64,
-    /// How many requests the program has open. Each may stand for an earlier message, whose buffer it keeps.
+    /// Its length, unless it has been sent.
+    pub bytes: Option<u64>,
+    /// How many operations the program has under way. Each may stand for an earlier message.
     pub requests: u64,
-    /// What else it keeps buffers for: buffered sends, and non-blocking collectives, which send many messages for one request.
+    /// The size of its buffer for buffered sends, or the greatest number if the call must not wait for the receiver.
     pub attached: u64,
+}
+
+/// What has become of a non-blocking send.
+#[derive(Clone, Copy)]
+pub enum Stage {
+    /// The program keeps its buffer.
+    Started,
+    /// A call that may wait has ended its request.
+    Awaited,
+    /// A call that must not wait has ended it. The program might have kept the buffer for as long as it took.
+    Dropped,
+}
+
+/// The bytes of a stream's non-blocking sends that hold no call back.
+#[derive(Default)]
+struct Allowance {
+    open: u64,
+    /// So many of them count from the next message after this offset, as those of a blocking send do.
+    awaited: u64,
+    awaited_at: Offset,
+    dropped: u64,
+}
+
+impl Allowance {
+    fn catch_up(&mut self, sent: Offset) {
+        if std::mem::replace(&mut self.awaited_at, sent) != sent {
+            self.open -= std::mem::take(&mut self.awaited);
+        }
+    }
+
+    fn bytes(&mut self, sent: Offset, behind: u64) -> u64 {
+        self.catch_up(sent);
+        self.dropped = self.dropped.min(behind);
+        self.open + self.dropped
+    }
+}
+
+/// Says that non-blocking sends of so many bytes to that rank have come to a `stage`.
+pub fn note_request(peer: u32, bytes: u64, stage: Stage) {
+    let Some(mut runtime) = under_agent().then(visit) else { return };
+    let sent = runtime.ports.logs.find(Port { peer, lane: Lane::Data }).map_or(0, |end| end.offset);
+    let allowance = runtime.leads.allowances.entry(peer).or_default();
+    allowance.catch_up(sent);
+    match stage {
+        Stage::Started => allowance.open += bytes,
+        Stage::Awaited => allowance.awaited += bytes,
+        Stage::Dropped => (allowance.open, allowance.dropped) = (allowance.open - bytes, allowance.dropped + bytes),
+    }
 }
 
 /// A sender's account of one stream.
@@ -83,8 +131,11 @@ pub(crate) struct Leads {
     /// How many streams have carried more than the least lead.
     busy: u64,
     searches: u64,
+    /// The most that one pause has been in doubt. It counts for each that is, since receivers are waited for in turn.
+    longest_doubt: f64,
     /// By receiver.
     pauses: BTreeMap<u32, Pause>,
+    allowances: BTreeMap<u32, Allowance>,
 }
 
 impl Leads {
@@ -108,6 +159,7 @@ impl Leads {
     pub fn note_doubt(&mut self, search: u64) {
         if let Some(pause) = self.pauses.values_mut().find(|pause| pause.search == search) {
             pause.in_doubt += (pause.lasted - std::mem::replace(&mut pause.doubted_after, pause.lasted)).min(GAP_MAX);
+            self.longest_doubt = self.longest_doubt.max(pause.in_doubt);
         }
     }
 }
@@ -142,16 +194,19 @@ impl Runtime {
         if sent > LEAST && !std::mem::replace(&mut lead.is_busy, true) {
             leads.busy += 1;
         }
-        let most = (LEADS_IN_ALL * whole / leads.busy.max(1)).clamp(LEAST, whole).saturating_add(lead.extra);
+        let share = (LEADS_IN_ALL * whole / leads.busy.max(1)).clamp(LEAST, whole);
+        let most = share.saturating_add(lead.extra);
         let (received, behind) = (lead.received, sent - lead.received);
         if behind <= most {
             (lead.free_until, lead.longest) = (sent + (most - behind).min(LEAST), 0);
         }
+        let allowance = leads.allowances.get_mut(&port.peer).map_or(0, |it| it.bytes(sent, behind));
+        let attached = attached.saturating_add(allowance);
         // One more, so that a single long message never holds up the next.
         let is_ahead =
             behind.saturating_sub(most) > (requests + 1).saturating_mul(lead.longest).saturating_add(attached);
         if is_ahead {
-            let earned = self.note_pause(port.peer, sent, received);
+            let earned = self.note_pause(port.peer, sent, received, share);
             let lead = &mut self.ports.logs.all[index].lead;
             lead.extra = lead.extra.max(earned);
         } else if let Some(pause) = self.leads.pauses.get_mut(&port.peer) {
@@ -160,10 +215,10 @@ impl Runtime {
         is_ahead
     }
 
-    /// Sends a probe if one is due. Gives the bytes that the pause has earned.
-    fn note_pause(&mut self, peer: u32, sent: Offset, received: Offset) -> u64 {
+    /// Sends a probe if one is due. Gives the bytes that the pause has earned beyond the stream's `share`.
+    fn note_pause(&mut self, peer: u32, sent: Offset, received: Offset, share: u64) -> u64 {
         let whole = self.whole_lead();
-        let (now, Leads { pauses, searches, .. }) = (seconds(ClockId::Monotonic), &mut self.leads);
+        let (now, Leads { pauses, searches, longest_doubt, .. }) = (seconds(ClockId::Monotonic), &mut self.leads);
         let pause = pauses.entry(peer).or_default();
         if pause.search == 0 || pause.received != received {
             *pause = Pause { received, looked_at: now, ..Pause::default() };
@@ -173,7 +228,9 @@ impl Runtime {
             *searches += 1;
             (pause.search, pause.began_after, pause.probe_after) = (*searches, pause.lasted, pause.lasted + PROBES.0);
         }
-        let by_doubt = (whole as f64 * pause.in_doubt / WHILE_IN_DOUBT) as u64 / STEP * STEP;
+        // In doubt a lead grows from a whole one, or else each new busy stream would take back what the others have earned.
+        let grown = whole + (whole as f64 * *longest_doubt / WHILE_IN_DOUBT) as u64 / STEP * STEP;
+        let by_doubt = if pause.in_doubt > 0.0 { grown - share } else { 0 };
         let earned = by_doubt.max(whole * (pause.lasted / IN_ANY_CASE) as u64);
         if pause.lasted >= pause.probe_after {
             pause.probe_after = pause.lasted + ((pause.lasted - pause.began_after) / 2.0).clamp(PROBES.0, PROBES.1);
