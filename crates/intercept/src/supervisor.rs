@@ -1,6 +1,6 @@
 //! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
 
-use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, RESTORED, START, VERIFY};
+use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, RESTORED, START, TEMPORARY_NAME, VERIFY};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
@@ -20,6 +20,8 @@ static CAPTURED: [AtomicU64; 2] = [const { AtomicU64::new(0) }; 2];
 static DEMANDS: AtomicU32 = AtomicU32::new(0);
 /// A child has run since the supervisor last heard that there is none.
 static IS_AMID_CHILDREN: AtomicBool = AtomicBool::new(false);
+/// This machine's temporary folders may not be the launcher's.
+static HAS_OWN_FOLDERS: AtomicBool = AtomicBool::new(false);
 /// A replay is under way, or what it has read without libc is yet to be verified.
 static IS_WATCHING: AtomicBool = AtomicBool::new(false);
 /// This process, or one that it goes on from, has taken a lost one's place.
@@ -150,9 +152,17 @@ pub(crate) fn before_child(is_only_one: bool) {
         DEMANDS.store(holdfast_rank::checkpoint_demands(), Relaxed);
     }
     IS_AMID_CHILDREN.store(true, Relaxed);
-    // Without a supervisor nobody would hear of its signals.
-    if request(START, 0).is_err() {
-        holdfast_rank::demand_checkpoint();
+    match request(START, 0) {
+        Ok(result) => HAS_OWN_FOLDERS.store(result != 0, Relaxed),
+        // Without a supervisor nobody would hear of its signals.
+        Err(_) => holdfast_rank::demand_checkpoint(),
+    }
+}
+
+/// Has the launcher hear what living children have done to this machine's file of a temporary `name`.
+pub(crate) fn before_temporary_name(name: &[u8]) {
+    if IS_AMID_CHILDREN.load(Relaxed) && HAS_OWN_FOLDERS.load(Relaxed) {
+        request(TEMPORARY_NAME, [name, b"\0"].concat().as_ptr() as u64).ok();
     }
 }
 

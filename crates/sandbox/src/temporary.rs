@@ -95,6 +95,14 @@ pub struct OwnFolders {
     pub lasting: BTreeSet<PathBuf>,
 }
 
+impl OwnFolders {
+    /// Where a `name` of the sandbox's lies outside it.
+    pub fn place_of(&self, name: &Path) -> PathBuf {
+        let moved = self.places.iter().find_map(|(root, place)| Some(place.join(name.strip_prefix(root).ok()?)));
+        moved.filter(|_| !self.lasting.iter().any(|it| name.starts_with(it))).unwrap_or_else(|| name.into())
+    }
+}
+
 struct Bind {
     from: CString,
     to: CString,

@@ -1,7 +1,7 @@
 //! Has the rule of [`super::second_writers`] judge ranks' children. They use their machine's temporary folders, so that machine
 //! works out what a call does, and the launcher keeps each computer's names apart.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
@@ -38,8 +38,6 @@ pub(super) fn identity(root: &Path) -> String {
 pub(super) struct ChildWriters {
     /// The files that children have opened for update, as Fortran does its inputs, with their times of modification then.
     updates: HashMap<PathBuf, Option<Timestamp>>,
-    /// For [`super::split_folders`].
-    written: HashSet<PathBuf>,
     pub own_roots: super::split_folders::OwnRoots,
 }
 
@@ -56,24 +54,15 @@ impl ChildWriters {
             Effect::Open { reads: false } => Some((name, Effect::Write(Start::Anywhere))),
             _ => Some((name, effect)),
         });
-        let certain = Vec::from_iter(certain);
-        for (name, effect) in &certain {
-            _ = if let Effect::Write(_) = effect {
-                self.written.insert(name.clone())
-            } else {
-                self.written.remove(name)
-            };
-        }
-        ask(rank, certain.into_iter());
+        ask(rank, certain);
     }
 
     /// The same for the updates that the children prove to have made.
     pub fn after_children(&mut self, rank: &impl SupervisedRank) {
         let written =
             self.updates.drain().filter(|(name, before)| modified(name).is_some_and(|now| Some(now) != *before));
-        let written = written.inspect(|(name, _)| _ = self.written.insert(name.clone()));
         ask(rank, written.map(|(name, _)| (name, Effect::Write(Start::Anywhere))));
-        self.own_roots.after_children(rank, self.written.drain());
+        self.own_roots.after_children(rank);
     }
 }
 
@@ -94,7 +83,6 @@ impl FileService {
         ChildEffect { mut name, effect, root: (root, theirs) }: ChildEffect,
     ) {
         if identity(&root) != theirs {
-            self.split_files.note(rank, OsStr::from_bytes(&name).as_ref(), &effect);
             name.extend(format!("{ELSEWHERE}{theirs})").bytes());
         }
         if let Err(what) = self.files.judge(rank, Path::new(OsStr::from_bytes(&name)), effect) {

@@ -89,11 +89,16 @@ impl RankFolders<'_> {
         let (Request::Path { .. } | Request::ResolveFolder { .. }, Answer::Bytes(path)) = (request, answer) else {
             return;
         };
-        let seen = self.folders.roots().find_map(|root| {
-            let rest = Path::new(OsStr::from_bytes(path)).strip_prefix(self.folders.of_rank(root, self.rank)).ok()?;
-            Some(PathBuf::from_iter(root.iter().chain(rest)))
-        });
+        let seen = self.name_of(OsStr::from_bytes(path).as_ref());
         seen.into_iter().for_each(|seen| *path = seen.into_os_string().into_vec().into());
+    }
+
+    /// What the rank calls a `place` in its folders.
+    pub fn name_of(self, place: &Path) -> Option<PathBuf> {
+        self.folders.roots().find_map(|root| {
+            let rest = place.strip_prefix(self.folders.of_rank(root, self.rank)).ok()?;
+            Some(PathBuf::from_iter(root.iter().chain(rest)))
+        })
     }
 
     /// For the sandbox of `command`. Nothing sees it look a folder up, so it gets those that its words name now.
@@ -110,7 +115,7 @@ impl RankFolders<'_> {
     }
 
     /// Where the rank has what it calls `seen`, which has no links.
-    fn place_of(self, seen: &Path) -> PathBuf {
+    pub fn place_of(self, seen: &Path) -> PathBuf {
         let Some(root) = self.folders.root_of(seen).filter(|root| !root.is_symlink()) else { return seen.into() };
         let mut place = self.folders.of_rank(root, self.rank);
         place.extend(seen.iter().skip(root.iter().count()));

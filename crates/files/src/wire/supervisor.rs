@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub const JOIN: u32 = u32::from_be_bytes(*b"join");
 /// From a restored rank. The next argument is the time of its snapshot, in nanoseconds of the Unix epoch.
 pub const RESTORED: u32 = JOIN + 1;
-/// From a rank that is about to start a child.
+/// From a rank that is about to start a child. The result is 1 if the supervisor needs [`TEMPORARY_NAME`].
 pub const START: u32 = JOIN + 2;
 /// From a rank that has no descendant left, before anything records that.
 pub const END: u32 = JOIN + 3;
@@ -62,6 +62,8 @@ pub const SIGHTS: u32 = READS + 1;
 pub const OBJECT: u32 = READS + 2;
 /// From a rank, with a descriptor from which to read a [`Mapping`]. It never returns if the job must stop.
 pub const MAPPING: u32 = READS + 3;
+/// From a rank that has children, with the address of a temporary name that it is about to use.
+pub const TEMPORARY_NAME: u32 = READS + 4;
 /// From a child that is about to speak to a network peer. It fails with `ECONNABORTED` if the child runs again, and the job stops.
 pub const SPEAKS: u32 = JOIN + 48;
 

@@ -1,0 +1,161 @@
+//! A supervisor's side: it follows what children do in the temporary folders that have not proved to be the launcher's.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
+
+use holdfast_sandbox::{OwnFolders, resolved};
+use rustix::fs::OFlags;
+
+use super::{ChildsChange, MachinesFile, contents, folder_inode, path_of, roots};
+use crate::service::child_writers::identity;
+use crate::service::children::ChildNews;
+use crate::service::identity::Identity;
+use crate::service::second_writers::unfollowed;
+use crate::service::supervised_rank::SupervisedRank;
+use crate::service::system_calls::Change;
+use crate::wire::supervisor::is_bytecode;
+
+const TOLD_AT_ONCE: usize = 256;
+
+/// A name that a child of this episode may change.
+struct Watched {
+    /// What it led to before, or when the launcher last heard of it.
+    known: Option<Identity>,
+    change: ChildsChange,
+}
+
+impl Watched {
+    /// See [`MachinesFile::is_anew`]. `sort -o` and Fortran write from the start, and cut off the rest by their descriptors.
+    fn is_anew(&self, now: Option<Identity>) -> bool {
+        let ChildsChange { is_emptied, is_replaced, is_appended } = self.change;
+        let size = |file: Option<Identity>| file.map_or(0, |it| it.size);
+        is_emptied || is_replaced || !is_appended && size(now) > 0 && now != self.known
+    }
+}
+
+/// Its names are the children's.
+#[derive(Default)]
+pub(in crate::service) struct OwnRoots {
+    roots: Option<Vec<&'static Path>>,
+    own_folders: OwnFolders,
+    watched: HashMap<PathBuf, Watched>,
+    /// The files that children have left, and whether they have ever written them anew.
+    left: BTreeMap<PathBuf, bool>,
+    /// Those that the launcher has let children read, since the rank last could have changed them.
+    admitted: HashSet<PathBuf>,
+}
+
+impl OwnRoots {
+    /// For the start of a child. False if there is none.
+    pub fn find(&mut self, rank: &impl SupervisedRank, own_folders: &OwnFolders) -> bool {
+        let folders = rank.temporary_folders();
+        let all = self.roots.get_or_insert_with(|| {
+            self.own_folders = own_folders.clone();
+            roots(folders).filter(|_| rank.has_named_pool()).collect()
+        });
+        all.retain(|root| !folders.is_marked(root));
+        !all.is_empty()
+    }
+
+    fn of(&self, rank: &impl SupervisedRank, name: &Path) -> Option<&'static Path> {
+        let root = *self.roots.iter().flatten().find(|root| name.starts_with(root))?;
+        let is_machines = name.starts_with(rank.scratch()) || is_bytecode(name.as_os_str().as_bytes());
+        rank.temporary_folders().root_of(name).filter(|_| !is_machines).and(Some(root))
+    }
+
+    fn describe(&self, root: &Path, name: &Path, is_anew: bool, change: Option<ChildsChange>) -> MachinesFile {
+        let place = self.own_folders.place_of(name);
+        let (folder_inode, contents) = (folder_inode(&place), contents(&place));
+        MachinesFile { name: (name.into(), identity(root)), folder_inode, contents, is_anew, change }
+    }
+
+    fn watch(&mut self, rank: &impl SupervisedRank, name: PathBuf, note: impl FnOnce(&mut ChildsChange)) {
+        if self.of(rank, &name).is_some() {
+            let first = |name: &PathBuf| Watched {
+                known: Identity::at(self.own_folders.place_of(name)),
+                change: ChildsChange::default(),
+            };
+            note(&mut self.watched.entry(name).or_insert_with_key(first).change);
+        }
+    }
+
+    /// For a child that is about to make that `change`.
+    pub fn before_change(&mut self, rank: &impl SupervisedRank, change: &Change) {
+        let replace = |it: &mut ChildsChange| it.is_replaced = true;
+        match change {
+            _ if self.roots.as_ref().is_none_or(Vec::is_empty) => {}
+            Change::Open(name, flags) => self.watch(rank, resolved(path_of(name)), |it| {
+                it.is_emptied |= flags.contains(OFlags::TRUNC);
+                it.is_appended |= flags.contains(OFlags::APPEND);
+            }),
+            Change::Truncate(name, size) => self.watch(rank, resolved(path_of(name)), |it| it.is_emptied |= *size == 0),
+            Change::Make(name) => self.watch(rank, unfollowed(path_of(name)), |_| {}),
+            Change::Remove(name) => self.watch(rank, unfollowed(path_of(name)), replace),
+            Change::Rename(from, to, _) => {
+                let (from, to) = (unfollowed(path_of(from)), unfollowed(path_of(to)));
+                self.before_use(rank, &from, || rank.temporary_folders().root_of(&to).is_none());
+                let inside = self.left.range(from.clone()..).map(|it| it.0.clone());
+                let inside = Vec::from_iter(inside.take_while(|it| it.starts_with(&from)));
+                inside.into_iter().chain([from, to]).for_each(|name| self.watch(rank, name, replace));
+            }
+            Change::SetMode(_) | Change::SetStatus(..) => {}
+        }
+    }
+
+    /// For a child that is about to use `name`. If it `reads`, and the rank may have a newer file, this waits for the launcher.
+    pub fn before_use(&mut self, rank: &impl SupervisedRank, name: &Path, reads: impl FnOnce() -> bool) {
+        let Some(name) = self.of(rank, name).filter(|_| reads()).map(|_| resolved(name)) else { return };
+        let Some(root) = self.of(rank, &name) else { return };
+        let (now, watched) = (Identity::at(self.own_folders.place_of(&name)), self.watched.get(&name));
+        let is_childrens = watched.is_some() || self.left.contains_key(&name);
+        if !watched.is_some_and(|it| it.is_anew(now))
+            && (now.is_none() || is_childrens && self.admitted.insert(name.clone()))
+        {
+            tell(rank, [self.describe(root, &name, self.left.get(&name) == Some(&true), None)].into_iter());
+        }
+    }
+
+    /// What the launcher has yet to hear of a name.
+    fn take_change(&mut self, rank: &impl SupervisedRank, name: &Path) -> Option<MachinesFile> {
+        let (root, now) = (self.of(rank, name)?, Identity::at(self.own_folders.place_of(name)));
+        let watched = self.watched.get_mut(name)?;
+        let (is_anew, change) = (watched.is_anew(now), watched.change);
+        if now == watched.known && !is_anew {
+            return None;
+        }
+        // A child that lives may go on appending.
+        *watched =
+            Watched { known: now, change: ChildsChange { is_appended: change.is_appended, ..Default::default() } };
+        match now {
+            Some(_) => *self.left.entry(name.into()).or_default() |= is_anew,
+            None => _ = self.left.remove(name),
+        }
+        Some(self.describe(root, name, is_anew, Some(change)))
+    }
+
+    /// For a rank that is about to use `name` while it has children.
+    pub fn before_ranks_use(&mut self, rank: &impl SupervisedRank, name: &Path) {
+        let name = resolved(name);
+        self.admitted.remove(&name);
+        tell(rank, self.take_change(rank, &name).into_iter());
+    }
+
+    /// For when the rank has no child left.
+    pub fn after_children(&mut self, rank: &impl SupervisedRank) {
+        let names = Vec::from_iter(self.watched.keys().cloned());
+        let changes = Vec::from_iter(names.iter().filter_map(|name| self.take_change(rank, name)));
+        tell(rank, changes.into_iter());
+        self.watched.clear();
+        self.admitted.clear();
+    }
+}
+
+/// What a replay's children use, the rank may have written only after their first runs.
+fn tell(rank: &impl SupervisedRank, files: impl Iterator<Item = MachinesFile>) {
+    let mut files = files.peekable();
+    while files.peek().is_some() && rank.process().is_some_and(|(_, is_replaying)| !is_replaying) {
+        let news = ChildNews::MachinesFiles(files.by_ref().take(TOLD_AT_ONCE).collect());
+        rank.tell_launcher(postcard::to_allocvec(&news).expect("plain data"));
+    }
+}
