@@ -16,8 +16,8 @@ use crate::log::Log;
 pub(crate) enum FromSupervisor {
     /// End the job, for this reason. The answer is false if the process cannot be killed yet.
     Stop(String, Option<holdfast_shm::ReplayStop>, Sender<bool>),
-    /// Pass this on to the launcher. The answer is false if the process has been replaced.
-    Tell(Vec<u8>, Sender<bool>),
+    /// Pass this on to the launcher. The answer is its reply, or none if the process has been replaced.
+    Tell(Vec<u8>, Sender<Option<Vec<u8>>>),
 }
 
 /// What other threads have done for a job. Each carries the serial that it was asked with.

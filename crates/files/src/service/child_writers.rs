@@ -62,7 +62,6 @@ impl ChildWriters {
         let written =
             self.updates.drain().filter(|(name, before)| modified(name).is_some_and(|now| Some(now) != *before));
         ask(rank, written.map(|(name, _)| (name, Effect::Write(Start::Anywhere))));
-        self.own_roots.after_children(rank);
     }
 }
 

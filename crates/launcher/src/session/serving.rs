@@ -113,6 +113,9 @@ impl Session {
             {
                 self.files.note_child_outputs(id.0, (machine.0, request.rank.0), &request.bytes);
             }
+            if let Some(reply) = self.files.reply_to_children(request.rank.0, &request.bytes) {
+                self.launcher.set_reply_to_child(&request, reply);
+            }
             let is_start = self.files.follow_children(request.rank.0, &request.bytes);
             if is_start { starts.push(request) } else { waiting.push(request) }
         }

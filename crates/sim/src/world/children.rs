@@ -13,6 +13,7 @@ impl World<'_> {
             let (rank, console) = (request.rank, self.console(site));
             let is_current =
                 console.launcher.job().and_then(|(_, job)| job.locate(rank)).map(|it| it.0) == Some(request.epoch);
+            console.launcher.set_reply_to_child(&request, request.rank.0.to_le_bytes().into());
             console.launcher.answer_child(&request, now);
             if !console.children.insert((rank, request.epoch, request.bytes.clone())) || !is_current {
                 self.violate(

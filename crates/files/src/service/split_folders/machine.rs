@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use holdfast_sandbox::{OwnFolders, resolved};
 use rustix::fs::OFlags;
 
-use super::{ChildsChange, MachinesFile, contents, folder_inode, path_of, roots};
+use super::{Base, ChildsChange, MachinesFile, contents, filling, folder_inode, path_of, roots};
 use crate::service::child_writers::identity;
 use crate::service::children::ChildNews;
 use crate::service::identity::Identity;
@@ -40,8 +40,10 @@ pub(in crate::service) struct OwnRoots {
     roots: Option<Vec<&'static Path>>,
     own_folders: OwnFolders,
     watched: HashMap<PathBuf, Watched>,
-    /// The files that children have left, and whether they have ever written them anew.
-    left: BTreeMap<PathBuf, bool>,
+    /// The files that children have left, as last told, and whether they have ever written them anew.
+    left: BTreeMap<PathBuf, (Identity, bool)>,
+    /// The launcher has taken a file in this episode.
+    has_sent: bool,
     /// Those that the launcher has let children read, since the rank last could have changed them.
     admitted: HashSet<PathBuf>,
 }
@@ -64,10 +66,17 @@ impl OwnRoots {
         rank.temporary_folders().root_of(name).filter(|_| !is_machines).and(Some(root))
     }
 
-    fn describe(&self, root: &Path, name: &Path, is_anew: bool, change: Option<ChildsChange>) -> MachinesFile {
+    fn describe(&self, root: &Path, name: &Path, is_anew: bool) -> MachinesFile {
         let place = self.own_folders.place_of(name);
         let (folder_inode, contents) = (folder_inode(&place), contents(&place));
-        MachinesFile { name: (name.into(), identity(root)), folder_inode, contents, is_anew, change }
+        MachinesFile {
+            name: (name.into(), identity(root)),
+            folder_inode,
+            contents,
+            is_anew,
+            change: None,
+            base: Base::Unknown,
+        }
     }
 
     fn watch(&mut self, rank: &impl SupervisedRank, name: PathBuf, note: impl FnOnce(&mut ChildsChange)) {
@@ -112,7 +121,7 @@ impl OwnRoots {
         if !watched.is_some_and(|it| it.is_anew(now))
             && (now.is_none() || is_childrens && self.admitted.insert(name.clone()))
         {
-            tell(rank, [self.describe(root, &name, self.left.get(&name) == Some(&true), None)].into_iter());
+            self.tell(rank, &[self.describe(root, &name, self.left.get(&name).is_some_and(|it| it.1))]);
         }
     }
 
@@ -124,38 +133,50 @@ impl OwnRoots {
         if now == watched.known && !is_anew {
             return None;
         }
+        let base = match watched.known {
+            None => Base::Nothing,
+            known if known == self.left.get(name).map(|it| it.0) => Base::Told,
+            _ => Base::Unknown,
+        };
         // A child that lives may go on appending.
         *watched =
             Watched { known: now, change: ChildsChange { is_appended: change.is_appended, ..Default::default() } };
         match now {
-            Some(_) => *self.left.entry(name.into()).or_default() |= is_anew,
+            Some(now) => {
+                _ = self.left.insert(name.into(), (now, is_anew || self.left.get(name).is_some_and(|it| it.1)))
+            }
             None => _ = self.left.remove(name),
         }
-        Some(self.describe(root, name, is_anew, Some(change)))
+        Some(MachinesFile { change: Some(change), base, ..self.describe(root, name, is_anew) })
     }
 
     /// For a rank that is about to use `name` while it has children.
     pub fn before_ranks_use(&mut self, rank: &impl SupervisedRank, name: &Path) {
         let name = resolved(name);
         self.admitted.remove(&name);
-        tell(rank, self.take_change(rank, &name).into_iter());
+        let change = self.take_change(rank, &name);
+        self.tell(rank, change.as_slice());
     }
 
-    /// For when the rank has no child left.
-    pub fn after_children(&mut self, rank: &impl SupervisedRank) {
+    /// For when the rank has no child left. True if they have changed a file of the launcher's.
+    pub fn after_children(&mut self, rank: &impl SupervisedRank) -> bool {
         let names = Vec::from_iter(self.watched.keys().cloned());
         let changes = Vec::from_iter(names.iter().filter_map(|name| self.take_change(rank, name)));
-        tell(rank, changes.into_iter());
+        self.tell(rank, &changes);
         self.watched.clear();
         self.admitted.clear();
+        std::mem::take(&mut self.has_sent)
     }
-}
 
-/// What a replay's children use, the rank may have written only after their first runs.
-fn tell(rank: &impl SupervisedRank, files: impl Iterator<Item = MachinesFile>) {
-    let mut files = files.peekable();
-    while files.peek().is_some() && rank.process().is_some_and(|(_, is_replaying)| !is_replaying) {
-        let news = ChildNews::MachinesFiles(files.by_ref().take(TOLD_AT_ONCE).collect());
-        rank.tell_launcher(postcard::to_allocvec(&news).expect("plain data"));
+    /// What a replay's children use, the rank may have written only after their first runs.
+    fn tell(&mut self, rank: &impl SupervisedRank, files: &[MachinesFile]) {
+        let is_first_run = || rank.process().is_some_and(|(_, is_replaying)| !is_replaying);
+        for files in files.chunks(TOLD_AT_ONCE).take_while(|_| is_first_run()) {
+            let news = postcard::to_allocvec(&ChildNews::MachinesFiles(files.into())).expect("plain data");
+            for (file, _) in files.iter().zip(rank.ask_launcher(news).unwrap_or_default()).filter(|it| it.1 != 0) {
+                filling::send(rank, file, &self.own_folders.place_of(&file.name.0));
+                self.has_sent = true;
+            }
+        }
     }
 }

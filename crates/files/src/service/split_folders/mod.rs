@@ -3,6 +3,7 @@
 //!
 //! None of it is on record. `journal/bugs/z2-child-has-other-temporary-folders.md` says what it misses.
 
+mod filling;
 mod machine;
 
 use std::collections::HashMap;
@@ -17,9 +18,11 @@ use holdfast_sandbox::{TemporaryFolders, resolved};
 use rustix::fs::OFlags;
 use serde::{Deserialize, Serialize};
 
+pub(super) use self::filling::Piece;
 pub(super) use self::machine::OwnRoots;
 use super::FileService;
 use super::child_writers::identity;
+use super::children::ChildNews;
 use super::identity::Identity;
 use super::second_writers::unfollowed;
 use crate::wire::Request;
@@ -34,7 +37,7 @@ const COMPARED: u64 = 64 << 10;
 type Contents = (u64, u64);
 
 /// A temporary name as a child's machine has it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct MachinesFile {
     /// The name, and the [`identity`] of its temporary folder.
     #[serde(with = "holdfast_sandbox::path_bytes")]
@@ -45,6 +48,16 @@ pub(super) struct MachinesFile {
     is_anew: bool,
     /// None if a child is about to read it.
     change: Option<ChildsChange>,
+    base: Base,
+}
+
+/// What a machine had under a name before its children's change.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Base {
+    Nothing,
+    /// The file of which the launcher has last heard.
+    Told,
+    Unknown,
 }
 
 /// What children have done to a name since the launcher last heard of it.
@@ -67,6 +80,8 @@ struct Version {
     is_replaced: bool,
     /// A reader of the launcher's file would miss something.
     differs: bool,
+    /// What has come so far, if the launcher has asked for the file.
+    pieces: Option<Vec<u8>>,
 }
 
 impl Version {
@@ -89,14 +104,19 @@ impl SplitFiles {
         self.0.get(path)?.get(&rank)
     }
 
-    fn note(&mut self, rank: u32, path: &Path, file: &MachinesFile, change: ChildsChange) {
+    /// True if the launcher `may_fill` its file, and has reason to.
+    fn note(&mut self, rank: u32, path: &Path, file: &MachinesFile, change: ChildsChange, may_fill: bool) -> bool {
         let earlier = self.get(rank, path);
         // As after `touch`.
-        if !change.is_emptied && !change.is_replaced && earlier.is_some_and(|it| it.contents == file.contents) {
-            return;
+        if !change.is_emptied
+            && !change.is_replaced
+            && earlier.is_some_and(|it| it.contents == file.contents)
+            && !may_fill
+        {
+            return false;
         }
         let (earlier, launchers, ours) = (earlier.filter(|it| it.is_newest(path)), Identity::at(path), contents(path));
-        let version = Version {
+        let mut version = Version {
             contents: file.contents,
             launchers,
             is_outdated: false,
@@ -108,12 +128,16 @@ impl SplitFiles {
                 Some((0, _)) => change.is_emptied && ours.is_some_and(|it| it.0 > 0),
                 theirs => launchers.is_none() || ours.is_some() && ours != theirs,
             },
+            pieces: None,
         };
+        let is_wanted = may_fill && (version.differs || file.contents.is_some_and(|it| it.0 > COMPARED));
+        version.pieces = is_wanted.then(Vec::new);
         if file.contents.or(ours).is_some() {
             self.0.entry(path.into()).or_default().insert(rank, version);
         } else if self.0.get_mut(path).is_some_and(|all| all.remove(&rank).is_some() && all.is_empty()) {
             self.0.remove(path);
         }
+        is_wanted
     }
 
     /// For a renaming of the launcher's file, after which it lacks the same.
@@ -174,16 +198,26 @@ impl FileService {
         self.temporary_folders().is_some_and(|it| it.declared.is_some()) || self.files.claims.is_only_writer(rank, path)
     }
 
-    pub(super) fn judge_machines_file(&mut self, rank: u32, file: &MachinesFile) {
-        let Some(path) = self.split_path(rank, file) else { return };
+    /// Judges the files that the supervisor of `rank` tells of in its `news`, if any. The reply says which of them to send.
+    pub fn reply_to_children(&mut self, rank: u32, news: &[u8]) -> Option<Vec<u8>> {
+        let Ok(ChildNews::MachinesFiles(files)) = postcard::from_bytes(news) else { return None };
+        Some(files.iter().map(|it| self.judge_machines_file(rank, it).into()).collect())
+    }
+
+    fn judge_machines_file(&mut self, rank: u32, file: &MachinesFile) -> bool {
+        let Some(path) = self.split_path(rank, file) else { return false };
         match file.change {
-            Some(change) => self.split_files.note(rank, &path, file, change),
+            Some(change) => {
+                let may_fill = self.may_fill(rank, &path, file);
+                return self.split_files.note(rank, &path, file, change, may_fill);
+            }
             None if self.child_would_miss(rank, &path, file) => {
                 let name = file.name.0.display();
                 self.stop(format!("a child of rank {rank} cannot read what the job has written to {name}. {ADVICE}"));
             }
             None => {}
         }
+        false
     }
 
     fn child_would_miss(&self, rank: u32, path: &Path, file: &MachinesFile) -> bool {

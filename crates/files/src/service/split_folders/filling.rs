@@ -1,0 +1,102 @@
+//! A rank makes an empty file by `mkstemp`, has a child fill it, and reads it. The launcher then takes what the child has written.
+//!
+//! It takes only what leaves no doubt. In any other case, and after any failure, a reader of the file stops the job.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::Path;
+
+use rustix::fs::{Mode, OFlags};
+use serde::{Deserialize, Serialize};
+
+use super::{Base, MachinesFile, contents, open_regular};
+use crate::service::FileService;
+use crate::service::children::ChildNews;
+use crate::service::identity::Identity;
+use crate::service::supervised_rank::SupervisedRank;
+use crate::service::supervisor::Event;
+use crate::service::system_calls::Change;
+
+/// A larger file may well be scratch that no rank reads.
+const SIZE_MAX: u64 = 16 << 20;
+/// A request is sent again and again while the launcher is silent.
+const PIECE: u64 = 256 << 10;
+/// As `mkstemp` and its kin make a file.
+const PRIVATE: u32 = libc::S_IFREG | 0o600;
+
+/// Part of a file that the launcher has asked for.
+#[derive(Serialize, Deserialize)]
+pub(in crate::service) struct Piece {
+    file: MachinesFile,
+    offset: u64,
+    #[serde(with = "serde_bytes")]
+    bytes: Vec<u8>,
+}
+
+/// Sends the `file` that the machine has at `place`.
+pub(super) fn send(rank: &impl SupervisedRank, file: &MachinesFile, place: &Path) -> Option<()> {
+    let (opened, size) = (open_regular(place)?, file.contents?.0);
+    for offset in (0..size.max(1)).step_by(PIECE as usize) {
+        let mut bytes = Vec::new();
+        (&opened).take(PIECE.min(size - offset)).read_to_end(&mut bytes).ok()?;
+        let news = ChildNews::Fills(Piece { file: file.clone(), offset, bytes });
+        rank.tell_launcher(postcard::to_allocvec(&news).expect("plain data")).then_some(())?;
+    }
+    Some(())
+}
+
+/// In place, for the rank's descriptors. It is synced, since the rank's record of the episode follows.
+fn overwrite(file: &File, bytes: &[u8]) -> io::Result<()> {
+    file.write_all_at(bytes, 0)?;
+    file.set_len(bytes.len() as u64)?;
+    file.sync_all()
+}
+
+impl FileService {
+    /// Whether the machine's `file` is what the launcher's would be, if the children had written that.
+    pub(super) fn may_fill(&self, rank: u32, path: &Path, file: &MachinesFile) -> bool {
+        let (Some(change), Some((..=SIZE_MAX, _))) = (file.change, file.contents) else { return false };
+        let Ok(ours) = path.symlink_metadata() else { return false };
+        let earlier = self.split_files.get(rank, path);
+        let was_alike = || earlier.is_some_and(|it| it.is_newest(path) && it.contents == contents(path) && !it.differs);
+        let is_whole = match file.base {
+            _ if change.is_emptied => ours.len() == 0 || was_alike(),
+            Base::Nothing => ours.len() == 0,
+            Base::Told => was_alike(),
+            // As when a child runs again, and writes over what its first run has left.
+            Base::Unknown => ours.len() == 0 && file.is_anew && earlier.is_none(),
+        };
+        is_whole && !change.is_replaced && ours.mode() == PRIVATE && self.files.claims.is_only_writer(rank, path)
+    }
+
+    pub(in crate::service) fn take_piece(&mut self, rank: u32, Piece { file, offset, bytes }: Piece) -> Option<()> {
+        let path = self.split_path(rank, &file)?;
+        // Another launcher may have asked for it.
+        if self.split_files.get(rank, &path).is_none() {
+            self.judge_machines_file(rank, &file);
+        }
+        let version = self.split_files.0.get_mut(&path)?.get_mut(&rank)?;
+        let mut all = version.pieces.take().filter(|it| it.len() as u64 == offset && version.is_newest(&path))?;
+        all.extend(bytes);
+        if (all.len() as u64) < version.contents?.0 {
+            version.pieces = Some(all);
+            return Some(());
+        }
+        let (name, flags) = (path.as_os_str().as_bytes(), OFlags::WRONLY | OFlags::NOFOLLOW);
+        let opened = File::from(self.files.paths.open(name, flags, Mode::empty()).ok()?.0);
+        if self.files.unlogged.folder.is_some() {
+            let change = Change::Open(name.into(), flags | OFlags::TRUNC);
+            self.follow_child(rank, &Event::Changes(change, std::sync::mpsc::channel().0));
+        }
+        let is_written = overwrite(&opened, &all).is_ok();
+        if !is_written {
+            // The disk may be full.
+            opened.set_len(0).ok();
+        }
+        let version = self.split_files.0.get_mut(&path)?.get_mut(&rank)?;
+        (version.launchers, version.differs) = (Identity::at(&path), !is_written);
+        Some(())
+    }
+}
