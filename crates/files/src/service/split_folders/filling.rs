@@ -11,7 +11,7 @@ use std::path::Path;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
-use super::{Base, MachinesFile, contents, open_regular};
+use super::{COMPARED, MachinesFile, contents, open_regular};
 use crate::service::FileService;
 use crate::service::children::ChildNews;
 use crate::service::identity::Identity;
@@ -61,13 +61,10 @@ impl FileService {
         let Ok(ours) = path.symlink_metadata() else { return false };
         let earlier = self.split_files.get(rank, path);
         let was_alike = || earlier.is_some_and(|it| it.is_newest(path) && it.contents == contents(path) && !it.differs);
-        let is_whole = match file.base {
-            _ if change.is_emptied => ours.len() == 0 || was_alike(),
-            Base::Nothing => ours.len() == 0,
-            Base::Told => was_alike(),
-            // As when a child runs again, and writes over what its first run has left.
-            Base::Unknown => ours.len() == 0 && file.is_anew && earlier.is_none(),
-        };
+        let has_same_base = || contents(path) == Some(file.base) && (file.base.0 <= COMPARED || was_alike());
+        // A child that runs again may write over what its first run has left.
+        let is_first = ours.len() == 0 && file.is_anew && earlier.is_none();
+        let is_whole = is_first || change.is_emptied && (ours.len() == 0 || was_alike()) || has_same_base();
         is_whole && !change.is_replaced && ours.mode() == PRIVATE && self.files.claims.is_only_writer(rank, path)
     }
 

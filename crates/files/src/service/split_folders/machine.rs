@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use holdfast_sandbox::{OwnFolders, resolved};
 use rustix::fs::OFlags;
 
-use super::{Base, ChildsChange, MachinesFile, contents, filling, folder_inode, path_of, roots};
+use super::{ChildsChange, Contents, EMPTY, MachinesFile, contents, filling, folder_inode, path_of, roots};
 use crate::service::child_writers::identity;
 use crate::service::children::ChildNews;
 use crate::service::identity::Identity;
@@ -22,6 +22,7 @@ const TOLD_AT_ONCE: usize = 256;
 struct Watched {
     /// What it led to before, or when the launcher last heard of it.
     known: Option<Identity>,
+    base: Contents,
     change: ChildsChange,
 }
 
@@ -40,8 +41,8 @@ pub(in crate::service) struct OwnRoots {
     roots: Option<Vec<&'static Path>>,
     own_folders: OwnFolders,
     watched: HashMap<PathBuf, Watched>,
-    /// The files that children have left, as last told, and whether they have ever written them anew.
-    left: BTreeMap<PathBuf, (Identity, bool)>,
+    /// The files that children have left, and whether they have ever written them anew.
+    left: BTreeMap<PathBuf, bool>,
     /// The launcher has taken a file in this episode.
     has_sent: bool,
     /// Those that the launcher has let children read, since the rank last could have changed them.
@@ -69,21 +70,18 @@ impl OwnRoots {
     fn describe(&self, root: &Path, name: &Path, is_anew: bool) -> MachinesFile {
         let place = self.own_folders.place_of(name);
         let (folder_inode, contents) = (folder_inode(&place), contents(&place));
-        MachinesFile {
-            name: (name.into(), identity(root)),
-            folder_inode,
-            contents,
-            is_anew,
-            change: None,
-            base: Base::Unknown,
-        }
+        MachinesFile { name: (name.into(), identity(root)), folder_inode, contents, is_anew, change: None, base: EMPTY }
     }
 
     fn watch(&mut self, rank: &impl SupervisedRank, name: PathBuf, note: impl FnOnce(&mut ChildsChange)) {
         if self.of(rank, &name).is_some() {
-            let first = |name: &PathBuf| Watched {
-                known: Identity::at(self.own_folders.place_of(name)),
-                change: ChildsChange::default(),
+            let first = |name: &PathBuf| {
+                let place = self.own_folders.place_of(name);
+                Watched {
+                    known: Identity::at(&place),
+                    base: contents(&place).unwrap_or(EMPTY),
+                    change: Default::default(),
+                }
             };
             note(&mut self.watched.entry(name).or_insert_with_key(first).change);
         }
@@ -121,33 +119,24 @@ impl OwnRoots {
         if !watched.is_some_and(|it| it.is_anew(now))
             && (now.is_none() || is_childrens && self.admitted.insert(name.clone()))
         {
-            self.tell(rank, &[self.describe(root, &name, self.left.get(&name).is_some_and(|it| it.1))]);
+            self.tell(rank, &[self.describe(root, &name, self.left.get(&name) == Some(&true))]);
         }
     }
 
     /// What the launcher has yet to hear of a name.
     fn take_change(&mut self, rank: &impl SupervisedRank, name: &Path) -> Option<MachinesFile> {
         let (root, now) = (self.of(rank, name)?, Identity::at(self.own_folders.place_of(name)));
-        let watched = self.watched.get_mut(name)?;
+        let watched = self.watched.get(name).filter(|it| now != it.known || it.is_anew(now))?;
         let (is_anew, change) = (watched.is_anew(now), watched.change);
-        if now == watched.known && !is_anew {
-            return None;
-        }
-        let base = match watched.known {
-            None => Base::Nothing,
-            known if known == self.left.get(name).map(|it| it.0) => Base::Told,
-            _ => Base::Unknown,
-        };
+        let file = MachinesFile { change: Some(change), base: watched.base, ..self.describe(root, name, is_anew) };
         // A child that lives may go on appending.
-        *watched =
-            Watched { known: now, change: ChildsChange { is_appended: change.is_appended, ..Default::default() } };
+        let change = ChildsChange { is_appended: change.is_appended, ..Default::default() };
+        self.watched.insert(name.into(), Watched { known: now, base: file.contents.unwrap_or(EMPTY), change });
         match now {
-            Some(now) => {
-                _ = self.left.insert(name.into(), (now, is_anew || self.left.get(name).is_some_and(|it| it.1)))
-            }
+            Some(_) => *self.left.entry(name.into()).or_default() |= is_anew,
             None => _ = self.left.remove(name),
         }
-        Some(MachinesFile { change: Some(change), base, ..self.describe(root, name, is_anew) })
+        Some(file)
     }
 
     /// For a rank that is about to use `name` while it has children.

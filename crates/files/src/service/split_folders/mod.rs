@@ -35,6 +35,7 @@ const COMPARED: u64 = 64 << 10;
 
 /// The size of a regular file, and a hash of its start.
 type Contents = (u64, u64);
+const EMPTY: Contents = (0, 0);
 
 /// A temporary name as a child's machine has it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,16 +49,8 @@ pub(super) struct MachinesFile {
     is_anew: bool,
     /// None if a child is about to read it.
     change: Option<ChildsChange>,
-    base: Base,
-}
-
-/// What a machine had under a name before its children's change.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum Base {
-    Nothing,
-    /// The file of which the launcher has last heard.
-    Told,
-    Unknown,
+    /// What the machine had before that change. A missing file counts as an empty one.
+    base: Contents,
 }
 
 /// What children have done to a name since the launcher last heard of it.
@@ -155,7 +148,7 @@ fn open_regular(path: &Path) -> Option<File> {
 fn contents(path: &Path) -> Option<Contents> {
     let (file, mut start) = (open_regular(path)?, Vec::new());
     (&file).take(COMPARED).read_to_end(&mut start).ok()?;
-    Some((file.metadata().ok()?.len(), super::sights::hash(start)))
+    Some((file.metadata().ok()?.len(), if start.is_empty() { EMPTY.1 } else { super::sights::hash(start) }))
 }
 
 fn folder_inode(path: &Path) -> Option<u64> {
