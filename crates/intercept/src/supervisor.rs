@@ -1,6 +1,8 @@
 //! The library's side of the seccomp filter over a rank's processes, which its agent supervises.
 
-use holdfast_files::wire::supervisor::{END, EXIT, INPUT, MOVED, READS_BYTES, RESTORED, START, TEMPORARY_NAME, VERIFY};
+use holdfast_files::wire::supervisor::{
+    END, EXIT, INPUT, MOVED, Progress, READS_BYTES, RESTORED, START, TEMPORARY_NAME, VERIFY,
+};
 use holdfast_rank::supervision::{is_passive, mark};
 use libc::{c_int, c_long};
 use rustix::fs::{MemfdFlags, Mode, OFlags};
@@ -147,12 +149,12 @@ pub(crate) fn is_amid_children() -> bool {
     IS_AMID_CHILDREN.load(Relaxed)
 }
 
-pub(crate) fn before_child(is_only_one: bool) {
+pub(crate) fn before_child(is_only_one: bool, progress: Progress) {
     if is_only_one {
         DEMANDS.store(holdfast_rank::checkpoint_demands(), Relaxed);
     }
     IS_AMID_CHILDREN.store(true, Relaxed);
-    match request(START, 0) {
+    match request(START, progress as u64) {
         Ok(result) => HAS_OWN_FOLDERS.store(result != 0, Relaxed),
         // Without a supervisor nobody would hear of its signals.
         Err(_) => holdfast_rank::demand_checkpoint(),

@@ -30,8 +30,12 @@ BODY = r"""
     }
     CASE("cue") {
         close(descriptor);
-        sprintf(other, "seq 4 > $F; mkdir -p __pycache__/written; while test -e /proc/%s; do sleep 0.02; done", argv[2]);
-        child(other), found = total(name);
+        sprintf(other, "seq 4 > $F; echo; while test -e /proc/%s; do sleep 0.02; done", argv[2]);
+        sprintf(line, "F=%s; %s", name, rank ? "true" : other);
+        FILE *pipe = popen(line, "r");
+        getc(pipe), barrier();
+        if (rank) put("passed", "");
+        pclose(pipe), found = rank ? 10 : total(name);
     }
     unlink(name);
 """
@@ -43,19 +47,19 @@ def test(folder):
     program, pool, saw = split_model(folder, BODY), split_pool(folder), {}
     for number, (case, options) in enumerate(CASES):
         job = Job(fresh(folder, f"run{number}"), *options, "-n", 2, program, case, pool=pool)
-        saw[case, *options] = job, job.wait(), 2
+        saw[case, *options] = job, job.wait()
         remove_what_is_left(job.stderr)
     faults = {"kill": lambda job: job.kill_rank(0), "attach": lambda job: job.attach(pool),
               "crash": lambda job: pool.crash(job.where(0)["machine"])}
     for name, fault in faults.items():
         cue, cwd = Cue(), fresh(folder, name)
-        job = Job(cwd, "-n", 1, "--checkpoint-every", "600s", program, "cue", cue.pid, pool=pool)
-        job.until("the child's write", (cwd / "__pycache__/written").exists)
+        job = Job(cwd, "-n", 2, "--checkpoint-every", "600s", program, "cue", cue.pid, pool=pool)
+        job.until("the child's write", (cwd / "passed").exists)
         fault(job)
         cue.give()
-        saw[name] = job, job.wait(), 1
+        saw[name] = job, job.wait()
     wrong = [f"{case}: the code is {code}, after {job.stdout.split()}: {job.stderr[-400:]}"
-             for case, (job, code, ranks) in saw.items() if (code, job.stdout) != (0, "10\n" * ranks)]
+             for case, (job, code) in saw.items() if (code, job.stdout) != (0, "10\n" * 2)]
     return not wrong, "; ".join(wrong) or f"all {len(saw)} jobs are right"
 
 

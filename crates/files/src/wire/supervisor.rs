@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub const JOIN: u32 = u32::from_be_bytes(*b"join");
 /// From a restored rank. The next argument is the time of its snapshot, in nanoseconds of the Unix epoch.
 pub const RESTORED: u32 = JOIN + 1;
-/// From a rank that is about to start a child. The result is 1 if the supervisor needs [`TEMPORARY_NAME`].
+/// From a rank that is about to start a child, with a [`Progress`]. The result is 1 if the supervisor needs [`TEMPORARY_NAME`].
 pub const START: u32 = JOIN + 2;
 /// From a rank that has no descendant left, before anything records that.
 pub const END: u32 = JOIN + 3;
@@ -69,6 +69,24 @@ pub const SPEAKS: u32 = JOIN + 48;
 
 /// The mode with which a child opens a folder for Python's `import`. The kernel ignores it.
 pub const FOR_IMPORT: usize = u64::from_be_bytes(*b"imported") as usize;
+
+/// How far an earlier process of the rank has got since it started the same child.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Progress {
+    /// It has used no file, if it got there at all.
+    #[default]
+    None,
+    /// It has used files while it had children.
+    WentOn,
+    /// It has recorded their end, or may have.
+    Ended,
+}
+
+impl From<u64> for Progress {
+    fn from(value: u64) -> Progress {
+        [Progress::None, Progress::WentOn].into_iter().find(|it| *it as u64 == value).unwrap_or(Progress::Ended)
+    }
+}
 
 /// The hashes of a look at a name, and of what that finds.
 pub type Sight = [u64; 2];

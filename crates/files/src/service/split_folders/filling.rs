@@ -65,7 +65,12 @@ impl FileService {
         // A child that runs again may write over what its first run has left.
         let is_first = ours.len() == 0 && file.is_anew && earlier.is_none();
         let is_whole = is_first || change.is_emptied && (ours.len() == 0 || was_alike()) || has_same_base();
-        is_whole && !change.is_replaced && ours.mode() == PRIVATE && self.files.claims.is_only_writer(rank, path)
+        let is_latest = !file.may_be_old || earlier.is_none();
+        is_whole
+            && is_latest
+            && !change.is_replaced
+            && ours.mode() == PRIVATE
+            && self.files.claims.is_only_writer(rank, path)
     }
 
     pub(in crate::service) fn take_piece(&mut self, rank: u32, Piece { file, offset, bytes }: Piece) -> Option<()> {

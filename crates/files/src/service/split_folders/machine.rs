@@ -14,7 +14,7 @@ use crate::service::identity::Identity;
 use crate::service::second_writers::unfollowed;
 use crate::service::supervised_rank::SupervisedRank;
 use crate::service::system_calls::Change;
-use crate::wire::supervisor::is_bytecode;
+use crate::wire::supervisor::{Progress, is_bytecode};
 
 const TOLD_AT_ONCE: usize = 256;
 
@@ -40,6 +40,8 @@ impl Watched {
 pub(in crate::service) struct OwnRoots {
     roots: Option<Vec<&'static Path>>,
     own_folders: OwnFolders,
+    /// At the last start.
+    progress: Progress,
     watched: HashMap<PathBuf, Watched>,
     /// The files that children have left, and whether they have ever written them anew.
     left: BTreeMap<PathBuf, bool>,
@@ -50,8 +52,9 @@ pub(in crate::service) struct OwnRoots {
 }
 
 impl OwnRoots {
-    /// For the start of a child. False if there is none.
-    pub fn find(&mut self, rank: &impl SupervisedRank, own_folders: &OwnFolders) -> bool {
+    /// For the start of a child. False if the machine has no such folder.
+    pub fn before_start(&mut self, rank: &impl SupervisedRank, own_folders: &OwnFolders, progress: Progress) -> bool {
+        self.progress = progress;
         let folders = rank.temporary_folders();
         let all = self.roots.get_or_insert_with(|| {
             self.own_folders = own_folders.clone();
@@ -70,7 +73,15 @@ impl OwnRoots {
     fn describe(&self, root: &Path, name: &Path, is_anew: bool) -> MachinesFile {
         let place = self.own_folders.place_of(name);
         let (folder_inode, contents) = (folder_inode(&place), contents(&place));
-        MachinesFile { name: (name.into(), identity(root)), folder_inode, contents, is_anew, change: None, base: EMPTY }
+        MachinesFile {
+            name: (name.into(), identity(root)),
+            folder_inode,
+            contents,
+            is_anew,
+            change: None,
+            may_be_old: self.progress == Progress::WentOn,
+            base: EMPTY,
+        }
     }
 
     fn watch(&mut self, rank: &impl SupervisedRank, name: PathBuf, note: impl FnOnce(&mut ChildsChange)) {
@@ -157,10 +168,12 @@ impl OwnRoots {
         std::mem::take(&mut self.has_sent)
     }
 
-    /// What a replay's children use, the rank may have written only after their first runs.
+    /// The launcher has heard all of an episode that has ended before, and has later files now.
     fn tell(&mut self, rank: &impl SupervisedRank, files: &[MachinesFile]) {
-        let is_first_run = || rank.process().is_some_and(|(_, is_replaying)| !is_replaying);
-        for files in files.chunks(TOLD_AT_ONCE).take_while(|_| is_first_run()) {
+        if self.progress == Progress::Ended && rank.process().is_none_or(|(_, is_replaying)| is_replaying) {
+            return;
+        }
+        for files in files.chunks(TOLD_AT_ONCE) {
             let news = postcard::to_allocvec(&ChildNews::MachinesFiles(files.into())).expect("plain data");
             for (file, _) in files.iter().zip(rank.ask_launcher(news).unwrap_or_default()).filter(|it| it.1 != 0) {
                 filling::send(rank, file, &self.own_folders.place_of(&file.name.0));

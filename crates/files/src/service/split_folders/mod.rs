@@ -47,6 +47,8 @@ pub(super) struct MachinesFile {
     contents: Option<Contents>,
     /// It owes nothing to an earlier file of that name.
     is_anew: bool,
+    /// It is from a replay, and the rank's first run may have changed the launcher's file since.
+    may_be_old: bool,
     /// None if a child is about to read it.
     change: Option<ChildsChange>,
     /// What the machine had before that change. A missing file counts as an empty one.
@@ -100,12 +102,8 @@ impl SplitFiles {
     /// True if the launcher `may_fill` its file, and has reason to.
     fn note(&mut self, rank: u32, path: &Path, file: &MachinesFile, change: ChildsChange, may_fill: bool) -> bool {
         let earlier = self.get(rank, path);
-        // As after `touch`.
-        if !change.is_emptied
-            && !change.is_replaced
-            && earlier.is_some_and(|it| it.contents == file.contents)
-            && !may_fill
-        {
+        let is_touched = !change.is_emptied && !change.is_replaced && !may_fill;
+        if (is_touched || file.may_be_old) && earlier.is_some_and(|it| it.contents == file.contents) {
             return false;
         }
         let (earlier, launchers, ours) = (earlier.filter(|it| it.is_newest(path)), Identity::at(path), contents(path));
@@ -222,7 +220,8 @@ impl FileService {
             Some(_) => file.contents.is_some() && !has_one_file,
             None => file.is_anew,
         };
-        is_written && !owes_nothing && contents(path).is_some_and(|it| it.0 > 0 && Some(it) != file.contents)
+        let is_due = is_written && !owes_nothing && !file.may_be_old;
+        is_due && contents(path).is_some_and(|it| it.0 > 0 && Some(it) != file.contents)
     }
 
     /// Stops the job if `request` would use a file without what a child has written to it.

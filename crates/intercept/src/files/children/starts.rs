@@ -1,6 +1,6 @@
 //! What the determinant log has of each start of a child, and what a replay may conclude from that.
 
-use holdfast_files::wire::supervisor::NEW_CHILD;
+use holdfast_files::wire::supervisor::{NEW_CHILD, Progress};
 use holdfast_files::wire::{frame, script};
 use holdfast_rank::tree::{Process, Tree, processes};
 use holdfast_rank::{earlier_record, leave_record};
@@ -67,6 +67,19 @@ pub(super) fn announce_exec(key: u64) {
     await_tick_after(now);
 }
 
+/// Other threads may start their children in another order, so a replay's records tell nothing of those.
+fn is_unsure() -> bool {
+    !holdfast_rank::recording() && holdfast_rank::may_be_repeating()
+}
+
+fn progress(went_on: bool, has_ended: bool) -> Progress {
+    match () {
+        _ if has_ended || is_unsure() => Progress::Ended,
+        _ if went_on => Progress::WentOn,
+        _ => Progress::None,
+    }
+}
+
 /// Makes sure that a replay will know of the start. If an earlier process may have made it, this gives a guard, and any transcript.
 pub(super) fn announce(
     files: &mut Files,
@@ -79,7 +92,7 @@ pub(super) fn announce(
     let runs =
         transcript.is_none() && !super::with_children(|it| it.transcript.as_ref().is_some_and(|it| it.is_replay()));
     if runs {
-        crate::supervisor::before_child(!super::has_real_children());
+        crate::supervisor::before_child(!super::has_real_children(), progress(went_on.is_some(), ended.is_some()));
     }
     let first = first.map(|record| script::receive::<Start>(&record[..]).expect("we made it"));
     let (now, here) = (nanoseconds(ClockId::Realtime), here());
@@ -91,8 +104,7 @@ pub(super) fn announce(
         note_going_on();
         FIRST_START.store(key, Relaxed);
     }
-    // Other threads may start theirs in another order.
-    let is_unsure = !holdfast_rank::recording() && holdfast_rank::may_be_repeating();
+    let is_unsure = is_unsure();
     let is_last_act = first.is_some() && went_on.is_none() && transcript.is_none() && !is_unsure;
     let is_done = ended.is_some() && !is_unsure;
     let processes = first
