@@ -8,9 +8,11 @@ from split_folders import split_model, split_pool
 from temporary_files import remove_what_is_left
 
 BODY = r"""
+    CASE("memory") strcpy(name, "/dev/shm/splitXXXXXX");
     int descriptor = mkstemp(name);
     struct stat status;
     CASE("sorted") child("seq 4 | sort -o $F"), found = total(name);
+    CASE("memory") child("seq 2 > $F; echo 7 > $F.new"), sprintf(other, "%s.new", name), found = total(name) + total(other);
     CASE("open") child("seq 4 > $F"), found = sum(fdopen(descriptor, "r"));
     CASE("size") child("printf 0123456789 > $F"), stat(name, &status), found = status.st_size;
     CASE("kept") child("seq 4 > $F"), sprintf(other, "cat %s > kept.%d", name, rank), system(other), found = total(strchr(other, '>') + 2);
@@ -39,7 +41,7 @@ BODY = r"""
     }
     unlink(name);
 """
-CASES = [(it, []) for it in ("sorted", "open", "size", "kept", "again", "long", "early", "neighbour")]
+CASES = [(it, []) for it in ("sorted", "memory", "open", "size", "kept", "again", "long", "early", "neighbour")]
 CASES += [("again", ["--tmp", "rank"]), ("again", ["--tmp", "shared"])]
 
 

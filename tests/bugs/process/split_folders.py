@@ -1,4 +1,4 @@
-"""A pool whose machines each have their own `/var/tmp`, and programs whose ranks and children use that."""
+"""A pool whose machines each have their own `/var/tmp` and `/dev/shm`, and programs whose ranks and children use those."""
 from harness import Pool
 from short_models import model
 
@@ -20,7 +20,7 @@ int count(void) { DIR *folder = opendir(name); int all = -2; while (readdir(fold
 
 
 def split_pool(folder):
-    return Pool(folder, machines=3, slots=1, setup=lambda _: "mount -t tmpfs own /var/tmp")
+    return Pool(folder, machines=3, slots=1, setup=lambda _: "mount -t tmpfs own /var/tmp; mount -t tmpfs own /dev/shm")
 
 
 def split_model(folder, body):

@@ -7,14 +7,14 @@ use std::path::{Path, PathBuf};
 use holdfast_sandbox::{OwnFolders, resolved};
 use rustix::fs::OFlags;
 
-use super::{ChildsChange, Contents, EMPTY, MachinesFile, contents, filling, folder_inode, path_of, roots};
+use super::{ChildsChange, Contents, EMPTY, MachinesFile, contents, filling, folder_inode, path_of};
 use crate::service::child_writers::identity;
 use crate::service::children::ChildNews;
 use crate::service::identity::Identity;
 use crate::service::second_writers::unfollowed;
 use crate::service::supervised_rank::SupervisedRank;
 use crate::service::system_calls::Change;
-use crate::wire::supervisor::{Progress, is_bytecode};
+use crate::wire::supervisor::{Progress, is_bytecode, is_shared_memory};
 
 const TOLD_AT_ONCE: usize = 256;
 
@@ -58,7 +58,7 @@ impl OwnRoots {
         let folders = rank.temporary_folders();
         let all = self.roots.get_or_insert_with(|| {
             self.own_folders = own_folders.clone();
-            roots(folders).filter(|_| rank.has_named_pool()).collect()
+            folders.roots().filter(|_| rank.has_named_pool()).collect()
         });
         all.retain(|root| !folders.is_marked(root));
         !all.is_empty()
@@ -66,7 +66,8 @@ impl OwnRoots {
 
     fn of(&self, rank: &impl SupervisedRank, name: &Path) -> Option<&'static Path> {
         let root = *self.roots.iter().flatten().find(|root| name.starts_with(root))?;
-        let is_machines = name.starts_with(rank.scratch()) || is_bytecode(name.as_os_str().as_bytes());
+        let text = name.as_os_str().as_bytes();
+        let is_machines = name.starts_with(rank.scratch()) || is_bytecode(text) || is_shared_memory(text);
         rank.temporary_folders().root_of(name).filter(|_| !is_machines).and(Some(root))
     }
 

@@ -117,7 +117,9 @@ impl SplitFiles {
                 None => false,
                 // `touch` and `flock` leave an empty file.
                 Some((0, _)) => change.is_emptied && ours.is_some_and(|it| it.0 > 0),
-                theirs => launchers.is_none() || ours.is_some() && ours != theirs,
+                // There a rank seeks on its machine what the launcher lacks.
+                _ if launchers.is_none() => !file.name.0.starts_with("/dev/shm"),
+                theirs => ours.is_some() && ours != theirs,
             },
             pieces: None,
         };
@@ -155,12 +157,7 @@ fn folder_inode(path: &Path) -> Option<u64> {
 
 /// Lets machines tell whether they have the launcher's folders, for as long as the result lives.
 pub(super) fn mark(folders: &TemporaryFolders) -> Vec<File> {
-    roots(folders).filter_map(|root| folders.mark(root)).collect()
-}
-
-/// A rank finds its machine's files in `/dev/shm`.
-fn roots(folders: &TemporaryFolders) -> impl Iterator<Item = &'static Path> {
-    folders.roots().filter(|root| *root != "/dev/shm")
+    folders.roots().filter_map(|root| folders.mark(root)).collect()
 }
 
 /// Whether an open with these `flags` can lead to a read of what the file had before.
