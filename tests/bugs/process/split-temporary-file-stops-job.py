@@ -18,6 +18,8 @@ BODY = r"""
     CASE("kept") child("seq 4 > $F"), rename(name, "result"), found = total("result");
     CASE("renamed") child("seq 4 > $F"), sprintf(other, "%s.b", name), rename(name, other), found = total(other);
     CASE("moved") put(name, "10"), child("mv $F result"), found = total("result");
+    CASE("entered") unlink(name), mkdir(name, 0700), found = child("cd $F && echo 10");
+    CASE("inside") unlink(name), mkdir(name, 0700), child("seq 4 > $F/out"), found = 9 + count();
     CASE("early") {
         sprintf(line, "seq 4 > %s; echo; exec yes", name);
         FILE *pipe = popen(line, "r");
@@ -41,6 +43,10 @@ BODY = r"""
         put(name, "2"), child("touch $F"), found += total(name);
         unlink(name), child("seq 9 > $F"), child("rm $F"), found += total(name) < 0;
     }
+    CASE("remade") {
+        unlink(name), mkdir(name, 0700), child("mktemp -p $F");
+        found = child("cd $F || mkdir $F; seq 4 > $F/out; cat $F/out; rm -r $F"), rmdir(name);
+    }
     CASE("scratch") {
         unlink(name), strcpy(name, "/var/tmp/split-scratch");
         if (!rank) child("echo 10 > $F");
@@ -51,10 +57,10 @@ BODY = r"""
     unlink(name);
 """
 ALONE, PAIR = ["-n", 1], ["-n", 2]
-PLAIN = ["down", "up", "open", "new", "emptied", "older", "appended", "kept", "renamed", "moved", "early"]
+PLAIN = ["down", "up", "open", "new", "emptied", "older", "appended", "kept", "renamed", "moved", "entered", "inside", "early"]
 DECLARED = [(case, ["--tmp", kind, *ALONE]) for case in ("down", "up") for kind in ("shared", "rank")]
 STOPPED = [(case, ALONE) for case in PLAIN] + DECLARED + [("neighbour", PAIR)]
-RIGHT = [("harmless", ALONE), ("harmless", ["--tmp", "rank", *ALONE]), ("childs", ALONE), ("scratch", PAIR)]
+RIGHT = [("harmless", ALONE), ("harmless", ["--tmp", "rank", *ALONE]), ("childs", ALONE), ("remade", ALONE), ("scratch", PAIR)]
 
 
 def test(folder):

@@ -79,7 +79,7 @@ impl FileService {
         if self.split_files.get(rank, &path).is_none() {
             self.judge_machines_file(rank, &file);
         }
-        let version = self.split_files.0.get_mut(&path)?.get_mut(&rank)?;
+        let version = self.split_files.versions.get_mut(&path)?.get_mut(&rank)?;
         let mut all = version.pieces.take().filter(|it| it.len() as u64 == offset && version.is_newest(&path))?;
         all.extend(bytes);
         if (all.len() as u64) < version.contents?.0 {
@@ -97,7 +97,7 @@ impl FileService {
             // The disk may be full.
             opened.set_len(0).ok();
         }
-        let version = self.split_files.0.get_mut(&path)?.get_mut(&rank)?;
+        let version = self.split_files.versions.get_mut(&path)?.get_mut(&rank)?;
         (version.launchers, version.differs) = (Identity::at(&path), !is_written);
         Some(())
     }

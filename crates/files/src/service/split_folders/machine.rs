@@ -45,6 +45,8 @@ pub(in crate::service) struct OwnRoots {
     watched: HashMap<PathBuf, Watched>,
     /// The files that children have left, and whether they have ever written them anew.
     left: BTreeMap<PathBuf, bool>,
+    /// The folders that children of this episode have needed, and the machine has lacked.
+    missed: HashSet<PathBuf>,
     /// The launcher has taken a file in this episode.
     has_sent: bool,
     /// Those that the launcher has let children read, since the rank last could have changed them.
@@ -104,10 +106,17 @@ impl OwnRoots {
         let replace = |it: &mut ChildsChange| it.is_replaced = true;
         match change {
             _ if self.roots.as_ref().is_none_or(Vec::is_empty) => {}
-            Change::Open(name, flags) => self.watch(rank, resolved(path_of(name)), |it| {
-                it.is_emptied |= flags.contains(OFlags::TRUNC);
-                it.is_appended |= flags.contains(OFlags::APPEND);
-            }),
+            Change::Open(name, flags) => {
+                let name = resolved(path_of(name));
+                // Whoever makes a name as `mkstemp` does may well try another folder.
+                if flags.contains(OFlags::CREATE) && !flags.contains(OFlags::EXCL) {
+                    name.parent().inspect(|folder| self.before_entering(rank, folder));
+                }
+                self.watch(rank, name, |it| {
+                    it.is_emptied |= flags.contains(OFlags::TRUNC);
+                    it.is_appended |= flags.contains(OFlags::APPEND);
+                })
+            }
             Change::Truncate(name, size) => self.watch(rank, resolved(path_of(name)), |it| it.is_emptied |= *size == 0),
             Change::Make(name) => self.watch(rank, unfollowed(path_of(name)), |_| {}),
             Change::Remove(name) => self.watch(rank, unfollowed(path_of(name)), replace),
@@ -119,6 +128,13 @@ impl OwnRoots {
                 inside.into_iter().chain([from, to]).for_each(|name| self.watch(rank, name, replace));
             }
             Change::SetMode(_) | Change::SetStatus(..) => {}
+        }
+    }
+
+    /// For a child that is about to enter a `folder`, or to make a file there.
+    pub fn before_entering(&mut self, rank: &impl SupervisedRank, folder: &Path) {
+        if self.of(rank, folder).is_some() && !self.own_folders.place_of(folder).exists() {
+            self.missed.insert(resolved(folder));
         }
     }
 
@@ -164,6 +180,12 @@ impl OwnRoots {
         let names = Vec::from_iter(self.watched.keys().cloned());
         let changes = Vec::from_iter(names.iter().filter_map(|name| self.take_change(rank, name)));
         self.tell(rank, &changes);
+        // A child may make the folder once it has missed it.
+        let missed = std::mem::take(&mut self.missed).into_iter().filter(|it| !self.watched.contains_key(it));
+        let missed = Vec::from_iter(missed.filter_map(|it| Some(self.describe(self.of(rank, &it)?, &it, false))));
+        for folders in missed.chunks(TOLD_AT_ONCE).filter(|_| self.progress == Progress::None) {
+            rank.tell_launcher(postcard::to_allocvec(&ChildNews::MissedFolders(folders.into())).expect("plain data"));
+        }
         self.watched.clear();
         self.admitted.clear();
         std::mem::take(&mut self.has_sent)

@@ -6,7 +6,7 @@
 mod filling;
 mod machine;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ffi::OsStr;
 use std::fs::File;
 use std::io::Read;
@@ -85,18 +85,23 @@ impl Version {
     }
 }
 
-/// By the launcher's path, and by rank.
+/// By the launcher's paths.
 #[derive(Default)]
-pub(super) struct SplitFiles(HashMap<PathBuf, HashMap<u32, Version>>);
+pub(super) struct SplitFiles {
+    /// And by rank.
+    versions: HashMap<PathBuf, HashMap<u32, Version>>,
+    /// The ranks that have made each temporary folder, or have tried to.
+    makers: HashMap<PathBuf, HashSet<u32>>,
+}
 
 impl SplitFiles {
     /// For when a rank or its command changes the launcher's file.
     pub fn outdate(&mut self, path: &Path) {
-        self.0.get_mut(path).into_iter().flatten().for_each(|(_, it)| it.is_outdated = true);
+        self.versions.get_mut(path).into_iter().flatten().for_each(|(_, it)| it.is_outdated = true);
     }
 
     fn get(&self, rank: u32, path: &Path) -> Option<&Version> {
-        self.0.get(path)?.get(&rank)
+        self.versions.get(path)?.get(&rank)
     }
 
     /// True if the launcher `may_fill` its file, and has reason to.
@@ -126,9 +131,9 @@ impl SplitFiles {
         let is_wanted = may_fill && (version.differs || file.contents.is_some_and(|it| it.0 > COMPARED));
         version.pieces = is_wanted.then(Vec::new);
         if file.contents.or(ours).is_some() {
-            self.0.entry(path.into()).or_default().insert(rank, version);
-        } else if self.0.get_mut(path).is_some_and(|all| all.remove(&rank).is_some() && all.is_empty()) {
-            self.0.remove(path);
+            self.versions.entry(path.into()).or_default().insert(rank, version);
+        } else if self.versions.get_mut(path).is_some_and(|all| all.remove(&rank).is_some() && all.is_empty()) {
+            self.versions.remove(path);
         }
         is_wanted
     }
@@ -136,7 +141,7 @@ impl SplitFiles {
     /// For a renaming of the launcher's file, after which it lacks the same.
     fn rename(&mut self, from: &Path, to: PathBuf) {
         self.outdate(&to);
-        self.0.remove(from).into_iter().for_each(|all| self.0.entry(to.clone()).or_default().extend(all));
+        self.versions.remove(from).into_iter().for_each(|all| self.versions.entry(to.clone()).or_default().extend(all));
     }
 }
 
@@ -221,9 +226,35 @@ impl FileService {
         is_due && contents(path).is_some_and(|it| it.0 > 0 && Some(it) != file.contents)
     }
 
+    /// For the folders that children of `rank` have failed to enter or to make a file in.
+    pub(super) fn judge_missed_folders(&mut self, rank: u32, folders: &[MachinesFile]) {
+        let is_ranks =
+            |path: PathBuf| path.is_dir() && self.split_files.makers.get(&path).is_some_and(|it| it.contains(&rank));
+        if let Some(folder) = folders.iter().find(|it| self.split_path(rank, it).is_some_and(is_ranks)) {
+            let name = folder.name.0.display();
+            self.stop(format!(
+                "a child of rank {rank} cannot read or write in {name}, which that rank has made. {ADVICE}"
+            ));
+        }
+    }
+
+    fn note_folder(&mut self, rank: u32, request: &Request) {
+        let is_temporary = |path| self.temporary_folders().is_some_and(|it| it.root_of(path_of(path)).is_some());
+        match *request {
+            Request::MakeFolder { path, .. } if is_temporary(path) => {
+                self.split_files.makers.entry(unfollowed(path_of(path))).or_default().insert(rank);
+            }
+            Request::Remove { path, folder: true } if is_temporary(path) => {
+                self.split_files.makers.remove(&unfollowed(path_of(path)));
+            }
+            _ => {}
+        }
+    }
+
     /// Stops the job if `request` would use a file without what a child has written to it.
     pub(super) fn check_split_files(&mut self, rank: u32, request: &Request) {
-        if self.split_files.0.is_empty() {
+        self.note_folder(rank, request);
+        if self.split_files.versions.is_empty() {
             return;
         }
         let opened = |handle| self.files.handles.get(&(rank, handle)).map(|it| it.path()).unwrap_or_default();
@@ -256,7 +287,7 @@ impl FileService {
             (version.differs && !(is_open && version.is_replaced) && is_meant && version.is_newest(&path))
                 .then_some(parent)
         };
-        if let Some(parent) = self.split_files.0.get(&path).into_iter().flatten().find_map(is_missed) {
+        if let Some(parent) = self.split_files.versions.get(&path).into_iter().flatten().find_map(is_missed) {
             let name = self.rank_folders(rank).and_then(|own| own.name_of(&path)).unwrap_or(path);
             let name = name.display();
             self.stop(format!("rank {rank} cannot read what a child of rank {parent} has written to {name}. {ADVICE}"));
