@@ -66,6 +66,15 @@ impl OwnRoots {
         !all.is_empty()
     }
 
+    /// Once a replay is over, no first run is ahead of this one.
+    fn progress(&self, rank: &impl SupervisedRank) -> Progress {
+        match rank.process() {
+            Some((_, true)) => self.progress,
+            Some((_, false)) => Progress::None,
+            None => Progress::Ended,
+        }
+    }
+
     fn of(&self, rank: &impl SupervisedRank, name: &Path) -> Option<&'static Path> {
         let root = *self.roots.iter().flatten().find(|root| name.starts_with(root))?;
         let text = name.as_os_str().as_bytes();
@@ -73,7 +82,7 @@ impl OwnRoots {
         rank.temporary_folders().root_of(name).filter(|_| !is_machines).and(Some(root))
     }
 
-    fn describe(&self, root: &Path, name: &Path, is_anew: bool) -> MachinesFile {
+    fn describe(&self, rank: &impl SupervisedRank, root: &Path, name: &Path, is_anew: bool) -> MachinesFile {
         let place = self.own_folders.place_of(name);
         let (folder_inode, contents) = (folder_inode(&place), contents(&place));
         MachinesFile {
@@ -82,7 +91,7 @@ impl OwnRoots {
             contents,
             is_anew,
             change: None,
-            may_be_old: self.progress == Progress::WentOn,
+            may_be_old: self.progress(rank) == Progress::WentOn,
             base: EMPTY,
         }
     }
@@ -147,7 +156,7 @@ impl OwnRoots {
         if !watched.is_some_and(|it| it.is_anew(now))
             && (now.is_none() || is_childrens && self.admitted.insert(name.clone()))
         {
-            self.tell(rank, &[self.describe(root, &name, self.left.get(&name) == Some(&true))]);
+            self.tell(rank, &[self.describe(rank, root, &name, self.left.get(&name) == Some(&true))]);
         }
     }
 
@@ -156,7 +165,8 @@ impl OwnRoots {
         let (root, now) = (self.of(rank, name)?, Identity::at(self.own_folders.place_of(name)));
         let watched = self.watched.get(name).filter(|it| now != it.known || it.is_anew(now))?;
         let (is_anew, change) = (watched.is_anew(now), watched.change);
-        let file = MachinesFile { change: Some(change), base: watched.base, ..self.describe(root, name, is_anew) };
+        let file =
+            MachinesFile { change: Some(change), base: watched.base, ..self.describe(rank, root, name, is_anew) };
         // A child that lives may go on appending.
         let change = ChildsChange { is_appended: change.is_appended, ..Default::default() };
         self.watched.insert(name.into(), Watched { known: now, base: file.contents.unwrap_or(EMPTY), change });
@@ -182,8 +192,8 @@ impl OwnRoots {
         self.tell(rank, &changes);
         // A child may make the folder once it has missed it.
         let missed = std::mem::take(&mut self.missed).into_iter().filter(|it| !self.watched.contains_key(it));
-        let missed = Vec::from_iter(missed.filter_map(|it| Some(self.describe(self.of(rank, &it)?, &it, false))));
-        for folders in missed.chunks(TOLD_AT_ONCE).filter(|_| self.progress == Progress::None) {
+        let missed = Vec::from_iter(missed.filter_map(|it| Some(self.describe(rank, self.of(rank, &it)?, &it, false))));
+        for folders in missed.chunks(TOLD_AT_ONCE).filter(|_| self.progress(rank) == Progress::None) {
             rank.tell_launcher(postcard::to_allocvec(&ChildNews::MissedFolders(folders.into())).expect("plain data"));
         }
         self.watched.clear();
@@ -193,7 +203,7 @@ impl OwnRoots {
 
     /// The launcher has heard all of an episode that has ended before, and has later files now.
     fn tell(&mut self, rank: &impl SupervisedRank, files: &[MachinesFile]) {
-        if self.progress == Progress::Ended && rank.process().is_none_or(|(_, is_replaying)| is_replaying) {
+        if self.progress(rank) == Progress::Ended {
             return;
         }
         for files in files.chunks(TOLD_AT_ONCE) {
