@@ -19,6 +19,7 @@ BODY = r"""
     CASE("again") {
         child("echo 1 | sort -o $F"), found = total(name), child("echo 2 | sort -o $F"), found += total(name);
         child("echo 5 >> $F"), found += total(name), child("true > $F"), found += total(name);
+        child("echo 3 > $F"), child("sort -o $F /dev/null"), found += total(name);
     }
     CASE("long") child("yes 0 | head -300000 > $F"), child("echo 10 >> $F"), found = total(name);
     CASE("early") {

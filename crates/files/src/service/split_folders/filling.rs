@@ -21,7 +21,7 @@ use crate::service::system_calls::Change;
 
 /// A larger file may well be scratch that no rank reads.
 const SIZE_MAX: u64 = 16 << 20;
-/// A request is sent again and again while the launcher is silent.
+/// It is small, since a request is sent again and again while the launcher is silent.
 const PIECE: u64 = 256 << 10;
 /// As `mkstemp` and its kin make a file.
 const PRIVATE: u32 = libc::S_IFREG | 0o600;
@@ -47,11 +47,11 @@ pub(super) fn send(rank: &impl SupervisedRank, file: &MachinesFile, place: &Path
     Some(())
 }
 
-/// In place, for the rank's descriptors. It is synced, since the rank's record of the episode follows.
-fn overwrite(file: &File, bytes: &[u8]) -> io::Result<()> {
-    file.write_all_at(bytes, 0)?;
-    file.set_len(bytes.len() as u64)?;
-    file.sync_all()
+/// In place, for the rank's descriptors. The whole is synced, since the rank's record of the episode follows.
+fn write(file: &File, offset: u64, bytes: &[u8], is_last: bool) -> io::Result<()> {
+    file.set_len(offset)?;
+    file.write_all_at(bytes, offset)?;
+    if is_last { file.sync_all() } else { Ok(()) }
 }
 
 impl FileService {
@@ -60,11 +60,14 @@ impl FileService {
         let (Some(change), Some((..=SIZE_MAX, _))) = (file.change, file.contents) else { return false };
         let Ok(ours) = path.symlink_metadata() else { return false };
         let earlier = self.split_files.get(rank, path);
-        let was_alike = || earlier.is_some_and(|it| it.is_newest(path) && it.contents == contents(path) && !it.differs);
-        let has_same_base = || contents(path) == Some(file.base) && (file.base.0 <= COMPARED || was_alike());
+        let newest = earlier.filter(|it| it.is_newest(path));
+        let was_alike = || newest.is_some_and(|it| !it.differs && it.contents == contents(path));
+        let is_exact = file.base.0 <= COMPARED && !newest.is_some_and(|it| it.differs);
+        let has_same_base = || contents(path) == Some(file.base) && (is_exact || was_alike());
+        let has_nothing_newer = || ours.len() == 0 || newest.is_some_and(|it| it.filled.is_some()) || was_alike();
         // A child that runs again may write over what its first run has left.
         let is_first = ours.len() == 0 && file.is_anew && earlier.is_none();
-        let is_whole = is_first || change.is_emptied && (ours.len() == 0 || was_alike()) || has_same_base();
+        let is_whole = is_first || change.is_emptied && has_nothing_newer() || has_same_base();
         let is_latest = !file.may_be_old || earlier.is_none();
         is_whole
             && is_latest
@@ -79,26 +82,24 @@ impl FileService {
         if self.split_files.get(rank, &path).is_none() {
             self.judge_machines_file(rank, &file);
         }
-        let version = self.split_files.versions.get_mut(&path)?.get_mut(&rank)?;
-        let mut all = version.pieces.take().filter(|it| it.len() as u64 == offset && version.is_newest(&path))?;
-        all.extend(bytes);
-        if (all.len() as u64) < version.contents?.0 {
-            version.pieces = Some(all);
-            return Some(());
-        }
+        let version =
+            self.split_files.get(rank, &path).filter(|it| it.filled == Some(offset) && it.is_newest(&path))?;
+        let end = offset + bytes.len() as u64;
+        let is_last = end >= version.contents?.0;
         let (name, flags) = (path.as_os_str().as_bytes(), OFlags::WRONLY | OFlags::NOFOLLOW);
         let opened = File::from(self.files.paths.open(name, flags, Mode::empty()).ok()?.0);
-        if self.files.unlogged.folder.is_some() {
+        if offset == 0 && self.files.unlogged.folder.is_some() {
             let change = Change::Open(name.into(), flags | OFlags::TRUNC);
             self.follow_child(rank, &Event::Changes(change, std::sync::mpsc::channel().0));
         }
-        let is_written = overwrite(&opened, &all).is_ok();
+        let is_written = write(&opened, offset, &bytes, is_last).is_ok();
         if !is_written {
             // The disk may be full.
             opened.set_len(0).ok();
         }
         let version = self.split_files.versions.get_mut(&path)?.get_mut(&rank)?;
-        (version.launchers, version.differs) = (Identity::at(&path), !is_written);
+        version.launchers = Identity::at(&path);
+        (version.filled, version.differs) = ((is_written && !is_last).then_some(end), !(is_written && is_last));
         Some(())
     }
 }

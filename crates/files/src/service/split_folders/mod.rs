@@ -1,5 +1,5 @@
 //! A rank's temporary folders are the launcher's, and its children's are their machine's. Where those differ, the job stops
-//! before one side reads a file without what the other has written.
+//! before one side reads a file without what the other has written. Only [`filling`] passes any bytes.
 //!
 //! None of it is on record. `journal/bugs/z2-child-has-other-temporary-folders.md` says what it misses.
 
@@ -75,8 +75,8 @@ struct Version {
     is_replaced: bool,
     /// A reader of the launcher's file would miss something.
     differs: bool,
-    /// What has come so far, if the launcher has asked for the file.
-    pieces: Option<Vec<u8>>,
+    /// How many bytes have come, while the launcher's file is being filled.
+    filled: Option<u64>,
 }
 
 impl Version {
@@ -121,15 +121,15 @@ impl SplitFiles {
             differs: match file.contents {
                 None => false,
                 // `touch` and `flock` leave an empty file.
-                Some((0, _)) => change.is_emptied && ours.is_some_and(|it| it.0 > 0),
+                Some((0, _)) => (change.is_emptied || file.base != EMPTY) && ours.is_some_and(|it| it.0 > 0),
                 // There a rank seeks on its machine what the launcher lacks.
                 _ if launchers.is_none() => !file.name.0.starts_with("/dev/shm"),
                 theirs => ours.is_some() && ours != theirs,
             },
-            pieces: None,
+            filled: None,
         };
         let is_wanted = may_fill && (version.differs || file.contents.is_some_and(|it| it.0 > COMPARED));
-        version.pieces = is_wanted.then(Vec::new);
+        (version.filled, version.differs) = (is_wanted.then_some(0), version.differs || is_wanted);
         if file.contents.or(ours).is_some() {
             self.versions.entry(path.into()).or_default().insert(rank, version);
         } else if self.versions.get_mut(path).is_some_and(|all| all.remove(&rank).is_some() && all.is_empty()) {
