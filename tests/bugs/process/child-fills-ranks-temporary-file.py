@@ -22,10 +22,10 @@ BODY = r"""
         child("echo 3 > $F"), child("sort -o $F /dev/null"), found += total(name);
     }
     CASE("long") child("yes 0 | head -300000 > $F"), child("echo 10 >> $F"), found = total(name);
-    CASE("early") {
+    if (strstr(argv[1], "early")) {
         sprintf(line, "seq 4 > %s; echo; exec yes", name);
         FILE *pipe = popen(line, "r");
-        getc(pipe), found = total(name), pclose(pipe);
+        getc(pipe), found = strchr(argv[1], '-') ? sum(fdopen(descriptor, "r")) : total(name), pclose(pipe);
     }
     CASE("neighbour") {
         if (!rank) child("seq 4 > $F");
@@ -42,7 +42,7 @@ BODY = r"""
     }
     unlink(name);
 """
-CASES = [(it, []) for it in ("sorted", "memory", "open", "size", "kept", "again", "long", "early", "neighbour")]
+CASES = [(it, []) for it in ("sorted", "memory", "open", "size", "kept", "again", "long", "early", "early-open", "neighbour")]
 CASES += [("again", ["--tmp", "rank"]), ("again", ["--tmp", "shared"])]
 
 
