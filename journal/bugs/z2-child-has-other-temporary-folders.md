@@ -3,31 +3,74 @@
 - **Found by** independent testing of what users do, on machines that each have their own `/tmp`.
 - **How it showed.** A rank made a file by `mkstemp`, had `sort -o` fill it, and read it. It found the file empty, and the job printed 0 for 15150, with code 0 and no fault.
 - **Cause.** A rank's temporary names lead to the launcher, and a child's to its machine. A pool on one host has one `/tmp`, so no test could show it.
-- **Test.** `tests/bugs/process/child-shares-ranks-temporary-files.py` is expected to fail. `split-temporary-file-stops-job.py` beside it tests the stops.
+- **Tests.** In `tests/bugs/process`: `child-fills-ranks-temporary-file.py` and `split-temporary-file-stops-job.py`. `child-shares-ranks-temporary-files.py` is expected to fail.
 
-**Open.** The two plain cases now stop the job. A fix that passed copies was built, and undone, since it made jobs wrong that are right without it. It is in the history, as "Give children on other computers their rank's temporary files".
+**Open.** The program that showed the bug now gives MPICH's result, and most other uses stop the job. No design that keeps [one version](#one-version-of-each-file) of each file leaves all sound jobs right.
+A fix that passed copies both ways was built, and [undone](#why-it-was-undone). It is in the history, as "Give children on other computers their rank's temporary files".
 
-## What stops
+## The rule
 
-The launcher locks one byte of `/tmp` and of `/var/tmp`. A supervisor that finds that lock as a child starts has the same folder, and does nothing more. Otherwise (`service/split_folders.rs`):
+The launcher locks one byte of each temporary folder. A supervisor that finds that lock as a child starts has the same folder, and does nothing more. Otherwise (`service/split_folders`):
 
-1. A child that opens a missing name for reading or update waits for the launcher. The job stops if the child's own rank has written that file, it is not empty, and the rank's children have not changed that name since.
-2. When the rank has no child left, the supervisor tells the size of each file that they have written, and a hash of its first 64 KiB. If the launcher has other contents, which have not changed since the child opened its own, the job stops when that rank opens the file for reading. It also stops at a read of an older descriptor, unless the child has replaced the file.
+1. The supervisor tells the size of each file that children have changed, and a hash of its first 64 KiB. It does so when the rank has no child left, and before that whenever the rank uses the name or its descriptor.
+2. So the launcher knows which side has written last. The job stops before a rank reads, links or moves out the older file. A renaming within the temporary folders takes that knowledge along.
+3. A child that reads a missing file, or one that earlier children have left, waits for the launcher. The job stops if the rank's file has something that the machine's lacks.
+4. At the end of an episode the job stops if children have missed a folder that their rank has made, and have not made it since. An exclusive creation does not count, since Python's `tempfile` then tries another folder.
 
 Removing, listing and probing stop nothing. Nor does a shared folder that is mounted in a temporary one.
-It costs the launcher two descriptors. On a machine with its own folders, it costs a wait for each failed open there, and one for every 256 files that children leave.
-Two kinds of job stop although they may be right: one whose child opens such a file and can do without it, and one whose rank opens it for reading and uses nothing that the child has changed.
+
+### Filling
+
+The launcher takes the machine's bytes instead, if its own file has the mode 0600, only that rank has written it, and the result is what a shared folder would have: the children have begun from the launcher's contents, or have emptied the file.
+It writes them in place, logs that as a child's change, and syncs. The rank's record of the episode comes afterwards.
+
+This avoids the bugs of the undone design, since no file goes to a machine (V225, V230, V234), and no name is made at the launcher (V226 to V229). A fill that fails or is refused leaves the stop of step 2, which strikes only a reader (V231, V235).
+Small programs after V225, V226, V228, V229, V231 and V236 gave the same results as before the change.
+
+### Replays
+
+At first a replay told nothing. But a rank counts as one until the whole job has caught up. A machine was lost while a child lived and its rank had sent a message: the second run filled the file unheard, and the job printed 0 for 10, with code 0.
+The rank now says at each start how far its first run had got. Only an episode that had ended is kept from the launcher. If the first run had used files amid the episode, the second fills no file of which the launcher has heard.
+
+### Cost
+
+On a machine with the launcher's folders, nothing but a third descriptor at the launcher, and its list of the ranks' temporary folders. Elsewhere:
+
+- a wait for each failed open, for each episode's first read of a file that children have left, and for every 256 changed files. Jobs with `--tmp` now pay that too;
+- a call to the supervisor for each use of a temporary file by a rank that has children;
+- for a fill, a wait for every 256 KiB, and a sync, whether or not anybody reads the file.
+
+A child that writes and reads 2,000 scratch files took 5.1 and 4.1 s, against 4.6 and 4.0 s before: two runs each, on three machines of one loaded host. The answer to a child's request now carries bytes, which changes a packet.
+
+Some jobs stop although they may be right: a rank or child opens such a file for reading and can do without its contents, or a child can do without the folder.
 
 ## What can still be wrong
 
-- The rank opens a name that only its child has made, and takes `ENOENT` for an answer. That cannot be told from a probe.
-- Another rank, a command or a script reads the child's file, or a child opens another rank's.
-- The rank reads while one of its children lives, or writes part of the file before it reads.
-- The machine has an older file of that name, or the child only appends to it, or the rank's file is empty.
-- The two files have one size, and differ only after 64 KiB.
-- One side learns of the file by `stat`, a listing or a pattern, or uses it through a link, after a renaming, or as its directory (V232, V233).
-- The job has `--tmp`, or the launcher's folder is on a network file system.
-- The child runs in a replay, or the launcher is replaced between the write and the read.
+- One side learns of the other's file only by `stat`, `access`, a listing or a pattern. `sort`, `cp` and compilers ask so first, and then fail with a message.
+- One side has removed the file, or has changed its mode, and the other relies on that.
+- A command or a script reads a child's file that was not filled. Or a child opens another rank's file without `--tmp shared`, which fails as on another node.
+- A rank writes part of the child's file before it reads, opens a child's new name with `O_CREAT`, or renames the folder above it.
+- A rank has entered a temporary folder that its machine lacks. Its child then starts in another (V232).
+- The two files have one size, differ only after 64 KiB, and cannot be filled.
+- The launcher's folder is on a network file system.
+- The launcher is replaced between a write that was not filled and the read. Or the child is started in a replay by a thread that does not use MPI.
+
+## One version of each file
+
+These would put the files on the job's shared file system. The tools were tried by hand, on a link and a bind mount in a private namespace. The rest is from reading the code; none of it was built.
+
+| Design | Why not |
+| --- | --- |
+| Set `TMPDIR` to a shared folder | It misses every program that spells `/tmp`, as the first one does. Fixed names under `TMPDIR` would meet from all computers, and every `sort` and compiler would spill over the network. |
+| Mount a shared folder over a child's `/tmp`, and lead the rank there | The same costs. It also hides what the machine and the launcher had there, and their sockets. A machine may join later, so every job on a named pool would pay from its start. |
+| Move one name to the shared folder at a child's first use, and leave links | Tools see the links. `sed -i` changed only the machine's file, `find` found nothing, `rm -r` left the folder, and `mv` put a link in the result's place, all with code 0. `gzip` refused it. Commands at the launcher would see the same. |
+| Likewise, with bind mounts | `sed -i`, `gzip`, `mv` and `rm -r` failed with `EBUSY`. It also needs a mount namespace, and a way into each running sandbox. |
+| Have the supervisor make the child's calls on the shared file | It cannot make a `chdir` or an `execve` for another process. |
+
+Under `--tmp rank` the second would be sound, since those folders start empty and no ranks share a name. It would put the large scratch files for which that option exists on the network, and leave the default as it is.
+
+The root of it is that a child's write to `/tmp/x` does not show whether it is scratch, which must stay on its machine, or a result. Only a later read does. So what is left to try is a file that moves when the other side uses its name.
+That needs a durable record of where each name is, and a rule for a second run whose input has moved on.
 
 ## The design that was undone
 
