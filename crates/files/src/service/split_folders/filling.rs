@@ -99,6 +99,8 @@ impl FileService {
         }
         let version = self.split_files.versions.get_mut(&path)?.get_mut(&rank)?;
         version.launchers = Identity::at(&path);
+        // The launcher's file has nothing that is not from that machine.
+        version.is_anew = true;
         (version.filled, version.differs) = ((is_written && !is_last).then_some(end), !(is_written && is_last));
         Some(())
     }

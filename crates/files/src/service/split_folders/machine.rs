@@ -43,7 +43,7 @@ pub(in crate::service) struct OwnRoots {
     /// At the last start.
     progress: Progress,
     watched: HashMap<PathBuf, Watched>,
-    /// The files that children have left, and whether they have ever written them anew.
+    /// The files that children have left, and whether they have ever written them anew or the launcher has taken them.
     left: BTreeMap<PathBuf, bool>,
     /// The folders that children of this episode have needed, and the machine has lacked.
     missed: HashSet<PathBuf>,
@@ -210,6 +210,7 @@ impl OwnRoots {
             let news = postcard::to_allocvec(&ChildNews::MachinesFiles(files.into())).expect("plain data");
             for (file, _) in files.iter().zip(rank.ask_launcher(news).unwrap_or_default()).filter(|it| it.1 != 0) {
                 filling::send(rank, file, &self.own_folders.place_of(&file.name.0));
+                self.left.insert(file.name.0.clone(), true);
                 self.has_sent = true;
             }
         }
