@@ -65,9 +65,7 @@ impl FileService {
         let is_exact = file.base.0 <= COMPARED && !newest.is_some_and(|it| it.differs);
         let has_same_base = || contents(path) == Some(file.base) && (is_exact || was_alike());
         let has_nothing_newer = || ours.len() == 0 || newest.is_some_and(|it| it.filled.is_some()) || was_alike();
-        // A child that runs again may write over what its first run has left.
-        let is_first = ours.len() == 0 && file.is_anew && earlier.is_none();
-        let is_whole = is_first || change.is_emptied && has_nothing_newer() || has_same_base();
+        let is_whole = change.is_emptied && has_nothing_newer() || has_same_base();
         let is_latest = !file.may_be_old || earlier.is_none();
         is_whole
             && is_latest
