@@ -74,6 +74,26 @@ impl FileService {
             && self.files.claims.is_only_writer(rank, path)
     }
 
+    /// Takes back what the launcher has got of a `file` that children have since removed, unless a rank has it open.
+    pub(super) fn empty_if_removed(&mut self, rank: u32, path: &Path, file: &MachinesFile) {
+        let is_taken = self.split_files.get(rank, path).is_some_and(|it| it.is_taken && it.is_newest(path));
+        let is_open = || self.files.handles.values().any(|it| it.path() == path);
+        if is_taken && file.contents.is_none() && !file.may_be_old && !is_open() {
+            self.open_to_fill(rank, path, true).inspect(|it| _ = write(it, 0, &[], true));
+        }
+    }
+
+    /// The first piece is logged as a child's change.
+    fn open_to_fill(&mut self, rank: u32, path: &Path, is_first: bool) -> Option<File> {
+        let (name, flags) = (path.as_os_str().as_bytes(), OFlags::WRONLY | OFlags::NOFOLLOW);
+        let opened = File::from(self.files.paths.open(name, flags, Mode::empty()).ok()?.0);
+        if is_first && self.files.unlogged.folder.is_some() {
+            let change = Change::Open(name.into(), flags | OFlags::TRUNC);
+            self.follow_child(rank, &Event::Changes(change, std::sync::mpsc::channel().0));
+        }
+        Some(opened)
+    }
+
     pub(in crate::service) fn take_piece(&mut self, rank: u32, Piece { file, offset, bytes }: Piece) -> Option<()> {
         let path = self.split_path(rank, &file)?;
         // Another launcher may have asked for it.
@@ -84,12 +104,7 @@ impl FileService {
             self.split_files.get(rank, &path).filter(|it| it.filled == Some(offset) && it.is_newest(&path))?;
         let end = offset + bytes.len() as u64;
         let is_last = end >= version.contents?.0;
-        let (name, flags) = (path.as_os_str().as_bytes(), OFlags::WRONLY | OFlags::NOFOLLOW);
-        let opened = File::from(self.files.paths.open(name, flags, Mode::empty()).ok()?.0);
-        if offset == 0 && self.files.unlogged.folder.is_some() {
-            let change = Change::Open(name.into(), flags | OFlags::TRUNC);
-            self.follow_child(rank, &Event::Changes(change, std::sync::mpsc::channel().0));
-        }
+        let opened = self.open_to_fill(rank, &path, offset == 0)?;
         let is_written = write(&opened, offset, &bytes, is_last).is_ok();
         if !is_written {
             // The disk may be full.
@@ -98,7 +113,7 @@ impl FileService {
         let version = self.split_files.versions.get_mut(&path)?.get_mut(&rank)?;
         version.launchers = Identity::at(&path);
         // The launcher's file has nothing that is not from that machine.
-        version.is_anew = true;
+        (version.is_anew, version.is_taken) = (true, true);
         (version.filled, version.differs) = ((is_written && !is_last).then_some(end), !(is_written && is_last));
         Some(())
     }

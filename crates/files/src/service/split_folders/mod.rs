@@ -77,6 +77,8 @@ struct Version {
     differs: bool,
     /// How many bytes have come, while the launcher's file is being filled.
     filled: Option<u64>,
+    /// The launcher's file has only what has come from the machine.
+    is_taken: bool,
 }
 
 impl Version {
@@ -112,6 +114,7 @@ impl SplitFiles {
             return false;
         }
         let (earlier, launchers, ours) = (earlier.filter(|it| it.is_newest(path)), Identity::at(path), contents(path));
+        let is_taken = earlier.is_some_and(|it| it.is_taken);
         let mut version = Version {
             contents: file.contents,
             launchers,
@@ -119,7 +122,7 @@ impl SplitFiles {
             is_anew: file.is_anew || earlier.is_some_and(|it| it.is_anew),
             is_replaced: change.is_replaced || earlier.is_some_and(|it| it.is_replaced),
             differs: match file.contents {
-                None => false,
+                None => is_taken && ours.is_some_and(|it| it.0 > 0),
                 // `touch` and `flock` leave an empty file.
                 Some((0, _)) => (change.is_emptied || file.base != EMPTY) && ours.is_some_and(|it| it.0 > 0),
                 // There a rank seeks on its machine what the launcher lacks.
@@ -127,6 +130,7 @@ impl SplitFiles {
                 theirs => ours.is_some() && ours != theirs,
             },
             filled: None,
+            is_taken,
         };
         let is_wanted = may_fill && (version.differs || file.contents.is_some_and(|it| it.0 > COMPARED));
         (version.filled, version.differs) = (is_wanted.then_some(0), version.differs || is_wanted);
@@ -201,6 +205,7 @@ impl FileService {
         let Some(path) = self.split_path(rank, file) else { return false };
         match file.change {
             Some(change) => {
+                self.empty_if_removed(rank, &path, file);
                 let may_fill = self.may_fill(rank, &path, file);
                 return self.split_files.note(rank, &path, file, change, may_fill);
             }
