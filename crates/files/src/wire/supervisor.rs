@@ -62,7 +62,7 @@ pub const SIGHTS: u32 = READS + 1;
 pub const OBJECT: u32 = READS + 2;
 /// From a rank, with a descriptor from which to read a [`Mapping`]. It never returns if the job must stop.
 pub const MAPPING: u32 = READS + 3;
-/// From a rank that has children, with the address of a temporary name that it is about to use.
+/// From a rank that has children, with the address of a temporary name that it is about to use. A command's is empty.
 pub const TEMPORARY_NAME: u32 = READS + 4;
 /// From a child that is about to speak to a network peer. It fails with `ECONNABORTED` if the child runs again, and the job stops.
 pub const SPEAKS: u32 = JOIN + 48;

@@ -177,8 +177,17 @@ impl OwnRoots {
         Some(file)
     }
 
-    /// For a rank that is about to use `name` while it has children.
+    fn tell_changes(&mut self, rank: &impl SupervisedRank) {
+        let names = Vec::from_iter(self.watched.keys().cloned());
+        let changes = Vec::from_iter(names.iter().filter_map(|name| self.take_change(rank, name)));
+        self.tell(rank, &changes);
+    }
+
+    /// For a rank that is about to use `name` while it has children. An empty one stands for all.
     pub fn before_ranks_use(&mut self, rank: &impl SupervisedRank, name: &Path) {
+        if name.as_os_str().is_empty() {
+            return self.tell_changes(rank);
+        }
         let name = resolved(name);
         self.admitted.remove(&name);
         let change = self.take_change(rank, &name);
@@ -187,9 +196,7 @@ impl OwnRoots {
 
     /// For when the rank has no child left. True if they have changed a file of the launcher's.
     pub fn after_children(&mut self, rank: &impl SupervisedRank) -> bool {
-        let names = Vec::from_iter(self.watched.keys().cloned());
-        let changes = Vec::from_iter(names.iter().filter_map(|name| self.take_change(rank, name)));
-        self.tell(rank, &changes);
+        self.tell_changes(rank);
         // A child may make the folder once it has missed it.
         let missed = std::mem::take(&mut self.missed).into_iter().filter(|it| !self.watched.contains_key(it));
         let missed = Vec::from_iter(missed.filter_map(|it| Some(self.describe(rank, self.of(rank, &it)?, &it, false))));
