@@ -7,7 +7,7 @@ from split_folders import split_model, split_pool
 from temporary_files import remove_what_is_left
 
 BODY = r"""
-    close(mkstemp(name)), chmod(name, 0644);
+    close(mkstemp(name)), chmod(name, argc > 2 ? 0600 : 0644);
     CASE("down") put(name, "10"), found = child("cat $F");
     CASE("up") child("seq 4 | sort -o $F"), found = total(name);
     CASE("open") { FILE *file = fopen(name, "re"); child("seq 4 > $F"), found = sum(file); }
@@ -59,14 +59,15 @@ BODY = r"""
 ALONE, PAIR = ["-n", 1], ["-n", 2]
 PLAIN = ["down", "up", "open", "new", "emptied", "older", "appended", "kept", "renamed", "moved", "entered", "inside", "early"]
 DECLARED = [(case, ["--tmp", kind, *ALONE]) for case in ("down", "up") for kind in ("shared", "rank")]
-STOPPED = [(case, ALONE) for case in PLAIN] + DECLARED + [("neighbour", PAIR)]
+STOPPED = [(case, ALONE) for case in PLAIN] + DECLARED + [("neighbour", PAIR), ("down private", ALONE)]
 RIGHT = [("harmless", ALONE), ("harmless", ["--tmp", "rank", *ALONE]), ("childs", ALONE), ("remade", ALONE), ("scratch", PAIR)]
+RIGHT += [("harmless private", ALONE), ("childs private", ALONE)]
 
 
 def test(folder):
     program, pool, problems = split_model(folder, BODY), split_pool(folder), []
     for number, (case, options) in enumerate(STOPPED + RIGHT):
-        job = Job(fresh(folder, f"run{number}"), *options, program, case, pool=pool)
+        job = Job(fresh(folder, f"run{number}"), *options, program, *case.split(), pool=pool)
         outcome = job.wait(), job.stdout
         remove_what_is_left(job.stderr)
         is_named = outcome == (1, "") and all(it in job.stderr for it in ("cannot read", "/var/tmp/split", "TMPDIR"))
