@@ -46,7 +46,7 @@ impl OpenFiles {
         }
     }
 
-    fn mapped_files(&self) -> Vec<FileId> {
+    pub(super) fn mapped_files(&self) -> Vec<FileId> {
         self.files.iter().filter(|(_, usage)| usage.is_mapped()).map(|(id, _)| *id).collect()
     }
 

@@ -8,16 +8,18 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
+use holdfast_sandbox::resolved;
 use rustix::fs::{Mode, OFlags};
 use serde::{Deserialize, Serialize};
 
-use super::{COMPARED, MachinesFile, contents, open_regular};
+use super::{ADVICE, COMPARED, MachinesFile, Version, contents, open_regular, path_of};
 use crate::service::FileService;
 use crate::service::children::ChildNews;
 use crate::service::identity::Identity;
 use crate::service::supervised_rank::SupervisedRank;
 use crate::service::supervisor::Event;
 use crate::service::system_calls::Change;
+use crate::wire::{MAPPED, Request};
 
 /// A larger file may well be scratch that no rank reads.
 const SIZE_MAX: u64 = 16 << 20;
@@ -72,6 +74,27 @@ impl FileService {
             && !change.is_replaced
             && ours.mode() == PRIVATE
             && self.files.claims.is_only_writer(rank, path)
+            && !self.files.mapped_files().into_iter().any(|id| self.files.handles_of(id).any(|it| it.path() == path))
+    }
+
+    /// Stops the job at a shared mapping or a hard link of a filled file. Neither would show what children do to it later.
+    pub(super) fn check_lasting_use(&mut self, rank: u32, request: &Request) {
+        let named = |name| self.files.opened_as(rank, name).map_or_else(|| resolved(path_of(name)), |it| it.path());
+        let found = match *request {
+            Request::Open { path, flags, .. } if flags & MAPPED != 0 => Some((named(path), "a shared mapping")),
+            Request::Unfollowed { handle, .. } => {
+                self.files.handles.get(&(rank, handle)).map(|it| (it.path(), "a shared mapping"))
+            }
+            Request::Link { from, .. } => Some((named(from), "a link")),
+            _ => None,
+        };
+        let Some((path, means)) = found else { return };
+        let is_filled = |it: &Version| it.is_taken && it.is_newest(&path);
+        if self.split_files.versions.get(&path).is_some_and(|all| all.values().any(is_filled)) {
+            let name = self.rank_folders(rank).and_then(|own| own.name_of(&path)).unwrap_or(path);
+            let name = name.display();
+            self.stop(format!("rank {rank} cannot read by {means} what a child has written to {name}. {ADVICE}"));
+        }
     }
 
     /// Takes back what the launcher has got of a `file` that children have since removed, unless a rank has it open.

@@ -262,6 +262,7 @@ impl FileService {
         if self.split_files.versions.is_empty() {
             return;
         }
+        self.check_lasting_use(rank, request);
         let opened = |handle| self.files.handles.get(&(rank, handle)).map(|it| it.path()).unwrap_or_default();
         let (path, is_open) = match *request {
             Request::Open { path, flags, .. } => {
