@@ -26,7 +26,7 @@ It writes them in place, logs that as a child's change, and syncs. The rank's re
 
 This avoids the bugs of the undone design, since no file goes to a machine (V225, V230, V234), and no name is made at the launcher (V226 to V229). A fill that fails or is refused leaves the stop of step 2, which strikes only a reader (V231, V235).
 Small programs after V225, V226, V228, V229, V231 and V236 gave the same results as before the change.
-Independent testing found six more bugs, V300 to V305. Four are fixed. After a change of launcher, a filled file of over 64 KiB is not filled again.
+Independent testing and review found seven more bugs, V300 to V306. All but the needless stops of V304 are fixed. After a change of launcher, a filled file of over 64 KiB is not filled again.
 
 ### Replays
 
@@ -54,8 +54,9 @@ Some jobs stop although they may be right: a rank or child opens such a file for
 - A rank has entered a temporary folder that its machine lacks. Its child then starts in another (V232).
 - The two files have one size, differ only after 64 KiB, and cannot be filled.
 - The launcher's folder is on a network file system.
-- A rank has mapped a filled file, and a child changes it ([V305](v305-mapping-misses-second-fill.md)).
-- A machine is lost between two children that use one file. The second finds none, even if the launcher's was filled.
+- A rank has mapped or linked a file that it has written itself, and a child changes it. That of a filled one stops the job ([V305](v305-mapping-misses-second-fill.md)).
+- Children write a file and remove it before the launcher hears of it, and the rank reads its descriptor.
+- A machine is lost between two children that use one file. The second finds none, which stops the job only if the launcher's was filled ([V306](v306-child-misses-filled-file.md)).
 - The launcher is replaced between a write that was not filled and the read. Or the child is started in a replay by a thread that does not use MPI.
 
 ## One version of each file

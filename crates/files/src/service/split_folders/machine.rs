@@ -92,7 +92,7 @@ impl OwnRoots {
             is_anew,
             change: None,
             may_be_old: self.progress(rank) == Progress::WentOn,
-            base: EMPTY,
+            base: self.watched.get(name).map_or(contents.unwrap_or(EMPTY), |it| it.base),
         }
     }
 
@@ -165,8 +165,7 @@ impl OwnRoots {
         let (root, now) = (self.of(rank, name)?, Identity::at(self.own_folders.place_of(name)));
         let watched = self.watched.get(name).filter(|it| now != it.known || it.is_anew(now))?;
         let (is_anew, change) = (watched.is_anew(now), watched.change);
-        let file =
-            MachinesFile { change: Some(change), base: watched.base, ..self.describe(rank, root, name, is_anew) };
+        let file = MachinesFile { change: Some(change), ..self.describe(rank, root, name, is_anew) };
         // A child that lives may go on appending.
         let change = ChildsChange { is_appended: change.is_appended, ..Default::default() };
         self.watched.insert(name.into(), Watched { known: now, base: file.contents.unwrap_or(EMPTY), change });

@@ -51,7 +51,7 @@ pub(super) struct MachinesFile {
     may_be_old: bool,
     /// None if a child is about to read it.
     change: Option<ChildsChange>,
-    /// What the machine had before that change. A missing file counts as an empty one.
+    /// What the machine had before any change that is news to the launcher. A missing file counts as an empty one.
     base: Contents,
 }
 
@@ -222,7 +222,11 @@ impl FileService {
         let (claims, has_one_file) = (&self.files.claims, self.has_one_file(rank, path));
         let is_written = claims.is_writer(rank, path) || has_one_file && claims.has_file(path);
         let owes_nothing = match self.split_files.get(rank, path) {
-            Some(version) if version.is_newest(path) => version.is_anew,
+            Some(version) if version.is_newest(path) => {
+                // The rank has renamed a filled file, or is on another machine by now.
+                let is_elsewhere = version.is_taken && version.contents.unwrap_or(EMPTY) != file.base;
+                version.is_anew && !is_elsewhere
+            }
             // The later write may be another rank's, to a file that was meant for its own node.
             Some(_) => file.contents.is_some() && !has_one_file,
             None => file.is_anew,
