@@ -43,27 +43,14 @@ fn fault(seed: u64) -> Fault {
     }
 }
 
-/// The ranks that move after each loss.
-fn moved_after_losses(scenario: &Scenario) -> Vec<Vec<u32>> {
-    let outcome = run(scenario, false);
-    assert_eq!((&outcome.violation, outcome.endings[0].code), (&None, 0));
-    let losses = outcome.cluster_log.split(|log_entry| matches!(log_entry, LogEntry::Lost(_)));
-    let moved = |log_entry: &LogEntry| match log_entry {
-        LogEntry::Job(_, JobLogEntry::Moved { ranks, .. }) => Vec::from_iter(ranks.iter().map(|(rank, _)| rank.0)),
-        _ => Vec::new(),
-    };
-    losses.skip(1).filter(|after| after.len() > 3).map(|after| after.iter().flat_map(moved).collect()).collect()
-}
-
 #[test]
 fn where_transfers_are_dear_guests_that_slow_nobody_stay_for_a_later_batch() {
-    // Offloaded ranks may use the first recovery. The guests, which are ranks 16 to 23, wait for the second.
-    let mut scenario = dear(1, 48, 8);
-    let guests = |ranks: &Vec<u32>| (16..24).filter(|rank| ranks.contains(rank)).count();
-    assert_eq!(Vec::from_iter(moved_after_losses(&scenario).iter().map(guests)), [0, 8]);
-    // For their sake alone there is no batch in the first.
-    scenario.jobs[0].balances = false;
-    assert_eq!(Vec::from_iter(moved_after_losses(&scenario).iter().map(|ranks| !ranks.is_empty())), [false, true]);
+    let outcome = run(&dear(1, 48, 8), false);
+    assert_eq!((&outcome.violation, outcome.endings[0].code), (&None, 0));
+    let losses = outcome.cluster_log.split(|log_entry| matches!(log_entry, LogEntry::Lost(_)));
+    let has_moves =
+        |after: &[LogEntry]| after.iter().any(|it| matches!(it, LogEntry::Job(_, JobLogEntry::Moved { .. })));
+    assert_eq!(Vec::from_iter(losses.skip(1).filter(|after| after.len() > 3).map(has_moves)), [false, true]);
 }
 
 #[test]

@@ -31,8 +31,6 @@ type Busy = u32;
 struct Load {
     busy: Busy,
     busy_a_rank: Busy,
-    /// What another machine's rank would add. One that has time may only have cheap ranks, so it is at least the job's mean.
-    busy_a_stranger: Busy,
     /// How many it takes in this plan.
     taken: usize,
     /// Those that are to leave first come last: other machines' ranks, and then its own last, which are neighbours.
@@ -47,7 +45,7 @@ struct Load {
 
 impl Load {
     fn busy_with_a_stranger(&self) -> Busy {
-        self.busy + self.busy_a_stranger
+        self.busy + self.busy_a_rank * SCATTERED / 100
     }
 }
 
@@ -195,10 +193,7 @@ impl Job {
             // A machine takes its own ranks back before any other's.
             let room = if origins.contains(&machine) { 0 } else { self.room_for_strangers(machine, member) };
             let (count, mean_a_rank) = (ranks.len() as u32, mean / member.spec.slots.max(1));
-            let load = |busy, busy_a_rank: Busy| {
-                let busy_a_stranger = busy_a_rank.max(mean_a_rank) * SCATTERED / 100;
-                Load { busy, busy_a_rank, busy_a_stranger, taken: 0, ranks, cores, room, is_spare }
-            };
+            let load = |busy, busy_a_rank| Load { busy, busy_a_rank, taken: 0, ranks, cores, room, is_spare };
             if count == 0 && room > 0 {
                 spares.push((machine, load(0, mean_a_rank)));
             } else if let Some(slack) = slacks.get(&machine).filter(|_| count > 0) {
@@ -318,12 +313,6 @@ mod tests {
         (machines + spares + 1..=machines + 3).for_each(|spare| _ = pool.apply(&LogEntry::Lost(MachineId(spare))));
         report(&mut pool, slacks);
         (1..=machines).map(|machine| pool.jobs[&JOB].posts.residents_of(MachineId(machine)).len()).collect()
-    }
-
-    #[test]
-    fn a_machine_with_cheap_ranks_takes_no_more_dear_ones_than_it_has_time_for() {
-        // Each adds 5 to its 24 percent, and the mean is 57.
-        assert_eq!(balanced(&[&[5, 5][..], &[45; 18], &[76], &[45; 19]].concat(), 3)[20], 16 + 6);
     }
 
     #[test]
