@@ -37,8 +37,6 @@ pub(super) struct NetworkCost {
     mostly_unchanged: AtomicBool,
     /// Whether the ranks' messages are to wait little behind transfers.
     pub keeps_queue_short: AtomicBool,
-    /// For how many milliseconds a generation lives on idle time, if that is longer than usual.
-    pub patience: AtomicU64,
 }
 
 impl NetworkCost {

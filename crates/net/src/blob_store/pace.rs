@@ -2,13 +2,11 @@
 
 use std::collections::VecDeque;
 use std::net::TcpStream;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use holdfast_protocol::types::priority::Priority;
 use rustix::net::sockopt;
 
-use super::compression::NetworkCost;
 use crate::tcp_info::TcpInfo;
 
 /// A transfer lives on idle time for this long after it was asked for, plus its length at `POLITE_RATE`. After that it
@@ -30,18 +28,8 @@ const STEPS_AHEAD: u64 = 3;
 const STEPS_AHEAD_OF_ALL: u64 = 16;
 
 /// Until when a transfer runs at low priority.
-pub(super) fn polite_until(
-    priority: Priority,
-    hasty: bool,
-    age: Duration,
-    length: u64,
-    network: &NetworkCost,
-) -> Instant {
-    let allowance = match priority {
-        Priority::Repair => REPAIR_POLITE_FOR,
-        Priority::Generation => POLITE_FOR.max(Duration::from_millis(network.patience.load(Relaxed))),
-        _ => POLITE_FOR,
-    };
+pub(super) fn polite_until(priority: Priority, hasty: bool, age: Duration, length: u64) -> Instant {
+    let allowance = if priority == Priority::Repair { REPAIR_POLITE_FOR } else { POLITE_FOR };
     let left = (allowance + Duration::from_secs_f64(length as f64 / POLITE_RATE)).saturating_sub(age);
     Instant::now() + if priority.is_urgent() || hasty || length < TRIFLE { Duration::ZERO } else { left }
 }

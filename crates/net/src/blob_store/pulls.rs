@@ -150,7 +150,7 @@ impl Shared {
 
     fn drain(&self, pull: &Pull, supply: &mut Supply, sink: &mut dyn Sink) -> Result<u64, PullError> {
         let (hasty, age) = (self.is_hasty(pull), pull.asked.elapsed());
-        supply.drain(pull, sink, pace::polite_until(pull.priority(), hasty, age, supply.length(), &self.network))
+        supply.drain(pull, sink, pace::polite_until(pull.priority(), hasty, age, supply.length()))
     }
 
     fn shelve(&self, pull: &Pull, draft: Draft) -> Result<(), PullError> {

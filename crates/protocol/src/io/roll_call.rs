@@ -64,8 +64,6 @@ pub struct Call {
     pub interval: Millis,
     /// Transfers are to take what they need, and not to wait for idle time.
     pub haste: bool,
-    /// If set, they live on idle time for so long instead.
-    pub patience: Option<Millis>,
     /// As the last call found.
     pub computing: bool,
     /// Likewise: full logs may be waiting for a rank that computes, or for a recovery.
