@@ -41,10 +41,11 @@ The last would gain 5% of a step more, but needs each machine's time for each st
 
 **A collective's result leaves for far ranks at once** (`Team::tell_children`). On its way down the tree a leader also wakes the 15 ranks of its own machine. They compute, and the agent [held](coalescing.md) the far ranks' messages for up to 16 ms at every hop.
 Now the leader has its agent send those first. That is only for a team of over half of the job's ranks, since several smaller teams' messages may share a packet.
+Nor is it for broadcasts or overlapping collectives, where [it cost a packet for each call](bugs/s301-broadcasts-take-a-packet-each.md).
 
 **Every tier of a short collective merges 16 blocks,** where the upper ones merged four. Among 16,000 ranks an allreduce takes five hops between machines for nine, and among 2,160 five for seven. The brackets, and so the bits, are the same.
 
-| Milliseconds for an allreduce of 8 B among 2,160 ranks; four runs of 80, in turn | Alone | With about 1 ms of each rank's work after it |
+| Milliseconds for an allreduce of 8 B among 2,160 ranks; four runs of 80, in turn | Alone | With 400,000 additions by each rank after it |
 | --- | --- | --- |
 | Before | 26, 28, 25, 20 | 168, 171, 174, 164 |
 | The first change | 28, 19, 21, 20 | 92, 70, 86, 65 |
@@ -54,8 +55,9 @@ Now the leader has its agent send those first. That is only for a team of over h
 In `main` both took the step's last reduction from 75 to 40 ms, and the gain in the whole step was within the noise. In the profile `small`, whose step is 0.3 s of exchanges, three runs of each showed no gain.
 
 **Offloaded ranks are spread over more takers.** In a first balancing, a machine whose own ranks were cheap took eight more. It was then the busiest of all for 110 s, with 1.46 s a step, where the next had 1.19.
-And the takers of five to eight ranks ended that batch, 1.3 s after most others. Now a stranger counts at the job's mean or more, and a machine takes more than four for each core only if no other has time.
+And the takers of five to eight ranks ended that batch, 1.3 s after most others. Now a machine takes more than four for each core only if no other has time.
 In one run each, the batch lost 2.6 s for 3.5, and the quiet steps after it took 1.71 s for 1.78. That build also had the two changes above, and the difference is within the drift.
+It also reckoned each offloaded rank at the job's mean or more. That was undone: in the simulator it sent more ranks to one spare, so that a batch no longer repaid its stall, and a relief of 12% was put off.
 
 ## Tried and not kept
 
