@@ -305,3 +305,8 @@ Each verdict is by a model that did not make the change. *The release* is 8c2eb4
 | `writes_after_polls.c`, `process/harness.py`, and five scripts' headers | **As strict.** The first two only gain a case and a parameter. |
 | `a_short_message_climbs_from_16000_ranks_in_five_hops` | **Stricter,** after a change by design. It now demands three, and is named so. |
 | `upgrade-keeps-archives.py`, `upgrade-keeps-data-folders.py` | **Stricter,** by reading. Formats 1 to 7 keep their checks, and format 8 is added. |
+| The test of parents in `Tiers` (5d3b4df5) | **As strict.** `descend` became `descent`. |
+| The test of an answer's silent break (3f71e4eb) | It keeps the second proxy open. The test is new with format 9, so **no check of the release is loosened.** |
+| The simulator's test of the message cache (9ab384af) | **Looser** than its first version, which is also new with format 9. Moved ranks needed over 3/4 of the unmoved ones' deliveries in 20 seeds, and now need over half in 10. It now demands that there are some. |
+| `split-temporary-file-stops-job.py` (Z2) | **As strict.** It gives its file the mode 0644, so that it is not filled, and checks its three stops as before. `child-fills-ranks-temporary-file.py` demands the right result of "up" and "open" at 0600. "down" and "harmless" at first no longer ran at 0600, and the reader put them back. |
+| `idle-streams-slow-the-job.py` again (8e670a10) | **As strict,** by reading. It measures 20 steps for 6, against the same limit. |
