@@ -13,4 +13,4 @@
 - **Test.** `tests/bugs/process/forwarded-sigterm-cuts-job-short.py`. Its first form waited for the rank to be restored, which a dropped signal does not cause. It now waits for the delivery, and has eight more cases.
 - **What is left,** from reading. The signal still arrives if the program takes it by `signalfd`; if it is passed on by a child, or by a wrapper without the library, such as a static one; or if a process of the rank has sent that signal before, and this sender has ended or aims at the wrapper.
 
-Open for those.
+Open for those. `tests/bugs/process/sigterm-by-signalfd.py` shows the case of `signalfd`, and is expected to fail.
