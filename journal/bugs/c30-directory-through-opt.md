@@ -19,4 +19,4 @@ The guard of a child's second run follows such links too: before, a child that a
 
 **Test.** `tests/bugs/mpi/directory-through-opt.py` and `other-link-in-opt.py`, and `tests/bugs/process/child-appends-through-opt.py`.
 
-Open for links that lead elsewhere.
+Open for links that lead elsewhere. `tests/bugs/mpi/allowed-folder-through-opt.py` shows it for a folder of `--allow-write`, and is expected to fail.
