@@ -21,4 +21,4 @@ Stubs in a generated library were weighed. They would have to be in the global s
 
 **Test.** `tests/bugs/mpi/lazy-plug-in.py`. By hand, the output was that of MPICH for libraries from `ld` and `gold`, with and without IBT, for a missing function in a dependency, for vector and variadic arguments, and for missing data.
 
-Open from glibc 2.41 on, and under those tools.
+Open from glibc 2.41 on, and under those tools. `tests/bugs/process/lazy-plug-in-on-new-glibc.py` shows it on glibc 2.41, and is expected to fail.
