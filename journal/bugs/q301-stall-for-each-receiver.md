@@ -17,8 +17,9 @@
   | And from a whole lead | 4.3 s | 2.0 s |
   | The release | 0.6 s | 0.3 s |
 
-- **Test.** `tests/bugs/mpi/stall-for-each-receiver.py`, and `waits-keep-senders-near.py` for the bound. The times above are of `starts.c` with `dealt`, which no test runs.
+- **Test.** `tests/bugs/mpi/stall-for-each-receiver.py`, and `waits-keep-senders-near.py` for the bound. The times above are of `starts.c` with `dealt`.
 - **Cost.** A sender that only tests its requests can run ahead as it does in the release ([Q1](q1-fast-sender-stops-job-for-good.md)). Each stream in doubt may have a whole lead and more, however many there are.
   An exchange of 8 B by `MPI_Irecv` and `MPI_Isend` took 553 ns at best, and 543 before, in ten runs each that varied by 80%.
 - **Not built.** A test could find a send unfinished while its stream is ahead, as under MPICH. Each release would have to be recorded among the polls,
   and ranks that rely on buffering and test in a loop would stall in doubt, where today they are prompt.
+- **Still open.** `tests/bugs/mpi/buffered-sends-stall.py` shows the stall of `MPI_Send` at a receiver that waits for a wildcard, and is expected to fail.
