@@ -6,3 +6,4 @@
 - **Fix.** Unexpected messages count against their [sender's lead](../flow-control.md). The rank grew to 31 MiB where it had grown to 838, on a loaded host.
 - **Test.** `tests/bugs/mpi/senders-keep-near.py`, and `tests/bugs/limits/wildcard-receiver-grows-without-bound.py`, which first showed it.
 - **Cost.** The rank may still hold a lead of each sender, and one more for each second of its longest wait.
+- **Still open.** `tests/bugs/mpi/lead-of-each-sender.py` shows the lead of each sender, and is expected to fail.
