@@ -17,6 +17,7 @@
 
 **What remains.** Such a program cannot be told from one that waits for a message behind the backlog, which it must find. On stock MPICH, whose large sends wait for their receives, the same rank stays at 3 MiB.
 A collective waits for room with the library's lock, and one-sided sends wait without serving, until the limit is raised.
+`tests/bugs/mpi/long-poll-takes-leads.py` shows what a long spell of polls still takes in, and is expected to fail.
 
 **Attacked** with the last two rows above, which failed; with a message behind 100 MiB; and with `MPI_Waitany`, `MPI_Testany` and `MPI_Request_get_status` beside a stream of eager sends.
 The first two of those calls starve the receive, which the standard allows, and MPICH's `MPI_Waitany` does too.
