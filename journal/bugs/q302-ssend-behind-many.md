@@ -6,3 +6,4 @@
 - **Fix.** Such a wait marks all messages before the next synchronous one as urgent. The 40 then take 0.4 s, in one run on three loaded cores.
 - **Test.** `tests/bugs/mpi/ssend-behind-many.py`.
 - **Cost.** The first 250 ms remain. A backlog of 2 MiB or more is not searched, and still costs that for each message.
+- **Still open.** `tests/bugs/mpi/ssend-behind-backlog.py` shows it for a backlog of 5 MiB, and is expected to fail.
