@@ -310,3 +310,5 @@ Each verdict is by a model that did not make the change. *The release* is 8c2eb4
 | The simulator's test of the message cache (9ab384af) | **Looser** than its first version, which is also new with format 9. Moved ranks needed over 3/4 of the unmoved ones' deliveries in 20 seeds, and now need over half in 10. It now demands that there are some. |
 | `split-temporary-file-stops-job.py` (Z2) | **As strict.** It gives its file the mode 0644, so that it is not filled, and checks its three stops as before. `child-fills-ranks-temporary-file.py` demands the right result of "up" and "open" at 0600. "down" and "harmless" at first no longer ran at 0600, and the reader put them back. |
 | `idle-streams-slow-the-job.py` again (8e670a10) | **As strict,** by reading. It measures 20 steps for 6, against the same limit. |
+| `ssend-behind-many.py`, `ahead.c`, `starts.c` | **As strict** as their first versions, which are also new with format 9. The first allows 100 ms a message for 125. |
+| `stall-for-each-receiver.py` | It was expected to fail, so **no passing check is lost.** It now shows that non-blocking calls do not wait. No passing test guards the shorter stall of `MPI_Send` (654f6d48, a630fdbf). |
